@@ -1,0 +1,134 @@
+package org.keelrow.protocol.chain;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Keyring;
+import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.crypto.Verifier;
+
+/**
+ * The ledger's public part: parties, channels and fixings. All parties of a process share one. One
+ * thread applies each block's statuses before any party hears of that block; any thread may read.
+ */
+public final class Directory implements Keyring {
+  private final Scheme scheme;
+  private final Map<Integer, Status.Listing> listings = new ConcurrentHashMap<>();
+  private final Map<String, Integer> byName = new ConcurrentHashMap<>();
+  private final Map<Blob, Integer> byKey = new ConcurrentHashMap<>();
+  private final Map<Integer, Verifier> verifiers = new ConcurrentHashMap<>();
+  private final Map<Integer, Status.Channel> channels = new ConcurrentHashMap<>();
+
+  /** For each account, its neighbours and the newest usable channel with each. */
+  private final Map<Integer, NavigableMap<Integer, Integer>> links = new ConcurrentHashMap<>();
+
+  /** The same, but only the neighbours that are hubs. */
+  private final Map<Integer, NavigableMap<Integer, Integer>> hubLinks = new ConcurrentHashMap<>();
+
+  private final FixingBook fixings = new FixingBook();
+
+  public Directory(Scheme scheme) {
+    this.scheme = scheme;
+  }
+
+  public void apply(Block block) {
+    for (Status status : block.statuses()) {
+      if (status instanceof Status.Listing listing) {
+        list(listing);
+      }
+    }
+    for (Status status : block.statuses()) {
+      if (status instanceof Status.Channel channel) {
+        channels.put(channel.id(), channel);
+        link(channel.first(), channel);
+        link(channel.second(), channel);
+      } else if (status instanceof Status.Fixing fixing) {
+        fixings.add(fixing);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Verifier keyOf(int account) {
+    Verifier known = verifiers.get(account);
+    if (known != null) {
+      return known;
+    }
+    Status.Listing listing = listings.get(account);
+    return listing == null
+        ? null
+        : verifiers.computeIfAbsent(account, _ -> scheme.verifier(listing.key()));
+  }
+
+  public Status.@Nullable Listing listing(int account) {
+    return listings.get(account);
+  }
+
+  /** Accounts are numbered from 0 up to this, without gaps. */
+  public int accounts() {
+    return listings.size();
+  }
+
+  public @Nullable Integer accountNamed(String name) {
+    return byName.get(name);
+  }
+
+  public @Nullable Integer accountWithKey(Blob key) {
+    return byKey.get(key);
+  }
+
+  public Profile.@Nullable Offer offer(int account) {
+    Status.Listing listing = listings.get(account);
+    return listing == null ? null : listing.profile().offer();
+  }
+
+  public Status.@Nullable Channel channel(int id) {
+    return channels.get(id);
+  }
+
+  /** An account's neighbours, each with the id of the newest usable channel to it. */
+  public NavigableMap<Integer, Integer> neighbours(int account) {
+    return links.getOrDefault(account, Collections.emptyNavigableMap());
+  }
+
+  /** Those of {@link #neighbours} that are or have been hubs. */
+  public NavigableMap<Integer, Integer> hubNeighbours(int account) {
+    return hubLinks.getOrDefault(account, Collections.emptyNavigableMap());
+  }
+
+  public FixingBook fixings() {
+    return fixings;
+  }
+
+  private void list(Status.Listing listing) {
+    int account = listing.account();
+    listings.put(account, listing);
+    byName.put(listing.profile().name(), account);
+    byKey.put(listing.key(), account);
+    if (listing.profile().offer() != null) {
+      neighbours(account).forEach((peer, channel) -> of(hubLinks, peer).put(account, channel));
+    }
+  }
+
+  private void link(int account, Status.Channel channel) {
+    int peer = channel.peerOf(account);
+    if (!channel.isUsable()) {
+      of(links, account).remove(peer, channel.id());
+      of(hubLinks, account).remove(peer, channel.id());
+      return;
+    }
+    of(links, account).merge(peer, channel.id(), Math::max);
+    if (offer(peer) != null) {
+      of(hubLinks, account).merge(peer, channel.id(), Math::max);
+    }
+  }
+
+  private static NavigableMap<Integer, Integer> of(
+      Map<Integer, NavigableMap<Integer, Integer>> index, int account) {
+    return index.computeIfAbsent(account, _ -> new ConcurrentSkipListMap<>());
+  }
+}

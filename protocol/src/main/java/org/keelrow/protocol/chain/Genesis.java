@@ -1,0 +1,61 @@
+package org.keelrow.protocol.chain;
+
+import java.util.List;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Domain;
+
+/**
+ * The ledger at height 0. Ids of accounts and channels are positions in these lists. A channel's
+ * deposits are on top of its parties' balances.
+ */
+public record Genesis(Hash salt, Params params, List<Account> accounts, List<Channel> channels)
+    implements Writable {
+  public static final int FORMAT = 1;
+
+  public static Genesis read(In in) {
+    return new Genesis(
+        Hash.read(in.format(FORMAT)),
+        Params.read(in),
+        in.list(Integer.MAX_VALUE, Account::read),
+        in.list(Integer.MAX_VALUE, Channel::read));
+  }
+
+  /** A party that is registered from the start. */
+  public record Account(Blob key, Profile profile, long balance) implements Writable {
+    static Account read(In in) {
+      return new Account(Blob.read(in, 32), Profile.read(in), in.cents());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.put(key).put(profile).count(balance);
+    }
+  }
+
+  /** A channel that is open from the start. */
+  public record Channel(int first, int second, Amounts deposits) implements Writable {
+    static Channel read(In in) {
+      return new Channel(in.id(), in.id(), Amounts.read(in));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(first).count(second).put(deposits);
+    }
+  }
+
+  /** Hashes the whole genesis, so call it once. */
+  public Network network() {
+    return new Network(Domain.NETWORK.address(this), params);
+  }
+
+  @Override
+  public void write(Out out) {
+    out.u8(FORMAT).put(salt).put(params).list(accounts).list(channels);
+  }
+}

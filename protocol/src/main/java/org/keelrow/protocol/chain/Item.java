@@ -1,0 +1,189 @@
+package org.keelrow.protocol.chain;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Domain;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.MerkleTree;
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.Release;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Withdrawal;
+
+/** One step in a transaction. Repeating an item that has taken effect changes nothing. */
+public sealed interface Item extends Writable {
+  static Item read(In in) {
+    return switch (in.u8()) {
+      case 1 -> new Register(Blob.read(in, 32), Profile.read(in), Signature.read(in), in.cents());
+      case 2 -> new Publish(in.count(), Profile.read(in));
+      case 3 -> new Transfer(in.count(), in.id(), in.cents());
+      case 4 -> new OpenChannel(in.id(), in.count(), in.cents());
+      case 5 -> new Deposit(in.id(), in.cents());
+      case 6 -> new Withdraw(Cosigned.read(in, Withdrawal::read));
+      case 7 -> new PostFixing(in.text(40), in.id(), in.count(), in.cents());
+      case 8 -> new ClaimChannel(in.id(), in.maybe(i -> Cosigned.read(i, ChannelVersion::read)));
+      case 9 -> new ClaimLease(LeaseTerms.read(in), in.maybe(SignedLease::read));
+      case 10 ->
+          new ClaimContract(
+              ContractTerms.read(in), in.maybe(i -> Cosigned.read(i, ContractVersion::read)));
+      case 11 ->
+          new HandOff(
+              LeaseTerms.read(in), in.id(), in.maybe(SignedLease::read), in.maybe(Proven::read));
+      case 12 -> new PayProxy(in.id(), Proven.read(in));
+      case 13 -> new ReleasePot(Cosigned.read(in, Release::read));
+      case 14 -> new CollectPot(Hash.read(in));
+      default -> throw new Malformed("unknown item");
+    };
+  }
+
+  /** A proxy and its Merkle proof in the version at which its channel closed. */
+  record Proven(Proxy proxy, List<Hash> siblings) implements Writable {
+    static Proven read(In in) {
+      return new Proven(Proxy.read(in), in.list(MerkleTree.MAX_DEPTH, Hash::read));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.put(proxy).list(siblings);
+    }
+  }
+
+  /**
+   * Registers a new key and funds it from the sender's account.
+   *
+   * @param consent the new key's signature on {@link #consentDigest}
+   */
+  record Register(Blob key, Profile profile, Signature consent, long funds) implements Item {
+    public static Hash consentDigest(Hash network, Blob key, Profile profile) {
+      return Domain.REGISTRATION.digest(network, out -> out.put(key).put(profile));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(1).put(key).put(profile).put(consent).count(funds);
+    }
+  }
+
+  /** Replaces the sender's profile, if the revision is higher than its listing's. */
+  record Publish(long revision, Profile profile) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(2).count(revision).put(profile);
+    }
+  }
+
+  /** Pays another account, if the sender has made exactly {@code sequence} transfers. */
+  record Transfer(long sequence, int to, long amount) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(3).count(sequence).count(to).count(amount);
+    }
+  }
+
+  /** Opens a channel whose first side is the sender, once for each peer and nonce. */
+  record OpenChannel(int peer, long nonce, long deposit) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(4).count(peer).count(nonce).count(deposit);
+    }
+  }
+
+  /** Raises all that the sender has ever deposited in a channel to {@code total}. */
+  record Deposit(int channel, long total) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(5).count(channel).count(total);
+    }
+  }
+
+  /** Pays the withdrawer's account, from a channel with no claim on it. */
+  record Withdraw(Cosigned<Withdrawal> withdrawal) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(6).put(withdrawal);
+    }
+  }
+
+  /** Posts the sender's value for a date, if the revision is higher than any posted for it. */
+  record PostFixing(String index, int date, long revision, long value) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(7).text(index).count(date).count(revision).count(value);
+    }
+  }
+
+  /** Starts to close a channel; with no version, at version 0. */
+  record ClaimChannel(int channel, @Nullable Cosigned<ChannelVersion> version) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(8).count(channel).maybe(version);
+    }
+  }
+
+  /** Shows a lease version, or none once arm-by has passed. */
+  record ClaimLease(LeaseTerms terms, @Nullable SignedLease version) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(9).put(terms).maybe(version);
+    }
+  }
+
+  /** Starts to freeze a contract; with no version, at version 0. */
+  record ClaimContract(ContractTerms terms, @Nullable Cosigned<ContractVersion> version)
+      implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(10).put(terms).maybe(version);
+    }
+  }
+
+  /**
+   * Moves a lease's total from a hop's channel into its pot.
+   *
+   * @param version absent to rely on the version that the ledger already holds or, if it holds
+   *     none, for a bare hand-off, which is taken only after arm-by and from an open channel
+   * @param proxy present if and only if the channel is closed
+   */
+  record HandOff(LeaseTerms terms, int hop, @Nullable SignedLease version, @Nullable Proven proxy)
+      implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(11).put(terms).count(hop).maybe(version).maybe(proxy);
+    }
+  }
+
+  /** Pays a closed channel's proxy to both its parties, by its lease's verdict. */
+  record PayProxy(int channel, Proven proxy) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(12).count(channel).put(proxy);
+    }
+  }
+
+  /** Pays a pot at the split that both ends signed. */
+  record ReleasePot(Cosigned<Release> release) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(13).put(release);
+    }
+  }
+
+  /** Pays a pot of a frozen contract: by its outcome if it backs it, else at its own stakes. */
+  record CollectPot(Hash lease) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(14).put(lease);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package org.keelrow.protocol.chain;
+
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+
+/**
+ * The ledger's limits, fixed at genesis.
+ *
+ * @param window blocks in a dispute window
+ * @param lease the most blocks for which a hub locks at a time
+ * @param itemsPerTx the most hand-offs, answers or payouts in a transaction, if they fit
+ * @param fee cents for a signed transaction
+ * @param bond cents that each claim or hand-off puts at stake until its window ends
+ */
+public record Params(
+    int blockMs, int blockCap, int window, int lease, int itemsPerTx, long fee, long bond)
+    implements Writable {
+  public static final int MAX_TX_BYTES = 16 * 1024;
+
+  /** The value of {@code itemsPerTx} that leaves only the size limit. */
+  public static final int AS_MANY_AS_FIT = MAX_TX_BYTES;
+
+  /** A bare hand-off's window ends at most this many windows after it opens. */
+  public static final int LONGEST_WINDOWS = 3;
+
+  public static final Params DEFAULT = new Params(2000, 300, 30, 86_400, AS_MANY_AS_FIT, 1, 500);
+
+  public Params {
+    Malformed.unless(blockMs >= 10 && blockMs <= 600_000, "a block takes 10 ms to 10 minutes");
+    Malformed.unless(blockCap >= 1 && itemsPerTx >= 1, "a block must have room for something");
+    Malformed.unless(window >= 6, "a window is at least 6 blocks");
+    Malformed.unless(lease >= 4L * window, "a lease is at least 4 windows");
+    Malformed.unless(fee >= 0 && bond >= 0, "a fee or bond is negative");
+  }
+
+  public static Params read(In in) {
+    return new Params(in.id(), in.id(), in.id(), in.id(), in.id(), in.cents(), in.cents());
+  }
+
+  /** A party does nothing on a view of the ledger that may be this old. */
+  public long staleAfterMs() {
+    return (long) blockMs * window / 3;
+  }
+
+  @Override
+  public void write(Out out) {
+    out.count(blockMs).count(blockCap).count(window).count(lease).count(itemsPerTx);
+    out.count(fee).count(bond);
+  }
+}

@@ -1,0 +1,254 @@
+package org.keelrow.protocol.chain;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.Verdict;
+
+/** All that a follower needs to know about one object on the ledger. A later one replaces it. */
+public sealed interface Status extends Writable {
+  /** The accounts that it concerns. */
+  List<Integer> accounts();
+
+  /** Whether every follower gets it, to keep its {@link Directory}. */
+  default boolean isPublic() {
+    return this instanceof Listing || this instanceof Channel || this instanceof Fixing;
+  }
+
+  static Status read(In in) {
+    return switch (in.u8()) {
+      case 1 -> new Listing(in.id(), Blob.read(in, 32), in.count(), Profile.read(in));
+      case 2 -> new Balance(in.id(), in.count(), in.count(), in.count(), in.count(), in.count());
+      case 3 -> Channel.read(in);
+      case 4 -> Lease.read(in);
+      case 5 -> Contract.read(in);
+      case 6 -> new Fixing(in.id(), in.text(40), in.id(), in.count(), in.cents(), in.count());
+      default -> throw new Malformed("unknown status");
+    };
+  }
+
+  /**
+   * An open dispute window.
+   *
+   * @param end the last block that can hold an answer; the dispute is decided at that block's end
+   */
+  record Window(int sender, long opened, long end) implements Writable {
+    static Window read(In in) {
+      return new Window(in.id(), in.count(), in.count());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(sender).count(opened).count(end);
+    }
+  }
+
+  /** An entry of the directory. Genesis entries have revision 0. */
+  record Listing(int account, Blob key, long revision, Profile profile) implements Status {
+    @Override
+    public List<Integer> accounts() {
+      return List.of(account);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(1).count(account).put(key).count(revision).put(profile);
+    }
+  }
+
+  /**
+   * An account's money outside channels and pots.
+   *
+   * @param bonded cents at stake in open windows, not part of {@code free}
+   * @param feesPaid all fees so far; they are burnt
+   * @param bondsLost all bonds lost so far; they are burnt
+   * @param transfers how many transfers it has made
+   */
+  record Balance(int account, long free, long bonded, long feesPaid, long bondsLost, long transfers)
+      implements Status {
+    @Override
+    public List<Integer> accounts() {
+      return List.of(account);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(2).count(account).count(free).count(bonded).count(feesPaid).count(bondsLost);
+      out.count(transfers);
+    }
+  }
+
+  /**
+   * A channel.
+   *
+   * @param holds the cents in it now
+   * @param floor the lowest version that a claim may show
+   * @param shown the number of the highest version shown, which stands once it is closed
+   * @param owed payments that wait for a pending hand-off's pot to come back
+   */
+  record Channel(
+      int id,
+      int first,
+      int second,
+      long nonce,
+      Amounts deposited,
+      Amounts withdrawn,
+      long holds,
+      long floor,
+      @Nullable Window window,
+      boolean closed,
+      long shown,
+      Amounts owed)
+      implements Status {
+    static Channel read(In in) {
+      return new Channel(
+          in.id(),
+          in.id(),
+          in.id(),
+          in.count(),
+          Amounts.read(in),
+          Amounts.read(in),
+          in.count(),
+          in.count(),
+          in.maybe(Window::read),
+          in.flag(),
+          in.count(),
+          Amounts.read(in));
+    }
+
+    /** Whether it has had no claim. */
+    public boolean isUsable() {
+      return window == null && !closed;
+    }
+
+    public Side sideOf(int account) {
+      return account == first ? Side.FIRST : Side.SECOND;
+    }
+
+    public int peerOf(int account) {
+      return account == first ? second : first;
+    }
+
+    public boolean joins(int one, int other) {
+      return (first == one && second == other) || (first == other && second == one);
+    }
+
+    @Override
+    public List<Integer> accounts() {
+      return List.of(first, second);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(3).count(id).count(first).count(second).count(nonce).put(deposited).put(withdrawn);
+      out.count(holds).count(floor).maybe(window).flag(closed).count(shown).put(owed);
+    }
+  }
+
+  /** A hand-off that is pending, or that the verdict upheld. */
+  record Pot(int hop, long height) implements Writable {
+    static Pot read(In in) {
+      return new Pot(in.id(), in.count());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(hop).count(height);
+    }
+  }
+
+  /**
+   * A lease that someone has brought to the ledger.
+   *
+   * @param accounts the parties on its path
+   * @param shown the highest version shown; the ledger also keeps its signatures
+   * @param pot absent if there was no hand-off, or its money went back to the channel
+   * @param potPaid what the pot paid A and B, once it has
+   * @param paidHops bit j is set once hop j's proxy has been paid from its closed channel
+   */
+  record Lease(
+      Hash address,
+      List<Integer> accounts,
+      @Nullable LeaseVersion shown,
+      @Nullable Window window,
+      @Nullable Pot pot,
+      @Nullable Verdict verdict,
+      @Nullable Amounts potPaid,
+      int paidHops)
+      implements Status {
+    static Lease read(In in) {
+      return new Lease(
+          Hash.read(in),
+          in.list(LeaseTerms.MAX_HUBS + 2, In::id),
+          in.maybe(LeaseVersion::read),
+          in.maybe(Window::read),
+          in.maybe(Pot::read),
+          in.maybe(Verdict::read),
+          in.maybe(Amounts::read),
+          in.id());
+    }
+
+    public long shownRank() {
+      return shown == null ? 0 : shown.rank();
+    }
+
+    /** Whether a hand-off waits for its lease's signatures. */
+    public boolean isBare() {
+      return pot != null && shown == null;
+    }
+
+    public boolean hasPaid(int hop) {
+      return (paidHops >> hop & 1) == 1;
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(4).put(address).counts(accounts).maybe(shown).maybe(window).maybe(pot);
+      out.maybe(verdict).maybe(potPaid).count(paidHops);
+    }
+  }
+
+  /** A contract that has been claimed. With no window it is frozen at {@code shown}. */
+  record Contract(
+      Hash address, int first, int second, ContractVersion shown, @Nullable Window window)
+      implements Status {
+    static Contract read(In in) {
+      return new Contract(
+          Hash.read(in), in.id(), in.id(), ContractVersion.read(in), in.maybe(Window::read));
+    }
+
+    @Override
+    public List<Integer> accounts() {
+      return List.of(first, second);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(5).put(address).count(first).count(second).put(shown).maybe(window);
+    }
+  }
+
+  /** One revision of an index value, posted at a height. Every revision is kept. */
+  record Fixing(int publisher, String index, int date, long revision, long value, long height)
+      implements Status {
+    @Override
+    public List<Integer> accounts() {
+      return List.of(publisher);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(6).count(publisher).text(index).count(date).count(revision).count(value).count(height);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.keelrow.protocol.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the one canonical byte layout in which documents are signed, sent and stored. */
+public final class Out {
+  private byte[] bytes = new byte[256];
+  private int size;
+
+  public Out u8(int value) {
+    room(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public Out flag(boolean value) {
+    return u8(value ? 1 : 0);
+  }
+
+  /** A number that is never negative, seven bits a byte. */
+  public Out count(long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException("negative count " + value);
+    }
+    return varint(value);
+  }
+
+  public Out signed(long value) {
+    return varint((value << 1) ^ (value >> 63));
+  }
+
+  public Out i64(long value) {
+    room(8);
+    for (int shift = 56; shift >= 0; shift -= 8) {
+      bytes[size++] = (byte) (value >>> shift);
+    }
+    return this;
+  }
+
+  /** Bytes whose length the reader knows. */
+  public Out raw(byte[] value) {
+    room(value.length);
+    System.arraycopy(value, 0, bytes, size, value.length);
+    size += value.length;
+    return this;
+  }
+
+  public Out bytes(byte[] value) {
+    return count(value.length).raw(value);
+  }
+
+  public Out text(String value) {
+    return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** An enum constant by position, so constants of a stored enum are only ever appended. */
+  public Out choice(Enum<?> value) {
+    return u8(value.ordinal());
+  }
+
+  public Out put(Writable value) {
+    value.write(this);
+    return this;
+  }
+
+  public Out maybe(@Nullable Writable value) {
+    return value == null ? flag(false) : flag(true).put(value);
+  }
+
+  public Out list(Collection<? extends Writable> values) {
+    count(values.size());
+    for (Writable value : values) {
+      value.write(this);
+    }
+    return this;
+  }
+
+  public Out counts(Collection<? extends Number> values) {
+    count(values.size());
+    for (Number value : values) {
+      count(value.longValue());
+    }
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private Out varint(long value) {
+    room(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  private void room(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, bytes.length * 2));
+    }
+  }
+}

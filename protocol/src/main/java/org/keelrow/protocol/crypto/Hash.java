@@ -1,0 +1,72 @@
+package org.keelrow.protocol.crypto;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+
+/** A SHA-256 value: an address, a Merkle node, a fingerprint or a digest to sign. */
+public record Hash(long w0, long w1, long w2, long w3) implements Writable, Comparable<Hash> {
+  public static final Hash ZERO = new Hash(0, 0, 0, 0);
+
+  private static final ThreadLocal<MessageDigest> SHA = ThreadLocal.withInitial(Hash::sha256);
+
+  public static Hash of(byte[] content) {
+    return read(new In(SHA.get().digest(content)));
+  }
+
+  public static Hash read(In in) {
+    return new Hash(in.i64(), in.i64(), in.i64(), in.i64());
+  }
+
+  public static Hash parse(String hex) {
+    Malformed.unless(
+        hex.length() == 64 && hex.chars().allMatch(HexFormat::isHexDigit),
+        "expected 64 hex digits");
+    return read(new In(HexFormat.of().parseHex(hex)));
+  }
+
+  public boolean isZero() {
+    return (w0 | w1 | w2 | w3) == 0;
+  }
+
+  /** A stable pseudo-random number from 0 up to, but without, the bound; 0 if there is none. */
+  public long spread(long bound) {
+    return bound <= 0 ? 0 : Long.remainderUnsigned(w1, bound);
+  }
+
+  @Override
+  public void write(Out out) {
+    out.i64(w0).i64(w1).i64(w2).i64(w3);
+  }
+
+  @Override
+  public byte[] encode() {
+    return ByteBuffer.allocate(32).putLong(w0).putLong(w1).putLong(w2).putLong(w3).array();
+  }
+
+  @Override
+  public int compareTo(Hash other) {
+    int order = Long.compareUnsigned(w0, other.w0);
+    order = order != 0 ? order : Long.compareUnsigned(w1, other.w1);
+    order = order != 0 ? order : Long.compareUnsigned(w2, other.w2);
+    return order != 0 ? order : Long.compareUnsigned(w3, other.w3);
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(encode());
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package org.keelrow.protocol.doc;
+
+import java.math.BigInteger;
+import java.util.List;
+
+/** Interest is cumulative in millionths of a cent, and rounded down once for each hub. */
+public final class Interest {
+  public static final long FINE_PER_CENT = 1_000_000;
+
+  /** 1,000% a year. */
+  public static final long MAX_RATE_PPM = 10_000_000;
+
+  private static final long YEAR_MS = 365L * 24 * 3600 * 1000;
+  private static final BigInteger MOST_FINE = BigInteger.ONE.shiftLeft(61);
+
+  private Interest() {}
+
+  /** Millionths of a cent earned by lending {@code cents} for a number of blocks. */
+  public static long fine(long cents, long ratePpm, long blocks, long blockMs) {
+    return BigInteger.valueOf(cents)
+        .multiply(BigInteger.valueOf(ratePpm * blockMs))
+        .multiply(BigInteger.valueOf(blocks))
+        .divide(BigInteger.valueOf(YEAR_MS))
+        .min(MOST_FINE)
+        .longValue();
+  }
+
+  /** Sums, for one hop, the cents owed to the hubs on its right. Hub i is right of hop i. */
+  public static long onHop(List<Long> byHub, int hop) {
+    long sum = 0;
+    for (int hub = hop; hub < byHub.size(); hub++) {
+      sum += byHub.get(hub);
+    }
+    return sum;
+  }
+}

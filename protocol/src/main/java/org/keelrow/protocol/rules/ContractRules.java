@@ -1,0 +1,55 @@
+package org.keelrow.protocol.rules;
+
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * A kind of contract. The ledger and both ends run the same rules, so they must be pure and
+ * deterministic. Bad parameters, states or operations throw {@link Refused} or {@link Malformed},
+ * and nothing else. A gain is what the first end wins from the second, in cents.
+ */
+public interface ContractRules {
+  /** The name in a contract's terms. A changed layout or formula takes a new name. */
+  String name();
+
+  /** Checks the parameters and returns the first state. */
+  Blob start(Blob params);
+
+  /** The state after one end's operation. */
+  Blob apply(Blob params, Blob state, Side by, Blob operation);
+
+  /**
+   * The most that each end can lose from this state on, which the backing lease must cover. An
+   * operation that raises it moves the contract to a larger lease; one that lowers it frees money.
+   */
+  Amounts stakes(Blob params, Blob state);
+
+  /** The gain if both ends settled now on what they have signed. */
+  long value(Blob params, Blob state);
+
+  /** The height from which {@link #outcome} is known. */
+  long maturity(Blob params);
+
+  /** The gain at maturity, which needs no signature. */
+  long outcome(Blob params, Blob state, Fixings fixings);
+
+  /** How the operation is agreed. */
+  Manner manner(Blob operation);
+
+  /**
+   * Whether the other end's standing policy accepts an operation of a manner other than {@code
+   * NEGOTIATED}, given its tolerance around published prices.
+   */
+  boolean isAcceptable(Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm);
+
+  /** How an operation is agreed. */
+  enum Manner {
+    /** Proposed at once; it moves no money, so applying it twice does no harm. */
+    MARK,
+    /** Proposed at once; it can only cost the end that proposes it. */
+    PAYMENT,
+    /** Nobody signs it until the other end has approved. */
+    NEGOTIATED
+  }
+}

@@ -1,0 +1,49 @@
+package org.keelrow.protocol.rules;
+
+import org.keelrow.protocol.codec.In;
+
+/** Stable reasons for refusing a request, a message or a transaction. Only ever appended to. */
+public enum Refusal {
+  INVALID,
+  NOT_FOUND,
+  /** The object is not in a state that allows this. */
+  WRONG_STATE,
+  /** A queue is full. Retry later. */
+  OVERLOADED,
+  /** The request id was used for a different request. */
+  REQUEST_REUSED,
+  INSUFFICIENT_FUNDS,
+  NO_PATH,
+  NO_CAPACITY,
+  RATE_TOO_LOW,
+  /** A party's limits or standing policy forbid it. */
+  DECLINED,
+  /** The other end wants a person to approve it first. */
+  NEEDS_APPROVAL,
+  REJECTED,
+  EXPIRED,
+  /** A claim on the object is open or has ended. */
+  DISPUTED,
+  CONTRACT_ENDED,
+  BAD_SIGNATURE,
+  /** The ledger already has this, or something higher. */
+  ALREADY_DONE,
+  /** The other party does not have the grounds for this yet. */
+  NOT_READY;
+
+  private static final Refusal[] VALUES = values();
+
+  public static Refusal read(In in) {
+    return in.choice(VALUES);
+  }
+
+  public Refused because(String detail) {
+    return new Refused(this, detail);
+  }
+
+  public void unless(boolean condition, String detail) {
+    if (!condition) {
+      throw because(detail);
+    }
+  }
+}

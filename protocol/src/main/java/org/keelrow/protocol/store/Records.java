@@ -1,0 +1,90 @@
+package org.keelrow.protocol.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * The layout that parties and keepers share. A key is a four-byte account, a kind and an id. A
+ * value is the format, the answer that defends the object if there is one, and the party's own
+ * state.
+ */
+public final class Records {
+  public static final int FORMAT = 1;
+
+  /** The longest key. */
+  public static final int MAX_KEY = 256;
+
+  /** What a record is of. */
+  public enum Kind {
+    PARTY,
+    CHANNEL,
+    LEASE,
+    CONTRACT,
+    REQUEST,
+    EVENTS,
+    NOTE
+  }
+
+  private Records() {}
+
+  public static byte[] prefix(int account, Kind kind) {
+    return key(account, kind, new byte[0]);
+  }
+
+  public static byte[] key(int account, Kind kind, byte[] id) {
+    return ByteBuffer.allocate(5 + id.length)
+        .putInt(account)
+        .put((byte) kind.ordinal())
+        .put(id)
+        .array();
+  }
+
+  public static byte[] key(int account, Kind kind, Hash id) {
+    return key(account, kind, id.encode());
+  }
+
+  public static byte[] key(int account, Kind kind, long id) {
+    return key(account, kind, ByteBuffer.allocate(8).putLong(id).array());
+  }
+
+  public static int account(byte[] key) {
+    return ByteBuffer.wrap(key).getInt();
+  }
+
+  /** The part of a key after its account and kind. */
+  public static byte[] id(byte[] key) {
+    return Arrays.copyOfRange(key, 5, key.length);
+  }
+
+  /**
+   * The key under which an account would hold its defence in a dispute; null for other statuses.
+   */
+  public static byte @Nullable [] keyOf(int account, Status status) {
+    return switch (status) {
+      case Status.Channel channel -> key(account, Kind.CHANNEL, channel.id());
+      case Status.Lease lease -> key(account, Kind.LEASE, lease.address());
+      case Status.Contract contract -> key(account, Kind.CONTRACT, contract.address());
+      default -> null;
+    };
+  }
+
+  /** Starts a value. */
+  public static Out begin(@Nullable Answer answer) {
+    return new Out().u8(FORMAT).maybe(answer);
+  }
+
+  /** Reads the start of a value, and leaves the reader at the party's own state. */
+  public static @Nullable Answer answer(In value) {
+    return value.format(FORMAT).maybe(Answer::read);
+  }
+
+  public static @Nullable Answer answer(byte[] value) {
+    return answer(new In(value));
+  }
+}
