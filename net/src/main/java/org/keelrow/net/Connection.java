@@ -1,0 +1,137 @@
+package org.keelrow.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * An open connection to an authenticated peer. Frames arrive in the order sent, with no gap, until
+ * it closes. Any thread may call any method, and none blocks.
+ */
+public final class Connection {
+  public static final int MAX_FRAME_BYTES = 32 << 20;
+
+  /** Beyond this backlog, {@link #send} refuses. */
+  public static final int MAX_QUEUED_BYTES = 64 << 20;
+
+  private static final int WRITABLE_BYTES = 1 << 20;
+  private static final int WRITE_CHUNK_BYTES = 256 << 10;
+
+  private final Channel channel;
+  private final Fingerprint peer;
+  private final FrameHandler handler;
+  private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private volatile boolean wroteLately;
+
+  Connection(Channel channel, Fingerprint peer, FrameHandler handler) {
+    this.channel = channel;
+    this.peer = peer;
+    this.handler = handler;
+  }
+
+  public Fingerprint peer() {
+    return peer;
+  }
+
+  /**
+   * Queues a frame, which the caller must not change afterwards. Frames queued together leave in
+   * one write.
+   *
+   * @return false if the frame was dropped, because the connection is closed or its queue is full
+   */
+  public boolean send(byte[] frame) {
+    checkLength(frame);
+    if (!isOpen() || queuedBytes.get() >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    queuedBytes.addAndGet(Integer.BYTES + frame.length);
+    queue.add(frame);
+    if (drainScheduled.compareAndSet(false, true)) {
+      execute(this::drain);
+    }
+    return true;
+  }
+
+  /** Bytes sent that the operating system has not yet taken. */
+  public long queuedBytes() {
+    return queuedBytes.get();
+  }
+
+  /** False while the backlog is long. Bulk senders wait for {@link FrameHandler#onWritable}. */
+  public boolean isWritable() {
+    return isOpen() && queuedBytes.get() < WRITABLE_BYTES;
+  }
+
+  public boolean isOpen() {
+    return channel.isActive();
+  }
+
+  /** Stops reading, so the peer's sends back up. Frames already read are still delivered. */
+  public void pauseReading() {
+    channel.config().setAutoRead(false);
+  }
+
+  public void resumeReading() {
+    channel.config().setAutoRead(true);
+  }
+
+  /** Runs a task on the thread that calls this connection's handler, unless it has shut down. */
+  public void execute(Runnable task) {
+    Transport.execute(channel.eventLoop(), task);
+  }
+
+  /** Closes, after a last try at writing what was sent. */
+  public void close() {
+    execute(
+        () -> {
+          drain();
+          channel.close();
+        });
+  }
+
+  @Override
+  public String toString() {
+    return peer.brief() + "@" + channel.remoteAddress();
+  }
+
+  static void checkLength(byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too long");
+    }
+  }
+
+  /** Whether anything was written since the last call. */
+  boolean takeWroteLately() {
+    boolean wrote = wroteLately;
+    wroteLately = false;
+    return wrote;
+  }
+
+  private void drain() {
+    drainScheduled.set(false);
+    long budget = queuedBytes.get(); // So a busy sender cannot hold the I/O thread for ever.
+    while (budget > 0 && !queue.isEmpty()) {
+      ByteBuf chunk = channel.alloc().directBuffer((int) Math.min(budget, WRITE_CHUNK_BYTES));
+      byte[] frame;
+      while (chunk.readableBytes() < WRITE_CHUNK_BYTES && (frame = queue.poll()) != null) {
+        chunk.writeInt(frame.length).writeBytes(frame);
+      }
+      int length = chunk.readableBytes();
+      budget -= length;
+      wroteLately = true;
+      channel.writeAndFlush(chunk).addListener(_ -> onWritten(length));
+    }
+  }
+
+  private void onWritten(int length) {
+    long left = queuedBytes.addAndGet(-length);
+    if (left < WRITABLE_BYTES && left + length >= WRITABLE_BYTES && isOpen()) {
+      handler.onWritable(this);
+    }
+  }
+}

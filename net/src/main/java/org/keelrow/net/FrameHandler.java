@@ -1,0 +1,28 @@
+package org.keelrow.net;
+
+/**
+ * Receives what happens on connections. Calls for one connection come in order on one I/O thread,
+ * so they must not block. An exception closes that connection and nothing else.
+ */
+@FunctionalInterface
+public interface FrameHandler {
+  /** A frame arrived. The handler owns the array. */
+  void onFrame(Connection connection, byte[] frame);
+
+  /** Both ends have accepted each other. Comes before the first frame. */
+  default void onOpen(Connection connection) {}
+
+  /** No more frames are waiting for now: the moment to act on a batch. */
+  default void onReadComplete(Connection connection) {}
+
+  /** The connection had stopped being {@link Connection#isWritable writable}, and is again. */
+  default void onWritable(Connection connection) {}
+
+  /** Comes once after each {@link #onOpen}. Frames not yet received by the peer are lost. */
+  default void onClose(Connection connection) {}
+
+  /** The longest frame to accept. A longer one closes the connection before it is read. */
+  default int maxFrameBytes() {
+    return Connection.MAX_FRAME_BYTES;
+  }
+}

@@ -1,0 +1,170 @@
+package org.keelrow.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one connection above TLS. Each end checks the other's fingerprint and only then sends its
+ * greeting, which carries the format version. After that come frames, each behind a 4-byte length;
+ * a length of -1 is a keep-alive.
+ */
+final class FrameReader extends ByteToMessageDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
+  private static final int FORMAT = 1;
+  private static final int GREETING = 'K' << 24 | 'R' << 16 | FORMAT;
+  private static final int KEEP_ALIVE = -1;
+
+  // Silence is counted in ticks, so a process that was itself frozen does not blame its peers.
+  private static final int SILENT_TICKS = 4;
+
+  private final Predicate<Fingerprint> admits;
+  private final FrameHandler handler;
+  private final long tickMillis;
+  private @Nullable Fingerprint peer;
+  private @Nullable Connection connection;
+  private @Nullable Future<?> ticker;
+  private int silentTicks;
+  private boolean failed;
+
+  FrameReader(Predicate<Fingerprint> admits, FrameHandler handler, long tickMillis) {
+    this.admits = admits;
+    this.handler = handler;
+    this.tickMillis = tickMillis;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    ticker =
+        context
+            .executor()
+            .scheduleWithFixedDelay(() -> tick(context), tickMillis, tickMillis, MILLISECONDS);
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (ticker != null) {
+      ticker.cancel(false);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      var session = context.pipeline().get(SslHandler.class).engine().getSession();
+      Fingerprint shown = Fingerprint.of(session.getPeerCertificates()[0]);
+      if (admits.test(shown)) {
+        peer = shown;
+        writeInt(context, GREETING);
+      } else {
+        exceptionCaught(context, new ProtocolException("unexpected identity " + shown));
+      }
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws ProtocolException {
+    silentTicks = 0;
+    if (failed) {
+      in.skipBytes(in.readableBytes());
+    } else if (in.readableBytes() >= Integer.BYTES && peer != null) {
+      if (connection == null) {
+        readGreeting(context, in, peer);
+      } else {
+        readFrame(in, connection);
+      }
+    }
+  }
+
+  private void readGreeting(ChannelHandlerContext context, ByteBuf in, Fingerprint peer)
+      throws ProtocolException {
+    if (in.readInt() != GREETING) {
+      throw new ProtocolException("the peer does not speak format " + FORMAT);
+    }
+    connection = new Connection(context.channel(), peer, handler);
+    handler.onOpen(connection);
+  }
+
+  private void readFrame(ByteBuf in, Connection connection) throws ProtocolException {
+    int length = in.getInt(in.readerIndex());
+    if (length == KEEP_ALIVE) {
+      in.skipBytes(Integer.BYTES);
+    } else if (length < 0 || length > handler.maxFrameBytes()) {
+      throw new ProtocolException("a frame of " + length + " bytes is over the limit");
+    } else if (in.readableBytes() - Integer.BYTES >= length) {
+      byte[] frame = new byte[length];
+      in.skipBytes(Integer.BYTES).readBytes(frame);
+      handler.onFrame(connection, frame);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // The superclass would ask for more bytes even while reading is paused.
+    discardSomeReadBytes();
+    if (connection != null && !failed) {
+      handler.onReadComplete(connection);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    try {
+      super.channelInactive(context);
+    } finally {
+      Connection closed = connection;
+      failed = true;
+      if (closed != null) {
+        handler.onClose(closed);
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    Throwable cause =
+        thrown instanceof DecoderException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
+    Object remote = context.channel().remoteAddress();
+    if (cause instanceof ProtocolException) {
+      LOG.warn("Closing the connection with {}: {}", remote, cause.getMessage());
+    } else if (cause instanceof IOException) {
+      LOG.debug("Lost the connection with {}: {}", remote, cause.toString());
+    } else {
+      LOG.warn("Closing the connection with {} after an error", remote, cause);
+    }
+    failed = true;
+    context.pipeline().firstContext().close(); // Below TLS, which would wait to say goodbye.
+  }
+
+  private void tick(ChannelHandlerContext context) {
+    if (context.channel().config().isAutoRead() && ++silentTicks > SILENT_TICKS) {
+      exceptionCaught(context, new IOException("the peer has gone silent"));
+    } else if (connection != null
+        && !connection.takeWroteLately()
+        && connection.queuedBytes() == 0) {
+      writeInt(context, KEEP_ALIVE);
+    }
+  }
+
+  private static void writeInt(ChannelHandlerContext context, int value) {
+    context.writeAndFlush(context.alloc().directBuffer(Integer.BYTES).writeInt(value));
+  }
+}

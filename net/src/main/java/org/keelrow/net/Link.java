@@ -1,0 +1,166 @@
+package org.keelrow.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An outgoing connection that dials again after it breaks. Any thread may call any method, and none
+ * blocks. A protocol that needs a gapless stream starts afresh in {@link FrameHandler#onOpen} and
+ * sends on that {@link Connection}, not on the link.
+ */
+public final class Link implements AutoCloseable {
+  private static final int MAX_WAITING_BYTES = 4 << 20;
+  private static final long FIRST_RETRY_MILLIS = 20;
+  private static final long LAST_RETRY_MILLIS = 400;
+
+  private final Transport transport;
+  private final EventLoop loop;
+  private final Endpoint endpoint;
+  private final FrameHandler handler;
+  private final boolean standing;
+  private volatile @Nullable Connection connection;
+
+  // Guarded by this.
+  private final List<byte[]> waiting = new ArrayList<>();
+  private long waitingBytes;
+  private boolean dialing;
+  private boolean closed;
+
+  // Used on the loop only.
+  private @Nullable Channel channel;
+  private long retryMillis;
+
+  Link(
+      Transport transport,
+      EventLoop loop,
+      Endpoint endpoint,
+      FrameHandler handler,
+      boolean standing) {
+    this.transport = transport;
+    this.loop = loop;
+    this.endpoint = endpoint;
+    this.handler = handler;
+    this.standing = standing;
+  }
+
+  public Endpoint endpoint() {
+    return endpoint;
+  }
+
+  /** The open connection, if there is one now. */
+  public @Nullable Connection connection() {
+    return connection;
+  }
+
+  /**
+   * Sends a frame if it can. With no connection the frame waits for the next attempt to dial, and
+   * is dropped if that fails.
+   *
+   * @return false if it was dropped at once, because the queue is full or the link is closed
+   */
+  public boolean send(byte[] frame) {
+    Connection open = connection;
+    return open != null ? open.send(frame) : sendWhenOpen(frame);
+  }
+
+  private synchronized boolean sendWhenOpen(byte[] frame) {
+    Connection open = connection;
+    if (open != null) {
+      return open.send(frame);
+    }
+    Connection.checkLength(frame);
+    if (closed || waitingBytes >= MAX_WAITING_BYTES) {
+      return false;
+    }
+    waiting.add(frame);
+    waitingBytes += Integer.BYTES + frame.length;
+    startDialing();
+    return true;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    Transport.execute(
+        loop,
+        () -> {
+          if (channel != null) {
+            channel.close();
+          }
+        });
+  }
+
+  synchronized void startDialing() {
+    if (!dialing && !closed) {
+      dialing = true;
+      Transport.execute(loop, () -> loop.schedule(this::dial, retryMillis, MILLISECONDS));
+    }
+  }
+
+  private synchronized void dial() {
+    if (!closed && !loop.isShuttingDown()) {
+      retryMillis = Math.clamp(retryMillis * 2, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
+      channel = transport.dial(loop, endpoint, new Relay());
+      channel.closeFuture().addListener(_ -> onChannelClosed());
+    }
+  }
+
+  private synchronized void onChannelClosed() {
+    connection = null;
+    dialing = false;
+    dropWaiting();
+    if (standing) {
+      startDialing();
+    }
+  }
+
+  private synchronized void onConnected(Connection opened) {
+    retryMillis = FIRST_RETRY_MILLIS;
+    waiting.forEach(opened::send);
+    dropWaiting();
+    connection = opened.isOpen() ? opened : null;
+  }
+
+  private void dropWaiting() {
+    waiting.clear();
+    waitingBytes = 0;
+  }
+
+  private final class Relay implements FrameHandler {
+    @Override
+    public void onOpen(Connection opened) {
+      onConnected(opened);
+      handler.onOpen(opened);
+    }
+
+    @Override
+    public void onFrame(Connection from, byte[] frame) {
+      handler.onFrame(from, frame);
+    }
+
+    @Override
+    public void onReadComplete(Connection from) {
+      handler.onReadComplete(from);
+    }
+
+    @Override
+    public void onWritable(Connection writable) {
+      handler.onWritable(writable);
+    }
+
+    @Override
+    public void onClose(Connection lost) {
+      handler.onClose(lost);
+    }
+
+    @Override
+    public int maxFrameBytes() {
+      return handler.maxFrameBytes();
+    }
+  }
+}

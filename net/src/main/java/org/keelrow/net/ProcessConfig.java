@@ -1,0 +1,110 @@
+package org.keelrow.net;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a ledger replica, a keeper or a node is told at its start. In the TOML file,
+ * paths are relative to the file; here they are absolute.
+ *
+ * @param listen where it accepts other processes
+ * @param identity the file of its TLS {@link Identity}
+ * @param genesis the file of the network's encoded genesis
+ * @param data the folder of its state, which holds no key
+ * @param proxy a SOCKS5 proxy for all its outgoing connections
+ * @param threads how many cores it should spread its work over; 0 or absent is 1
+ * @param ledger every replica of the ledger
+ * @param keepers a node's three keepers
+ * @param serves the nodes that a keeper serves
+ * @param node what only a node needs
+ */
+public record ProcessConfig(
+    @JsonProperty(required = true) Role role,
+    @JsonProperty(required = true) String name,
+    @JsonProperty(required = true) Address listen,
+    @JsonProperty(required = true) Path identity,
+    @JsonProperty(required = true) Path genesis,
+    @JsonProperty(required = true) Path data,
+    @Nullable Address proxy,
+    int threads,
+    List<Replica> ledger,
+    List<Endpoint> keepers,
+    List<Served> serves,
+    @Nullable NodeSettings node) {
+
+  public enum Role {
+    @JsonProperty("ledger")
+    LEDGER,
+    @JsonProperty("keeper")
+    KEEPER,
+    @JsonProperty("node")
+    NODE
+  }
+
+  /** A ledger replica: clients use {@code address}, and the other replicas use {@code raft}. */
+  public record Replica(
+      @JsonProperty(required = true) Address address,
+      @JsonProperty(required = true) Fingerprint fingerprint,
+      @JsonProperty(required = true) Address raft) {
+    public Endpoint endpoint() {
+      return new Endpoint(address, fingerprint);
+    }
+  }
+
+  /** A node that a keeper serves, with that node's other keepers. */
+  public record Served(
+      @JsonProperty(required = true) Fingerprint fingerprint, List<Endpoint> keepers) {}
+
+  /**
+   * @param api where the client API listens
+   * @param tokens the file of the API's access tokens
+   * @param keys a private file with one hex Ed25519 seed a line, one for each hosted party
+   * @param policy the starting policy of its parties, by field name; absent fields keep defaults
+   */
+  public record NodeSettings(
+      @JsonProperty(required = true) Address api,
+      @JsonProperty(required = true) Path tokens,
+      @JsonProperty(required = true) Path keys,
+      Map<String, Object> policy) {}
+
+  public ProcessConfig {
+    require(threads >= 0 && threads <= 256, "threads must be between 1 and 256");
+    require(!ledger.isEmpty(), "name at least one [[ledger]] replica");
+    require(role != Role.NODE || node != null, "a node needs a [node] table");
+    require(
+        role != Role.NODE || keepers.stream().map(Endpoint::fingerprint).distinct().count() == 3,
+        "a node needs three different [[keepers]]");
+    threads = Math.max(threads, 1);
+    ledger = List.copyOf(ledger);
+    keepers = List.copyOf(keepers);
+    serves = List.copyOf(serves);
+  }
+
+  /** Reads a file, or throws {@link ConfigException}. */
+  public static ProcessConfig read(Path file) {
+    return TomlFiles.read(file, ProcessConfig.class);
+  }
+
+  public void write(Path file) {
+    TomlFiles.write(file, this);
+  }
+
+  /** The {@code [node]} table, which a config with the role of node always has. */
+  public NodeSettings nodeSettings() {
+    return Objects.requireNonNull(node, "not the config of a node");
+  }
+
+  public List<Endpoint> ledgerEndpoints() {
+    return ledger.stream().map(Replica::endpoint).toList();
+  }
+
+  private static void require(boolean holds, String problem) {
+    if (!holds) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+}

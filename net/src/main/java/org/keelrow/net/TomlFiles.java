@@ -1,0 +1,126 @@
+package org.keelrow.net;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads and writes a record as a TOML file with {@code format = 1}. Paths in the file are relative
+ * to it, absent lists and tables are empty, and an unknown key is an error.
+ */
+public final class TomlFiles {
+  private static final String FORMAT_KEY = "format";
+  private static final int FORMAT = 1;
+
+  private TomlFiles() {}
+
+  /** Reads a file, or throws a {@link ConfigException} that names the key or line at fault. */
+  public static <T> T read(Path file, Class<T> type) {
+    TomlMapper mapper = mapper(file);
+    try {
+      ObjectNode tree = (ObjectNode) mapper.readTree(Files.readString(file));
+      if (tree.path(FORMAT_KEY).asInt(FORMAT) != FORMAT) {
+        throw new ConfigException(file, "this release reads only format " + FORMAT);
+      }
+      return mapper.treeToValue(tree.without(FORMAT_KEY), type);
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file, "no such file");
+    } catch (JsonMappingException e) {
+      throw new ConfigException(file, describe(e));
+    } catch (JsonProcessingException e) {
+      throw new ConfigException(
+          file, "line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw new ConfigException(file, "cannot be read: " + e);
+    }
+  }
+
+  public static void write(Path file, Object value) {
+    TomlMapper mapper = mapper(file);
+    ObjectNode tree = mapper.createObjectNode().put(FORMAT_KEY, FORMAT);
+    tree.setAll((ObjectNode) mapper.valueToTree(value));
+    try {
+      Files.createDirectories(folderOf(file));
+      Files.writeString(file, mapper.writeValueAsString(tree));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+
+  private static String describe(JsonMappingException e) {
+    String key =
+        e.getPath().stream()
+            .map(step -> step.getFieldName() == null ? "" + step.getIndex() : step.getFieldName())
+            .collect(joining("."));
+    String problem;
+    if (e instanceof UnrecognizedPropertyException) {
+      problem = "unknown key";
+    } else if (e instanceof InvalidFormatException invalid) {
+      problem = "'" + invalid.getValue() + "' is not allowed here";
+    } else if (e.getCause() instanceof IllegalArgumentException cause) {
+      problem = String.valueOf(cause.getMessage());
+    } else if (e.getOriginalMessage().startsWith("Missing required")) {
+      problem = "is missing";
+    } else {
+      problem = "has the wrong type";
+    }
+    return key.isEmpty() ? problem : key + ": " + problem;
+  }
+
+  private static Path folderOf(Path file) {
+    return file.toAbsolutePath().resolveSibling(".").normalize();
+  }
+
+  private static TomlMapper mapper(Path file) {
+    Path folder = folderOf(file);
+    SimpleModule paths = new SimpleModule();
+    paths.addSerializer(
+        Path.class,
+        new JsonSerializer<Path>() {
+          @Override
+          public void serialize(Path path, JsonGenerator out, SerializerProvider provider)
+              throws IOException {
+            out.writeString(folder.relativize(folder.resolve(path).normalize()).toString());
+          }
+        });
+    paths.addDeserializer(
+        Path.class,
+        new JsonDeserializer<Path>() {
+          @Override
+          public Path deserialize(JsonParser in, DeserializationContext context)
+              throws IOException {
+            return folder.resolve(context.readValue(in, String.class)).normalize();
+          }
+        });
+    JsonSetter.Value absentIsEmpty = JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY);
+    return TomlMapper.builder()
+        .addModule(paths)
+        .defaultPropertyInclusion(
+            JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
+        .withConfigOverride(List.class, override -> override.setSetterInfo(absentIsEmpty))
+        .withConfigOverride(Map.class, override -> override.setSetterInfo(absentIsEmpty))
+        .build();
+  }
+}

@@ -1,0 +1,194 @@
+package org.keelrow.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.proxy.Socks5ProxyHandler;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process's I/O threads, and its way to listen and dial. Every connection is TLS 1.3 with both
+ * ends known by {@link Fingerprint}. One whose peer is frozen or cut off closes within 8 seconds.
+ */
+public final class Transport implements AutoCloseable {
+  private static final Duration TICK = Duration.ofMillis(1500);
+
+  private final Identity identity;
+  private final @Nullable InetSocketAddress proxy;
+  private final long tickMillis;
+  private final EventLoopGroup loops;
+  private final SslContext serverTls;
+  private final SslContext clientTls;
+
+  /**
+   * @param proxy a SOCKS5 proxy for outgoing connections
+   */
+  public Transport(Identity identity, @Nullable Address proxy, int threads) {
+    this(identity, proxy, threads, TICK);
+  }
+
+  Transport(Identity identity, @Nullable Address proxy, int threads, Duration tick) {
+    this.identity = identity;
+    this.proxy = proxy == null ? null : proxy.resolve();
+    this.tickMillis = tick.toMillis();
+    this.serverTls =
+        tls(
+            SslContextBuilder.forServer(identity.privateKey(), identity.certificate())
+                .clientAuth(ClientAuth.REQUIRE));
+    this.clientTls =
+        tls(
+            SslContextBuilder.forClient()
+                .keyManager(identity.privateKey(), identity.certificate())
+                .endpointIdentificationAlgorithm(null));
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("net", true), NioIoHandler.newFactory());
+  }
+
+  /** The transport that a config describes. */
+  public static Transport of(ProcessConfig config) {
+    return new Transport(Identity.read(config.identity()), config.proxy(), config.threads());
+  }
+
+  /** A listening socket. Closing it leaves its connections open. */
+  public static final class Listener implements AutoCloseable {
+    private final Channel channel;
+    private final Endpoint endpoint;
+
+    private Listener(Channel channel, Endpoint endpoint) {
+      this.channel = channel;
+      this.endpoint = endpoint;
+    }
+
+    /** How to reach it, with the port that it really got. */
+    public Endpoint endpoint() {
+      return endpoint;
+    }
+
+    @Override
+    public void close() {
+      channel.close().awaitUninterruptibly();
+    }
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  /** The I/O threads, for short timed tasks. */
+  public ScheduledExecutorService scheduler() {
+    return loops;
+  }
+
+  /** Accepts connections from the peers that {@code admits} lets in. */
+  public Listener listen(Address address, Predicate<Fingerprint> admits, FrameHandler handler) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(pipeline(serverTls, null, admits, handler))
+            .bind(address.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(),
+          new IOException(bound.cause()));
+    }
+    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    return new Listener(
+        bound.channel(), new Endpoint(new Address(address.host(), port), identity.fingerprint()));
+  }
+
+  /** A link that dials now, and again whenever it is not connected, until it is closed. */
+  public Link connect(Endpoint endpoint, FrameHandler handler) {
+    Link link = new Link(this, loops.next(), endpoint, handler, true);
+    link.startDialing();
+    return link;
+  }
+
+  /** A link that dials only when it has a frame to send. */
+  public Link connectOnDemand(Endpoint endpoint, FrameHandler handler) {
+    return new Link(this, loops.next(), endpoint, handler, false);
+  }
+
+  /** Closes every listener and connection, and stops the threads. */
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly(5000);
+  }
+
+  Channel dial(EventLoop loop, Endpoint endpoint, FrameHandler handler) {
+    Address address = endpoint.address();
+    return new Bootstrap()
+        .group(loop)
+        .channel(NioSocketChannel.class)
+        .handler(pipeline(clientTls, proxy, endpoint.fingerprint()::equals, handler))
+        .connect(address.host(), address.port())
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .channel();
+  }
+
+  static void execute(EventLoop loop, Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException shutDown) {
+      // The transport is closed, and so is whatever the task concerns.
+    }
+  }
+
+  private ChannelInitializer<Channel> pipeline(
+      SslContext tls,
+      @Nullable InetSocketAddress proxy,
+      Predicate<Fingerprint> admits,
+      FrameHandler handler) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (proxy != null) {
+          channel.pipeline().addLast(new Socks5ProxyHandler(proxy));
+        }
+        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        channel.pipeline().addLast(new FrameReader(admits, handler, tickMillis));
+      }
+    };
+  }
+
+  /** TLS proves who the peer is; {@link FrameReader} then decides whether that peer is wanted. */
+  private static SslContext tls(SslContextBuilder builder) {
+    try {
+      return builder
+          .sslProvider(SslProvider.OPENSSL)
+          .protocols("TLSv1.3")
+          .trustManager(new PinnedTrust(_ -> true))
+          .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot set up TLS", e);
+    }
+  }
+}

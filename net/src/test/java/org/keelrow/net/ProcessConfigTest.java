@@ -1,0 +1,83 @@
+package org.keelrow.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProcessConfigTest {
+  @TempDir Path folder;
+
+  private static Endpoint endpoint(int n) {
+    return new Endpoint(Address.loopback(7000 + n), Fingerprint.parse(("0" + n).repeat(32)));
+  }
+
+  private ProcessConfig config() {
+    Endpoint replica = endpoint(4);
+    return new ProcessConfig(
+        ProcessConfig.Role.NODE,
+        "hub-0",
+        Address.loopback(7000),
+        folder.resolve("identity.pem"),
+        folder.resolveSibling("genesis"),
+        folder.resolve("data"),
+        null,
+        2,
+        List.of(
+            new ProcessConfig.Replica(
+                replica.address(), replica.fingerprint(), Address.loopback(7100))),
+        List.of(endpoint(1), endpoint(2), endpoint(3)),
+        List.of(),
+        new ProcessConfig.NodeSettings(
+            Address.loopback(8000), folder.resolve("tokens"), folder.resolve("keys"), Map.of()));
+  }
+
+  @Test
+  void whatIsWrittenReadsBackWithPathsRelativeToTheFile() throws IOException {
+    Path file = folder.resolve("config.toml");
+    config().write(file);
+    assertThat(ProcessConfig.read(file)).isEqualTo(config());
+    assertThat(Files.readString(file)).contains("'../genesis'").doesNotContain(folder.toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "threads = 2 | treads = 2 | treads: unknown key",
+        "threads = 2 | threads = 'two' | threads: 'two' is not allowed here",
+        "threads = 2 | threads = | line 8:",
+        "name = 'hub-0' | # | name: is missing",
+        "127.0.0.1:7002 | nowhere | keepers.1.address: 'nowhere' is not an address",
+        "format = 1 | format = 2 | reads only format 1",
+        "0303 | 0202 | three different [[keepers]]",
+      })
+  void aMistakeIsNamed(String good, String bad, String message) throws IOException {
+    Path file = folder.resolve("config.toml");
+    config().write(file);
+    Files.writeString(file, Files.readString(file).replace(good, bad));
+    assertThatThrownBy(() -> ProcessConfig.read(file))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void anIdentityReadsBackOnlyWhileItsFileIsPrivate() throws IOException {
+    Path file = folder.resolve("identity.pem");
+    Identity identity = Identity.generate();
+    identity.write(file);
+    assertThat(Identity.read(file).fingerprint()).isEqualTo(identity.fingerprint());
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    assertThatThrownBy(() -> Identity.read(file)).hasMessageContaining("chmod 600");
+  }
+}
