@@ -1,0 +1,13 @@
+package org.keelrow.rules;
+
+import java.util.List;
+import org.keelrow.protocol.rules.RuleBook;
+
+/** The contract rules that ship with Keelrow. */
+public final class StandardRules {
+  public static final ForwardRules FORWARD = new ForwardRules();
+  public static final BalanceRules BALANCE = new BalanceRules();
+  public static final RuleBook BOOK = new RuleBook(List.of(FORWARD, BALANCE));
+
+  private StandardRules() {}
+}
