@@ -1,0 +1,205 @@
+package org.keelrow.ledger.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.ledger.wire.Frames;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A stream of blocks to one {@link Follower}, which outlives any replica. */
+public final class Following implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Following.class);
+  private static final long STREAM_ID = 0;
+  private static final long PROBE_ID = 1;
+  private static final long WAKE_MS = 25;
+  private static final long RETRY_MS = 50;
+  private static final int PROBES_PER_THIRD = 8;
+
+  private final Transport transport;
+  private final Replicas replicas;
+  private final Network network;
+  private final Follower follower;
+  private final Thread thread = Thread.ofPlatform().daemon().name("ledger").unstarted(this::run);
+  private volatile boolean closed;
+
+  /** Null for all accounts. Guarded by this. */
+  private final @Nullable Set<Integer> accounts;
+
+  /** Completes once a snapshot for exactly the accounts above is delivered. */
+  private volatile CompletableFuture<Void> covered = new CompletableFuture<>();
+
+  // Used by the thread only.
+  private long height;
+  private int failures;
+
+  Following(
+      Transport transport,
+      Replicas replicas,
+      Network network,
+      @Nullable Collection<Integer> accounts,
+      Follower follower) {
+    this.transport = transport;
+    this.replicas = replicas;
+    this.network = network;
+    this.follower = follower;
+    this.accounts = accounts == null ? null : new HashSet<>(accounts);
+    thread.start();
+  }
+
+  /**
+   * Follows these accounts too. If any is new, a snapshot comes next, and until then the follower
+   * is not told that it is current.
+   *
+   * @return done once the follower has had a snapshot with these accounts in it
+   */
+  public synchronized CompletableFuture<Void> add(Collection<Integer> more) {
+    if (accounts != null && accounts.addAll(more)) {
+      CompletableFuture<Void> earlier = covered;
+      covered = new CompletableFuture<>();
+      covered.thenRun(() -> earlier.complete(null));
+    }
+    return covered.copy();
+  }
+
+  /** Stops following. A call to the follower that is under way is interrupted. */
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        int replica = replicas.choice();
+        if (!followAt(replica)) {
+          replicas.failed(replica);
+          failures++;
+          Thread.sleep(RETRY_MS);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false if the replica failed, and true if there is another reason to start afresh. */
+  private boolean followAt(int replica) throws InterruptedException {
+    if (!replicas.get(replica).isConnected()) {
+      return false;
+    }
+    var inbox = new Inbox();
+    try (Link link = transport.connectOnDemand(replicas.get(replica).endpoint(), inbox)) {
+      new Session(replica, link, inbox).run();
+      return true;
+    } catch (IOException e) {
+      LOG.debug("Leaving ledger replica {}: {}", replica, e.getMessage());
+      return false;
+    }
+  }
+
+  /** The stream from one replica, over a connection of its own. */
+  private final class Session {
+    private final int replica;
+    private final Link link;
+    private final Inbox inbox;
+    private final Freshness freshness;
+    private final CompletableFuture<Void> covering;
+    private List<Status> statuses = new ArrayList<>();
+    private volatile boolean followerFound;
+
+    Session(int replica, Link link, Inbox inbox) {
+      this.replica = replica;
+      this.link = link;
+      this.inbox = inbox;
+      long intervalMs = Math.min(network.params().staleAfterMs() / PROBES_PER_THIRD, 1000);
+      this.freshness = new Freshness(Duration.ofMillis(intervalMs), System.nanoTime());
+      synchronized (Following.this) {
+        this.covering = covered;
+        List<Integer> wanted = accounts == null ? null : List.copyOf(accounts);
+        Long after = covering.isDone() ? height : null;
+        link.send(Frames.request(STREAM_ID, network.id(), new Request.Follow(wanted, after)));
+      }
+    }
+
+    void run() throws IOException, InterruptedException {
+      while (!closed && !shouldMakeWay()) {
+        if (freshness.takeTurn(System.nanoTime())) {
+          link.send(Frames.request(PROBE_ID, network.id(), new Request.Probe()));
+        }
+        byte[] frame = inbox.next(WAKE_MS);
+        if (frame != null) {
+          receive(new In(frame));
+        } else if (freshness.isOverdue(System.nanoTime(), replicas.patience(failures))) {
+          throw new IOException("it does not confirm its height");
+        }
+        if (covering.isDone() && covering.equals(covered)) {
+          freshness.delivered(height).ifPresent(follower::onCurrent);
+        }
+      }
+    }
+
+    /** A block that has begun to arrive is finished first, or a large one might never be. */
+    private boolean shouldMakeWay() {
+      return covering.isDone()
+          && statuses.isEmpty()
+          && (!covering.equals(covered) || followerFound);
+    }
+
+    private void receive(In in) throws IOException {
+      BlockPart part;
+      try {
+        if (Frames.readId(in) == PROBE_ID) {
+          onProbeAnswered(Frames.readResult(in, ReplicaState::read));
+          return;
+        }
+        part = Frames.readResult(in, BlockPart::read);
+        for (In encoded = new In(part.statuses()); !encoded.isDone(); ) {
+          statuses.add(Status.read(encoded));
+        }
+        Malformed.unless(
+            part.snapshot() ? part.height() >= height : part.height() == height + 1,
+            "a block is out of order");
+      } catch (Refused | Malformed e) {
+        if (!(e instanceof Refused why && why.code() == Refusal.OVERLOADED)
+            && failures % 100 == 0) {
+          LOG.warn("Cannot follow ledger replica {}: {}", replica, e.getMessage());
+        }
+        throw new IOException(e.getMessage(), e);
+      }
+      if (part.last()) {
+        var block = new Block(part.height(), part.snapshot(), part.byLane(), statuses);
+        statuses = new ArrayList<>();
+        height = block.height();
+        follower.onBlock(block);
+        covering.complete(null);
+      }
+    }
+
+    private void onProbeAnswered(ReplicaState state) {
+      failures = 0;
+      freshness.answered(state.height());
+      if (state.role() == ReplicaState.Role.LEADER) {
+        replicas.spare(replica, () -> followerFound = true);
+      }
+    }
+  }
+}

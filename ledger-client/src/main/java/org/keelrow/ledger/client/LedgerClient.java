@@ -1,0 +1,107 @@
+package org.keelrow.ledger.client;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.ledger.wire.Traffic;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.rules.Refused;
+
+/**
+ * The ledger, through whichever of its replicas works. Any identity may connect.
+ *
+ * <p>Any thread may call any method, and none blocks. Futures may complete on an I/O thread. A
+ * question is answered from all that was committed before it was asked; if no replica can do that
+ * for 15 seconds, it fails with a {@link Refused} whose code is {@code OVERLOADED}.
+ */
+public final class LedgerClient implements AutoCloseable {
+  private static final Duration DESCRIBE_LIMIT = Duration.ofSeconds(1);
+
+  private final Transport transport;
+  private final Network network;
+  private final Replicas replicas;
+  private final List<Outbox> outboxes;
+  private final List<Following> followings = new CopyOnWriteArrayList<>();
+
+  /** Starts to connect. The transport stays the caller's to close. */
+  public LedgerClient(Transport transport, List<Endpoint> endpoints, Network network) {
+    this.transport = transport;
+    this.network = network;
+    this.replicas = new Replicas(transport, endpoints, network);
+    this.outboxes = Stream.of(Traffic.values()).map(kind -> new Outbox(replicas, kind)).toList();
+  }
+
+  /** Follows the public statuses and those that concern these accounts. */
+  public Following follow(Collection<Integer> accounts, Follower follower) {
+    return start(accounts, follower);
+  }
+
+  /** Follows every status. */
+  public Following followAll(Follower follower) {
+    return start(null, follower);
+  }
+
+  private Following start(@Nullable Collection<Integer> accounts, Follower follower) {
+    var following = new Following(transport, replicas, network, accounts, follower);
+    followings.add(following);
+    return following;
+  }
+
+  /**
+   * Sends a transaction or an answer. Calls are batched, and may overtake each other. The future
+   * never fails, and may be ignored.
+   */
+  public CompletableFuture<Receipt> submit(Submission submission) {
+    Outbox outbox = outboxes.get(Traffic.of(submission).ordinal());
+    CompletableFuture<Receipt> receipt = outbox.add(new Blob(submission.encode()));
+    outbox.flush();
+    return receipt;
+  }
+
+  /** One object, unless the ledger has never heard of it. */
+  public CompletableFuture<Optional<Held>> lookUp(Subject subject) {
+    return replicas.call(
+        new Request.LookUp(subject), in -> Optional.ofNullable(in.maybe(Held::read)));
+  }
+
+  /** The height now. It is answered only once the ledger has a quorum. */
+  public CompletableFuture<Long> height() {
+    return replicas.call(new Request.Probe(), ReplicaState::read).thenApply(ReplicaState::height);
+  }
+
+  public CompletableFuture<Overview> overview() {
+    return replicas.call(new Request.Survey(), Overview::read);
+  }
+
+  /** What one replica says of itself, unless it is silent for a second. */
+  public CompletableFuture<Optional<ReplicaState>> describe(int replica) {
+    return describe(replica, System.nanoTime());
+  }
+
+  private CompletableFuture<Optional<ReplicaState>> describe(int replica, long started) {
+    return replicas
+        .get(replica)
+        .call(new Request.Describe(), in -> Optional.of(ReplicaState.read(in)), DESCRIBE_LIMIT)
+        .exceptionallyCompose(
+            _ ->
+                System.nanoTime() - started < DESCRIBE_LIMIT.toNanos()
+                    ? Replicas.afterPause(() -> describe(replica, started))
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  @Override
+  public void close() {
+    followings.forEach(Following::close);
+    replicas.close();
+  }
+}

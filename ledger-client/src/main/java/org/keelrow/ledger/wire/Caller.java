@@ -1,0 +1,79 @@
+package org.keelrow.ledger.wire;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
+
+/** A standing connection to one replica, for requests that have one reply each. */
+public final class Caller implements AutoCloseable {
+  private final Hash network;
+  private final AtomicLong ids = new AtomicLong();
+  private final Map<Long, CompletableFuture<In>> waiting = new ConcurrentHashMap<>();
+  private final Link link;
+
+  public Caller(Transport transport, Endpoint replica, Hash network) {
+    this.network = network;
+    this.link = transport.connect(replica, new Replies());
+  }
+
+  public Endpoint endpoint() {
+    return link.endpoint();
+  }
+
+  public boolean isConnected() {
+    return link.connection() != null;
+  }
+
+  /** Fails with the replica's refusal, a lost or missing connection, or a timeout. */
+  public <T> CompletableFuture<T> call(Request request, Function<In, T> reader, Duration limit) {
+    long id = ids.incrementAndGet();
+    var reply = new CompletableFuture<In>();
+    waiting.put(id, reply);
+    Connection connection = link.connection();
+    if (connection == null || !connection.send(Frames.request(id, network, request))) {
+      reply.completeExceptionally(unreachable());
+    }
+    return reply
+        .orTimeout(limit.toMillis(), MILLISECONDS)
+        .whenComplete((_, _) -> waiting.remove(id))
+        .thenApply(in -> Frames.readResult(in, reader));
+  }
+
+  @Override
+  public void close() {
+    link.close();
+  }
+
+  private IOException unreachable() {
+    return new IOException("no connection to the ledger replica at " + endpoint().address());
+  }
+
+  private final class Replies implements FrameHandler {
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      In in = new In(frame);
+      CompletableFuture<In> reply = waiting.get(Frames.readId(in));
+      if (reply != null) {
+        reply.complete(in);
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      waiting.values().forEach(reply -> reply.completeExceptionally(unreachable()));
+    }
+  }
+}

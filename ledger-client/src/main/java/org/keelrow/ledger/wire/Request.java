@@ -1,0 +1,101 @@
+package org.keelrow.ledger.wire;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Subject;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+
+/** What a replica can be asked. Each kind names what its reply holds. */
+public sealed interface Request extends Writable {
+  static Request read(In in) {
+    return switch (in.u8()) {
+      case 1 ->
+          new Submit(
+              in.choice(Traffic.values()),
+              in.list(Submit.MAX_COUNT, i -> Blob.read(i, Frames.MAX_CLIENT_BYTES)));
+      case 2 -> new Follow(in.maybe(i -> i.list(Follow.MAX_ACCOUNTS, In::id)), in.maybe(In::count));
+      case 3 -> new Probe();
+      case 4 -> new LookUp(Subject.read(in));
+      case 5 -> new Survey();
+      case 6 -> new Describe();
+      case 7 -> new FromReplica(in.bytes(Frames.MAX_BYTES));
+      default -> throw new Malformed("unknown request");
+    };
+  }
+
+  /** A receipt for each encoded submission, once those that passed are replicated. */
+  record Submit(Traffic traffic, List<Blob> submissions) implements Request {
+    public static final int MAX_COUNT = 1024;
+
+    @Override
+    public void write(Out out) {
+      out.u8(1).choice(traffic).list(submissions);
+    }
+  }
+
+  /**
+   * {@link BlockPart}s without end. A connection follows once.
+   *
+   * @param accounts absent for all
+   * @param after the last block that the client has; absent to start with a snapshot
+   */
+  record Follow(@Nullable List<Integer> accounts, @Nullable Long after) implements Request {
+    public static final int MAX_ACCOUNTS = 200_000;
+
+    @Override
+    public void write(Out out) {
+      out.u8(2).flag(accounts != null);
+      if (accounts != null) {
+        out.counts(accounts);
+      }
+      out.flag(after != null);
+      if (after != null) {
+        out.count(after);
+      }
+    }
+  }
+
+  /** The replica's state, with a height that a quorum confirmed after the request arrived. */
+  record Probe() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(3);
+    }
+  }
+
+  /** The object, if the ledger has it. */
+  record LookUp(Subject subject) implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(4).put(subject);
+    }
+  }
+
+  /** An overview. */
+  record Survey() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(5);
+    }
+  }
+
+  /** The replica's state as it sees it, at once and with no quorum. */
+  record Describe() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(6);
+    }
+  }
+
+  /** A call of the replicated log, and its reply. Only replicas may send it. */
+  record FromReplica(byte[] call) implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(7).bytes(call);
+    }
+  }
+}
