@@ -1,0 +1,102 @@
+package org.keelrow.protocol.codec;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.rules.Refused;
+
+/** Makes a random value of any record, enum or sealed type, so that no new type goes untested. */
+final class RandomValues {
+  private static final int ATTEMPTS = 2000;
+
+  private final SplittableRandom random;
+
+  RandomValues(SplittableRandom random) {
+    this.random = random;
+  }
+
+  Object of(Type type) {
+    if (type instanceof ParameterizedType generic) {
+      Type argument = generic.getActualTypeArguments()[0];
+      return generic.getRawType() == List.class
+          ? Stream.generate(() -> of(argument)).limit(random.nextInt(5)).toList()
+          : record((Class<?>) generic.getRawType(), argument);
+    }
+    Class<?> plain = (Class<?>) type;
+    if (plain == int.class || plain == Integer.class) {
+      return number();
+    } else if (plain == long.class || plain == Long.class) {
+      return (long) number();
+    } else if (plain == boolean.class) {
+      return random.nextBoolean();
+    } else if (plain == String.class) {
+      return List.of("hub-1", "a", "", "M\u00e6rsk \ud83d\udea2").get(random.nextInt(4));
+    } else if (plain == Blob.class) {
+      return new Blob(bytes(random.nextInt(33)));
+    } else if (plain == Hash.class) {
+      return Hash.of(bytes(8));
+    } else if (plain == Signature.class) {
+      return new Signature(bytes(64));
+    } else if (plain.isEnum()) {
+      return plain.getEnumConstants()[random.nextInt(plain.getEnumConstants().length)];
+    } else if (plain.isSealed()) {
+      return of(
+          plain.getPermittedSubclasses()[random.nextInt(plain.getPermittedSubclasses().length)]);
+    }
+    return record(plain, Object.class);
+  }
+
+  /** Whether every part of the type is of a kind that this class can make. */
+  static boolean canMake(Class<?> type) {
+    return type.getTypeParameters().length == 0 && (type.isRecord() || type.isSealed());
+  }
+
+  private Object record(Class<?> type, Type argument) {
+    RecordComponent[] parts = requireNonNull(type.getRecordComponents(), type.getName());
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      Object[] values = new Object[parts.length];
+      for (int i = 0; i < parts.length; i++) {
+        if (!parts[i].getAnnotatedType().isAnnotationPresent(Nullable.class)
+            || random.nextBoolean()) {
+          Type part = parts[i].getGenericType();
+          values[i] = of(part instanceof TypeVariable<?> ? argument : part);
+        }
+      }
+      try {
+        Constructor<?> constructor =
+            type.getDeclaredConstructor(
+                Arrays.stream(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        constructor.setAccessible(true);
+        return constructor.newInstance(values);
+      } catch (InvocationTargetException invalid) {
+        assertThat(invalid.getCause()).isInstanceOfAny(Malformed.class, Refused.class);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError(type.getName(), e);
+      }
+    }
+    throw new AssertionError("no valid " + type);
+  }
+
+  private int number() {
+    return random.nextInt(1 << random.nextInt(24));
+  }
+
+  private byte[] bytes(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+}
