@@ -1,0 +1,23 @@
+package org.keelrow.keeper.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * A node's local copy of its records, which the log brings up to date at every start.
+ *
+ * <p>It needs no sync, but a crash may only lose its latest changes, never earlier ones. While the
+ * node runs it must store only writes that are saved, and a watermark only with or after the last
+ * write that the watermark covers.
+ */
+public interface Cache {
+  /** The last watermark stored, or null if there is none. */
+  byte @Nullable [] watermark();
+
+  /** Removes the watermark and all records. A full copy follows. */
+  void clear();
+
+  /** Applies the writes in order, then stores the watermark if there is one. */
+  void apply(List<Write> writes, byte @Nullable [] watermark);
+}

@@ -1,0 +1,82 @@
+package org.keelrow.keeper.client;
+
+import java.time.Duration;
+import java.util.List;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * The one log of a node process. A batch is <em>saved</em> once it and every earlier batch are
+ * synced to disk at two of the node's three keepers. All methods may be called from any thread and
+ * none blocks.
+ */
+public interface KeeperLog extends AutoCloseable {
+  /** The most that one batch may hold, counting keys, values and six bytes a write. */
+  int MAX_BATCH_BYTES = 12 << 20;
+
+  /** The least time between two group commits, unless a group grows large. */
+  Duration PACE = Duration.ofMillis(3);
+
+  /**
+   * Fences earlier copies of this node and brings the cache up to date. Blocks for as long as that
+   * takes, which needs two keepers that have caught up. The node is known to its keepers by the
+   * transport's identity.
+   *
+   * @throws IllegalStateException if a newer copy of the node starts meanwhile
+   */
+  static KeeperLog open(Transport transport, List<Endpoint> keepers, Cache cache, Listener listener)
+      throws InterruptedException {
+    return open(transport, keepers, cache, listener, PACE);
+  }
+
+  /** Opens the log with another {@link #PACE}: a longer one trades latency for CPU. */
+  static KeeperLog open(
+      Transport transport, List<Endpoint> keepers, Cache cache, Listener listener, Duration pace)
+      throws InterruptedException {
+    ReplicatedLog log = new ReplicatedLog(transport, listener, pace);
+    try {
+      log.start(keepers, cache);
+      return log;
+    } catch (InterruptedException | RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Adds a batch, which is kept whole or not at all. The writes are copied.
+   *
+   * @return the batch's ticket: 1 for the first after a start, then one more each time
+   * @throws IllegalArgumentException if the batch is over {@link #MAX_BATCH_BYTES}
+   */
+  long append(List<Write> batch);
+
+  /** Whether so much waits to be saved that the node must refuse new work for now. */
+  boolean isFull();
+
+  /** How many of the three keepers count for saves now. With fewer than two nothing is saved. */
+  int keepersInStep();
+
+  /**
+   * Changes to these keepers, of which at most one may be new. The keeper that is dropped counts as
+   * a lost disk until the new one is in step.
+   */
+  void useKeepers(List<Endpoint> keepers);
+
+  @Override
+  void close();
+
+  /** Called one at a time on a network thread, so it must only hand the news on. */
+  interface Listener {
+    /**
+     * Every batch up to {@code ticket} is saved.
+     *
+     * @param watermark for the {@link Cache} to store once it holds all those batches
+     */
+    void onSaved(long ticket, byte[] watermark);
+
+    /** A newer copy of this node has started. Nothing more will be saved, so this one must stop. */
+    void onFenced();
+  }
+}

@@ -1,0 +1,303 @@
+package org.keelrow.keeper.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.quorum.Writer.Phase;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Packet;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.store.Write;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Writer} on real connections, and gathers batches into paced group commits. */
+final class ReplicatedLog implements KeeperLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private static final long TICK_MILLIS = 100;
+  private static final long COMPLAIN_MILLIS = 5000;
+  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int FULL_BYTES = 32 << 20;
+
+  /** A group this large gains nothing by waiting. */
+  private static final int GROUP_BYTES = 1 << 20;
+
+  private record Unsaved(long seq, long lastTicket) {}
+
+  private final Transport transport;
+  private final Listener listener;
+  private final long paceNanos;
+
+  // All that follows is guarded by this.
+  private final Writer writer = new Writer(this::send, ReplicatedLog::epochAbove, WINDOW_BYTES);
+  private final List<KeeperLink> keepers = new ArrayList<>();
+  private final List<byte[]> group = new ArrayList<>();
+  private final Queue<Unsaved> unsaved = new ArrayDeque<>();
+  private @Nullable Future<?> ticker;
+  private int groupBytes;
+  private long lastTicket;
+  private long nextCommitNanos = System.nanoTime();
+  private boolean commitScheduled;
+  private boolean closed;
+  private volatile boolean full;
+
+  ReplicatedLog(Transport transport, Listener listener, Duration pace) {
+    this.transport = transport;
+    this.listener = listener;
+    this.paceNanos = pace.toNanos();
+  }
+
+  void start(List<Endpoint> endpoints, Cache cache) throws InterruptedException {
+    Restore restore = new Restore(cache, fence(endpoints));
+    for (int attempt = 0; ; attempt++) {
+      try (Download keeper = new Download(transport, source(attempt), self())) {
+        restore.from(keeper);
+        return;
+      } catch (IOException e) {
+        LOG.warn("Restoring will go on from another keeper: {}", e.getMessage());
+        Thread.sleep(TICK_MILLIS);
+      }
+    }
+  }
+
+  @Override
+  public long append(List<Write> batch) {
+    long size = Writes.size(batch);
+    if (size > MAX_BATCH_BYTES) {
+      throw new IllegalArgumentException("a batch of " + size + " bytes is over the limit");
+    }
+    return add(Writes.encode(batch));
+  }
+
+  @Override
+  public boolean isFull() {
+    return full;
+  }
+
+  @Override
+  public synchronized int keepersInStep() {
+    return (int) IntStream.range(0, Writer.KEEPERS).filter(writer::isInStep).count();
+  }
+
+  @Override
+  public synchronized void useKeepers(List<Endpoint> endpoints) {
+    List<Endpoint> added = new ArrayList<>(checked(endpoints));
+    keepers.forEach(keeper -> added.remove(keeper.link.endpoint()));
+    if (added.size() > 1) {
+      throw new IllegalArgumentException("replace one keeper at a time");
+    }
+    for (KeeperLink old : List.copyOf(keepers)) {
+      if (!endpoints.contains(old.link.endpoint())) {
+        LOG.info("Keeper {} replaces {}", added.getFirst(), old.link.endpoint());
+        old.link.close();
+        writer.onDisconnected(old.index);
+        keepers.set(old.index, new KeeperLink(old.index, added.getFirst()));
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    keepers.forEach(keeper -> keeper.link.close());
+    if (ticker != null) {
+      ticker.cancel(false);
+    }
+  }
+
+  /**
+   * The clock only makes it likely that a new epoch is above one that an earlier copy promised at a
+   * single keeper before it died. The random bits keep two copies from choosing the same one.
+   */
+  private static long epochAbove(long floor) {
+    int randomBits = 20;
+    long base = Math.max((floor >> randomBits) + 1, System.currentTimeMillis());
+    return base << randomBits | RANDOM.nextInt(1 << randomBits);
+  }
+
+  private static List<Endpoint> checked(List<Endpoint> endpoints) {
+    if (endpoints.size() != Writer.KEEPERS
+        || endpoints.stream().map(Endpoint::fingerprint).distinct().count() != Writer.KEEPERS) {
+      throw new IllegalArgumentException("a node needs three different keepers");
+    }
+    return endpoints;
+  }
+
+  private synchronized Position fence(List<Endpoint> endpoints) throws InterruptedException {
+    for (Endpoint endpoint : checked(endpoints)) {
+      keepers.add(new KeeperLink(keepers.size(), endpoint));
+    }
+    ticker =
+        transport
+            .scheduler()
+            .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
+    while (isStarting()) {
+      wait(COMPLAIN_MILLIS);
+      if (isStarting()) {
+        LOG.warn("Waiting for two keepers that are up and have caught up, of {}", endpoints);
+      }
+    }
+    return writer.saved();
+  }
+
+  private boolean isStarting() {
+    return writer.phase() == Phase.FENCING || writer.phase() == Phase.ADOPTING;
+  }
+
+  /** Goes round the keepers that hold the adopted log. */
+  private synchronized Endpoint source(int attempt) throws InterruptedException {
+    while (writer.phase() != Phase.FENCED) {
+      List<KeeperLink> ready =
+          keepers.stream().filter(each -> writer.holdsSaved(each.index)).toList();
+      if (!ready.isEmpty()) {
+        return ready.get(attempt % ready.size()).link.endpoint();
+      }
+      wait(TICK_MILLIS);
+    }
+    throw new IllegalStateException("a newer copy of this node has started");
+  }
+
+  private Fingerprint self() {
+    return transport.identity().fingerprint();
+  }
+
+  private synchronized long add(byte[] batch) {
+    lastTicket++;
+    if (closed) {
+      return lastTicket;
+    }
+    group.add(batch);
+    groupBytes += batch.length;
+    if (groupBytes >= GROUP_BYTES) {
+      commit();
+    } else if (!commitScheduled) {
+      long wait = nextCommitNanos - System.nanoTime();
+      if (wait <= 0) {
+        commit();
+      } else {
+        commitScheduled = true;
+        var _ = transport.scheduler().schedule(this::onCommitDue, wait, NANOSECONDS);
+      }
+    }
+    return lastTicket;
+  }
+
+  private synchronized void onCommitDue() {
+    commitScheduled = false;
+    if (!group.isEmpty() && !closed) {
+      commit();
+    }
+  }
+
+  private void commit() {
+    ByteBuffer writes = ByteBuffer.allocate(groupBytes);
+    group.forEach(writes::put);
+    group.clear();
+    groupBytes = 0;
+    nextCommitNanos = System.nanoTime() + paceNanos;
+    unsaved.add(new Unsaved(writer.append(writes.array()), lastTicket));
+    full = writer.unsavedBytes() > FULL_BYTES;
+  }
+
+  private synchronized void tick() {
+    writer.tick();
+  }
+
+  private void send(int index, Message message) {
+    Connection connection = keepers.get(index).connection;
+    // A dropped frame would leave a gap, so the stream starts afresh on a new connection.
+    if (connection != null && !connection.send(new Packet(self(), message).encode())) {
+      connection.close();
+    }
+  }
+
+  private void onState(int index, Message.State state) {
+    Phase before = writer.phase();
+    writer.onState(index, state);
+    if (writer.phase() != before && !isStarting()) {
+      notifyAll();
+    }
+    if (writer.phase() == Phase.FENCED) {
+      close();
+      full = true;
+      listener.onFenced();
+      return;
+    }
+    Unsaved last = null;
+    while (!unsaved.isEmpty() && unsaved.element().seq() <= writer.saved().seq()) {
+      last = unsaved.remove();
+    }
+    if (last != null) {
+      full = writer.unsavedBytes() > FULL_BYTES;
+      listener.onSaved(last.lastTicket(), Watermark.of(writer.saved()));
+    }
+  }
+
+  private final class KeeperLink implements FrameHandler {
+    final int index;
+    final Link link;
+    @Nullable Connection connection;
+
+    KeeperLink(int index, Endpoint endpoint) {
+      this.index = index;
+      this.link = transport.connect(endpoint, this);
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      synchronized (ReplicatedLog.this) {
+        if (isInUse()) {
+          connection = opened;
+          writer.onConnected(index);
+        }
+      }
+    }
+
+    @Override
+    public void onFrame(Connection from, byte[] frame) {
+      Message message = Packet.decode(frame).message();
+      synchronized (ReplicatedLog.this) {
+        if (isInUse() && from.equals(connection) && message instanceof Message.State state) {
+          onState(index, state);
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Connection lost) {
+      synchronized (ReplicatedLog.this) {
+        if (isInUse() && lost.equals(connection)) {
+          LOG.warn("Lost the connection to keeper {}", link.endpoint());
+          connection = null;
+          writer.onDisconnected(index);
+        }
+      }
+    }
+
+    private boolean isInUse() {
+      return !closed && keepers.contains(this);
+    }
+  }
+}

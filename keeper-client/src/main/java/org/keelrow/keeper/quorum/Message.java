@@ -1,0 +1,58 @@
+package org.keelrow.keeper.quorum;
+
+import java.util.List;
+
+/**
+ * What a node and its keepers say about the node's log. A keeper sends nothing before all that it
+ * has taken in is on its disk.
+ */
+public sealed interface Message {
+  /** Node to keeper: take nothing more from an epoch below this one. */
+  record Fence(long round, long epoch) implements Message {}
+
+  /**
+   * Node to keeper: more of the log. With no entries it only asks for a {@link State}.
+   *
+   * @param adopted the end of the log that this epoch continues
+   * @param oldest the first entry that the node can still send
+   * @param saved the last entry known to be on two keepers
+   */
+  record Append(
+      long round, long epoch, Position adopted, long oldest, long saved, List<Entry> entries)
+      implements Message {}
+
+  /**
+   * Keeper to node, in answer to a {@link Fence} or an {@link Append}.
+   *
+   * @param round the round of the request
+   * @param view changes when this keeper restarts or learns that another has
+   * @param counts whether this keeper has caught up since it started
+   * @param matched the last entry that it shares with the sender, or {@link #NO_MATCH}
+   */
+  record State(long round, long view, boolean counts, long promised, Position head, long matched)
+      implements Message {
+    public static final long NO_MATCH = -1;
+  }
+
+  /** Keeper to keeper: asks for a {@link Summary}. The incarnation is new at each start. */
+  record Probe(long incarnation) implements Message {}
+
+  /** Keeper to keeper: how far its copy has come. */
+  record Summary(long promised, Position head) implements Message {}
+
+  /**
+   * Node or keeper to keeper: asks for the {@link Entries} after the first of these positions that
+   * it can continue from, or else for the first {@link Copy}.
+   */
+  record Fetch(List<Position> after) implements Message {}
+
+  /** The next entries of a log that ends at {@code head} and is saved up to {@code committed}. */
+  record Entries(Position head, long committed, List<Entry> entries) implements Message {}
+
+  /** One part of all the records as they were at a saved position. Parts count from 0. */
+  @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never changed.
+  record Copy(Position position, int part, boolean last, byte[] writes) implements Message {}
+
+  /** Asks for the next part of the {@link Copy} under way on this connection. */
+  record NextPart() implements Message {}
+}

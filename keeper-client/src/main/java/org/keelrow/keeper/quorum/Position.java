@@ -1,0 +1,20 @@
+package org.keelrow.keeper.quorum;
+
+/**
+ * Names an entry, and with it the whole log up to that entry: an epoch has one writer, who numbers
+ * each entry once. Of two logs, the one whose last position is later holds all that the other has
+ * saved.
+ */
+public record Position(long epoch, long seq) implements Comparable<Position> {
+  /** The end of an empty log. */
+  public static final Position START = new Position(0, 0);
+
+  public boolean isAfter(Position other) {
+    return compareTo(other) > 0;
+  }
+
+  @Override
+  public int compareTo(Position other) {
+    return epoch != other.epoch ? Long.compare(epoch, other.epoch) : Long.compare(seq, other.seq);
+  }
+}

@@ -1,0 +1,112 @@
+package org.keelrow.keeper.wire;
+
+import java.util.List;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Message.Append;
+import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Message.Entries;
+import org.keelrow.keeper.quorum.Message.Fence;
+import org.keelrow.keeper.quorum.Message.Fetch;
+import org.keelrow.keeper.quorum.Message.NextPart;
+import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.State;
+import org.keelrow.keeper.quorum.Message.Summary;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+
+/** One frame: a message about one node's log. */
+public record Packet(Fingerprint node, Message message) implements Writable {
+  private static final int FORMAT = 1;
+  private static final int MAX_RUN_BYTES = 16 << 20;
+  private static final int MAX_FETCH_POSITIONS = 2;
+
+  /** Reads a frame, or throws {@link Malformed}. */
+  public static Packet decode(byte[] frame) {
+    return In.decode(frame, in -> new Packet(readNode(in.format(FORMAT)), readMessage(in)));
+  }
+
+  public static Fingerprint readNode(In in) {
+    return Fingerprint.of(in.raw(Fingerprint.BYTES));
+  }
+
+  public static Position readPosition(In in) {
+    return new Position(in.count(), in.count());
+  }
+
+  public static Out put(Out out, Position position) {
+    return out.count(position.epoch()).count(position.seq());
+  }
+
+  public static Entry readEntry(In in) {
+    Entry entry = new Entry(readPosition(in), in.count(), readRun(in));
+    Malformed.unless(entry.epoch() >= entry.previous().epoch(), "an entry's epoch goes back");
+    return entry;
+  }
+
+  public static Out put(Out out, Entry entry) {
+    return put(out, entry.previous()).count(entry.epoch()).bytes(entry.writes());
+  }
+
+  public static List<Entry> readEntries(In in) {
+    return in.list(Integer.MAX_VALUE, Packet::readEntry);
+  }
+
+  public static Out put(Out out, List<Entry> entries) {
+    out.count(entries.size());
+    entries.forEach(entry -> put(out, entry));
+    return out;
+  }
+
+  @Override
+  public void write(Out out) {
+    out.u8(FORMAT).raw(node.bytes());
+    switch (message) {
+      case Fence fence -> out.u8(1).count(fence.round()).count(fence.epoch());
+      case Append append -> {
+        put(out.u8(2).count(append.round()).count(append.epoch()), append.adopted());
+        put(out.count(append.oldest()).count(append.saved()), append.entries());
+      }
+      case State state -> {
+        out.u8(3).count(state.round()).i64(state.view()).flag(state.counts());
+        put(out.count(state.promised()), state.head()).signed(state.matched());
+      }
+      case Probe probe -> out.u8(4).i64(probe.incarnation());
+      case Summary summary -> put(out.u8(5).count(summary.promised()), summary.head());
+      case Fetch fetch -> {
+        out.u8(6).count(fetch.after().size());
+        fetch.after().forEach(position -> put(out, position));
+      }
+      case Entries next -> put(put(out.u8(7), next.head()).count(next.committed()), next.entries());
+      case Copy copy ->
+          put(out.u8(8), copy.position()).count(copy.part()).flag(copy.last()).bytes(copy.writes());
+      case NextPart _ -> out.u8(9);
+    }
+  }
+
+  private static Message readMessage(In in) {
+    return switch (in.u8()) {
+      case 1 -> new Fence(in.count(), in.count());
+      case 2 ->
+          new Append(
+              in.count(), in.count(), readPosition(in), in.count(), in.count(), readEntries(in));
+      case 3 ->
+          new State(in.count(), in.i64(), in.flag(), in.count(), readPosition(in), in.signed());
+      case 4 -> new Probe(in.i64());
+      case 5 -> new Summary(in.count(), readPosition(in));
+      case 6 -> new Fetch(in.list(MAX_FETCH_POSITIONS, Packet::readPosition));
+      case 7 -> new Entries(readPosition(in), in.count(), readEntries(in));
+      case 8 -> new Copy(readPosition(in), in.id(), in.flag(), readRun(in));
+      case 9 -> new NextPart();
+      default -> throw new Malformed("unknown message");
+    };
+  }
+
+  private static byte[] readRun(In in) {
+    return Writes.checked(in.bytes(MAX_RUN_BYTES));
+  }
+}
