@@ -1,0 +1,28 @@
+package org.keelrow.protocol.command;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * A channel as one of its parties holds it.
+ *
+ * @param version the latest that counts
+ * @param signed the latest complete version; null while that is version 0
+ * @param free this party's free balance, less a withdrawal that it has signed; 0 once closed
+ * @param pendingVersions how many versions it has signed that are not complete
+ * @param reason why it is closing or closed; otherwise empty
+ */
+public record ChannelView(
+    Status.Channel status,
+    Side side,
+    int peer,
+    ChannelVersion version,
+    @Nullable Cosigned<ChannelVersion> signed,
+    long free,
+    long peerFree,
+    int proxies,
+    int pendingVersions,
+    String reason) {}

@@ -1,0 +1,156 @@
+package org.keelrow.protocol.command;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.Domain;
+
+/** What a party's owner asks of it. Each says when its {@link Reply.Done} comes. */
+public sealed interface Command {
+  /** A command that takes effect once for its request id. The others are safe to repeat anyway. */
+  sealed interface Once extends Command, Writable {}
+
+  /**
+   * Opens a contract as its first end. Done when version 1 counts.
+   *
+   * @param reference a label that both ends see, such as a trade id
+   */
+  record Open(int peer, String rules, Blob params, String reference, Route route) implements Once {
+    public static final int MAX_REFERENCE = 120;
+
+    /** The terms that this has under a request id, known before it is done. */
+    public ContractTerms terms(int account, String requestId) {
+      Hash nonce = Domain.REQUEST.address(out -> out.count(account).text(requestId));
+      return new ContractTerms(account, peer, rules, params, nonce);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(1).count(peer).text(rules).put(params).text(reference).put(route);
+    }
+  }
+
+  /**
+   * Applies an operation of the contract's rules. Done when a version with it counts. Of marks,
+   * only the ids of the last eight are remembered; an older one that is repeated is applied again.
+   */
+  record Update(Hash contract, Blob operation) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(2).put(contract).put(operation);
+    }
+  }
+
+  /**
+   * Settles early, at the first end's given gain or else at the contract's present value. Done when
+   * the settled version counts or, for a frozen contract, when its pot has paid.
+   */
+  record Settle(Hash contract, @Nullable Long gain) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(3).put(contract).flag(gain != null).signed(gain == null ? 0 : gain);
+    }
+  }
+
+  /** Moves a contract, also a handed-off one, to other hubs. Done when a version names them. */
+  record Reroute(Hash contract, Route route) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(4).put(contract).put(route);
+    }
+  }
+
+  /** Approves or rejects what the other end asked for, an open included. Done when saved. */
+  record Decide(Hash contract, long ask, boolean approve) implements Command {}
+
+  /**
+   * Settles without the other end: claims the contract, hands it off, and collects at maturity.
+   * Done when the claim is in a block.
+   */
+  record Freeze(Hash contract) implements Command {}
+
+  /** Hands off a lease, or the one that backs a contract. Done when a hand-off is in a block. */
+  record HandOff(Hash leaseOrContract) implements Command {}
+
+  /** Makes a hub decline this lease's next renewal. Done when saved. */
+  record DeclineRenewal(Hash lease) implements Command {}
+
+  /** Done when it is in a block; the reply's number is the channel. */
+  record OpenChannel(int peer, long deposit) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(5).count(peer).signed(deposit);
+    }
+  }
+
+  /** Done when it is in a block. */
+  record Deposit(int channel, long amount) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(6).count(channel).signed(amount);
+    }
+  }
+
+  /** Done when it is in a block. */
+  record Withdraw(int channel, long amount) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(7).count(channel).signed(amount);
+    }
+  }
+
+  /** Claims a channel and hands off all that it carries. Done when a claim is in a block. */
+  record CloseChannel(int channel, String reason) implements Command {}
+
+  /** Pays another ledger account. Done when it is in a block. */
+  record Transfer(int to, long amount) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(8).count(to).signed(amount);
+    }
+  }
+
+  /** Registers and funds someone's key. Done when it is in a block; the number is the account. */
+  record Sponsor(Item.Register registration) implements Command {}
+
+  /** Publishes a new address, node or offer. Done when it is in a block. */
+  record Publish(Profile profile) implements Command {}
+
+  /** Posts index values as this party. Done when all are in blocks. */
+  record PostFixings(List<Value> values) implements Once {
+    public static final int MAX_VALUES = 5000;
+
+    /** An index's value, in cents, on a day counted from 1970. */
+    public record Value(String index, int date, long value) implements Writable {
+      @Override
+      public void write(Out out) {
+        out.text(index).count(date).count(value);
+      }
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(9).list(values);
+    }
+  }
+
+  /** Done when saved. */
+  record SetPolicy(Policy policy) implements Command {}
+
+  /**
+   * Saves the host's own data, such as a blotter, as records of kind NOTE. Done when saved.
+   *
+   * @param notes by id of at most 200 bytes; an empty value deletes
+   */
+  record PutNotes(Map<Blob, Blob> notes) implements Command {}
+
+  /** Answered with a {@link Summary}. Single objects and lists are read through {@code Views}. */
+  record Summarise() implements Command {}
+}

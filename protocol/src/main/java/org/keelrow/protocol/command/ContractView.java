@@ -1,0 +1,58 @@
+package org.keelrow.protocol.command;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * A contract as one of its ends holds it.
+ *
+ * @param version the latest complete version or, once frozen, the one that stood
+ * @param signed the latest complete version with its signatures; null before version 1
+ * @param stakes those of the backing lease, which is {@code version.lease()}
+ * @param leases all of its leases that still hold money
+ * @param asks what either end has asked for and is still open
+ * @param pending whether this end has signed a version that is not complete
+ * @param payout this end's share of the backing lease, once that has paid
+ * @param reason why it ended, failed or is disputed; otherwise empty
+ */
+public record ContractView(
+    Hash address,
+    ContractTerms terms,
+    Side side,
+    String reference,
+    Phase phase,
+    ContractVersion version,
+    @Nullable Cosigned<ContractVersion> signed,
+    Amounts stakes,
+    List<Hash> leases,
+    List<Ask> asks,
+    boolean pending,
+    Status.@Nullable Contract status,
+    long payout,
+    String reason) {
+
+  /** Where a contract is in its life. */
+  public enum Phase {
+    /** This end has been asked to open it, and has not approved. */
+    INVITED,
+    OPENING,
+    /** Taking updates, on a lease or handed off. */
+    LIVE,
+    /** Settled; the money is being collected. */
+    SETTLED,
+    /** A claim's window is open. */
+    DISPUTED,
+    /** It pays at maturity, or by an agreed settlement. */
+    FROZEN,
+    ENDED,
+    /** It never opened. */
+    FAILED
+  }
+}

@@ -1,0 +1,90 @@
+package org.keelrow.protocol.command;
+
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * Something that happened to a party, numbered from 1 without gaps. Summing {@code change} for one
+ * channel gives the party's free balance in it, and for {@link #LEDGER} its ledger balance.
+ *
+ * @param subject the lease or contract, or zero
+ * @param channel the channel, or {@link #LEDGER}
+ * @param change cents added to that free balance
+ * @param interest the part of the change that is interest earned, or if negative interest paid
+ * @param amount as each kind says
+ */
+public record Event(
+    long number,
+    long height,
+    Kind kind,
+    Hash subject,
+    int channel,
+    long change,
+    long interest,
+    long amount,
+    String text)
+    implements Writable {
+  public static final int LEDGER = -1;
+  public static final int MAX_TEXT = 600;
+
+  /** Only ever appended to. Marks make no event. */
+  public enum Kind {
+    /** The amount is the new balance. */
+    LEDGER_BALANCE,
+    DEPOSITED,
+    WITHDRAWN,
+    CHANNEL_DISPUTED,
+    /** The free balance went to the ledger account. */
+    CHANNEL_CLOSED,
+    /** A proxy was added. The amount is this party's stake in it. */
+    LOCKED,
+    /** A proxy's reserve was topped up, or interest moved out of it. */
+    INTEREST,
+    /** A proxy was removed. The amount is the principal that it paid this party. */
+    UNLOCKED,
+    /** The same, but paid from a closed channel to the ledger account, so with no change here. */
+    PROXY_PAID,
+    /** The amount is the new deadline. */
+    LEASE_RENEWED,
+    LEASE_DECLINED,
+    /** The amount is the hop that it was drawn from. */
+    HANDED_OFF,
+    /** The amount is this party's share. */
+    POT_PAID,
+    /** The amount is the ask's id. */
+    APPROVAL_NEEDED,
+    /** For this kind and the next two, the amount is the version. */
+    CONTRACT_OPENED,
+    CONTRACT_UPDATED,
+    CONTRACT_MOVED,
+    /** The amount is this party's gain. */
+    CONTRACT_SETTLED,
+    CONTRACT_DISPUTED,
+    /** All is collected. The amount is this party's share of the backing lease. */
+    CONTRACT_ENDED,
+    CONTRACT_FAILED
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  public static Event read(In in) {
+    return new Event(
+        in.count(),
+        in.count(),
+        in.choice(KINDS),
+        in.flag() ? Hash.read(in) : Hash.ZERO,
+        in.id() - 1,
+        in.signed(),
+        in.signed(),
+        in.signed(),
+        in.text(MAX_TEXT));
+  }
+
+  @Override
+  public void write(Out out) {
+    out.count(number).count(height).choice(kind).maybe(subject.isZero() ? null : subject);
+    out.count(channel + 1L).signed(change).signed(interest).signed(amount).text(text);
+  }
+}

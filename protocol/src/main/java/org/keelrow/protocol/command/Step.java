@@ -1,0 +1,62 @@
+package org.keelrow.protocol.command;
+
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * One operation in a contract version.
+ *
+ * @param id names the request, among those of the end that made it
+ * @param operation for APPLY, and for a MOVE that changes the collateral, the rules' operation
+ * @param gain for SETTLE, the first end's
+ * @param lease for a MOVE, the new lease, once it is known; an open is a MOVE from no lease
+ */
+public record Step(Side by, long id, Kind kind, Blob operation, long gain, Hash lease)
+    implements Writable {
+  public static final int MAX_OPERATION = 128;
+
+  /** What a step does. */
+  public enum Kind {
+    APPLY,
+    SETTLE,
+    MOVE
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  public Step {
+    Malformed.unless(operation.size() <= MAX_OPERATION, "operation too long");
+    Malformed.unless(gain >= -In.MAX_CENTS && gain <= In.MAX_CENTS, "gain out of range");
+  }
+
+  public static Step read(In in) {
+    Side by = Side.read(in);
+    long id = in.i64();
+    Kind kind = in.choice(KINDS);
+    Blob operation = Blob.read(in, MAX_OPERATION);
+    return new Step(
+        by, id, kind, operation, in.signedCents(), kind == Kind.MOVE ? Hash.read(in) : Hash.ZERO);
+  }
+
+  public Step onto(Hash newLease) {
+    return new Step(by, id, kind, operation, gain, newLease);
+  }
+
+  /** Whether this is what was asked for, on whichever lease. */
+  public boolean fulfils(Step asked) {
+    return onto(Hash.ZERO).equals(asked);
+  }
+
+  @Override
+  public void write(Out out) {
+    out.choice(by).i64(id).choice(kind).put(operation).signed(gain);
+    if (kind == Kind.MOVE) {
+      out.put(lease);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package org.keelrow.protocol.command;
+
+import java.util.NavigableMap;
+import org.keelrow.protocol.chain.Status;
+
+/**
+ * A party's totals, in cents unless they are counts.
+ *
+ * @param free the sum of its free balances in open channels
+ * @param installing its money in leases that are not armed yet
+ * @param lent its money in armed leases: a hub's principal or an end's stake
+ * @param recovering what ended or handed-off leases still owe it in their proxies
+ * @param reserved its interest reserves in leases that have not ended
+ * @param feeReserve what its ledger account needs in order to hand off every lease
+ * @param leases how many are armed and neither closed nor handed off
+ * @param atRisk how many of those have failed to renew and wait for their hand-off
+ * @param calendar how many of those leases end in each span of one window, by its first height
+ * @param renewals how many it has completed as a first end since it started
+ * @param lastEvent the number of its latest event
+ */
+public record Summary(
+    long height,
+    Status.Balance balance,
+    long free,
+    long installing,
+    long lent,
+    long recovering,
+    long reserved,
+    long feeReserve,
+    int channels,
+    int leases,
+    int installingLeases,
+    int recoveringLeases,
+    int atRisk,
+    int liveContracts,
+    int invitations,
+    NavigableMap<Long, Integer> calendar,
+    long renewals,
+    long lastEvent,
+    Policy policy)
+    implements Reply {}

@@ -1,0 +1,107 @@
+package org.keelrow.protocol.message;
+
+import java.util.List;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Keyring;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Between the two ends of a contract. */
+public sealed interface ContractMessage extends Message {
+  Hash contract();
+
+  static ContractMessage read(int tag, In in) {
+    return switch (tag) {
+      case 32 -> new Propose(in.count(), Proposal.read(in, ContractVersion::read, Step::read));
+      case 33 -> new Accept(ContractVersion.read(in), Signature.read(in));
+      case 34 -> new Refuse(Hash.read(in), in.count(), Objection.readAll(in));
+      case 35 ->
+          new Request(ContractTerms.read(in), in.text(Command.Open.MAX_REFERENCE), Ask.read(in));
+      case 36 -> new Grant(Hash.read(in), in.i64());
+      case 37 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in));
+      default -> throw new Malformed("unknown contract message");
+    };
+  }
+
+  /** A signed next version. */
+  record Propose(long height, Proposal<ContractVersion, Step> proposal) implements ContractMessage {
+    @Override
+    public Hash contract() {
+      return proposal.version().contract();
+    }
+
+    @Override
+    public void precheck(Hash network, Keyring keys, int from, int to) {
+      proposal.signature().isBy(keys.keyOf(from), proposal.version().digest(network));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(32).count(height).put(proposal);
+    }
+  }
+
+  /** The second signature. */
+  record Accept(ContractVersion version, Signature signature) implements ContractMessage {
+    @Override
+    public Hash contract() {
+      return version.contract();
+    }
+
+    @Override
+    public void precheck(Hash network, Keyring keys, int from, int to) {
+      signature.isBy(keys.keyOf(from), version.digest(network));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(33).put(version).put(signature);
+    }
+  }
+
+  /** The sender will never sign this version. */
+  record Refuse(Hash contract, long number, List<Objection> objections) implements ContractMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(34).put(contract).count(number).list(objections);
+    }
+  }
+
+  /** Asks for approval of a step. The first one invites the second end to the contract. */
+  record Request(ContractTerms terms, String reference, Ask ask) implements ContractMessage {
+    @Override
+    public Hash contract() {
+      return terms.address();
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(35).put(terms).text(reference).put(ask);
+    }
+  }
+
+  /** Approves the receiver's ask. */
+  record Grant(Hash contract, long id) implements ContractMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(36).put(contract).i64(id);
+    }
+  }
+
+  /** Ends the ask of either end or, with NEEDS_APPROVAL, says that it waits for a person. */
+  record Deny(Hash contract, Side by, long id, Refusal code) implements ContractMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(37).put(contract).choice(by).i64(id).choice(code);
+    }
+  }
+}

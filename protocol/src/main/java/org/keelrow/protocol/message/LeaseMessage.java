@@ -1,0 +1,82 @@
+package org.keelrow.protocol.message;
+
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Keyring;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Release;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Along a lease's path. Every version takes one round: offer, signatures, complete. */
+public sealed interface LeaseMessage extends Message {
+  static LeaseMessage read(int tag, In in) {
+    return switch (tag) {
+      case 16 -> new Offer(in.count(), LeaseTerms.read(in), LeaseVersion.read(in), in.count());
+      case 17 -> new Signatures(LeaseTerms.read(in), SignedLease.read(in));
+      case 18 -> new Complete(LeaseTerms.read(in), SignedLease.read(in));
+      case 19 -> new Decline(Hash.read(in), in.count(), in.id(), Refusal.read(in));
+      case 20 -> new Releasing(in.count(), Release.read(in), Signature.read(in));
+      default -> throw new Malformed("unknown lease message");
+    };
+  }
+
+  /**
+   * An unsigned draft, left to right. A hub may shorten its term.
+   *
+   * @param renewAt when the first end will try to renew it; 0 for its middle
+   */
+  record Offer(long height, LeaseTerms terms, LeaseVersion draft, long renewAt)
+      implements LeaseMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(16).count(height).put(terms).put(draft).count(renewAt);
+    }
+  }
+
+  /** The signatures of the sender and everyone to its right, right to left. */
+  record Signatures(LeaseTerms terms, SignedLease signed) implements LeaseMessage {
+    @Override
+    public void precheck(Hash network, Keyring keys, int from, int to) {
+      signed.isSigned(network, keys, terms, signed.signatures().size());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(17).put(terms).put(signed);
+    }
+  }
+
+  /** All the signatures, from the first end to everyone. */
+  record Complete(LeaseTerms terms, SignedLease signed) implements LeaseMessage {
+    @Override
+    public void precheck(Hash network, Keyring keys, int from, int to) {
+      signed.isSigned(network, keys, terms, terms.parties().indexOf(to));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(18).put(terms).put(signed);
+    }
+  }
+
+  /** The party at position {@code by} will not sign the version of this rank. Goes both ways. */
+  record Decline(Hash lease, long rank, int by, Refusal code) implements LeaseMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(19).put(lease).count(rank).count(by).choice(code);
+    }
+  }
+
+  /** One end's signature on a release. The other end adds its own and submits it. */
+  record Releasing(long height, Release release, Signature signature) implements LeaseMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(20).count(height).put(release).put(signature);
+    }
+  }
+}
