@@ -1,0 +1,180 @@
+package org.keelrow.protocol.ledger;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Accounts: their money, their listings and the fixings that they publish. */
+final class Accounts {
+  private final Changes changes;
+  private final Directory directory;
+  private final Map<Integer, Status.Balance> balances = new ConcurrentHashMap<>();
+  private final Int2LongOpenHashMap inChannels = new Int2LongOpenHashMap();
+
+  Accounts(Scheme scheme, Changes changes) {
+    this.changes = changes;
+    directory = new Directory(scheme);
+  }
+
+  /** Listings, keys and fixings. It is not told of channels. */
+  Directory directory() {
+    return directory;
+  }
+
+  Status.@Nullable Balance find(int account) {
+    return balances.get(account);
+  }
+
+  Status.Balance get(int account) {
+    Status.Balance balance = find(account);
+    if (balance == null) {
+      throw Refusal.NOT_FOUND.because("no such account");
+    }
+    return balance;
+  }
+
+  Collection<Status.Balance> balances() {
+    return balances.values();
+  }
+
+  List<Status.Listing> listings() {
+    return IntStream.range(0, directory.accounts()).mapToObj(this::listing).toList();
+  }
+
+  /** An account's claim on a full lane or queue: what it has on deposit, and never zero. */
+  long weight(int account) {
+    Status.Balance balance = get(account);
+    return 1 + balance.free() + balance.bonded() + inChannels.get(account);
+  }
+
+  void countInChannels(int account, long change) {
+    inChannels.addTo(account, change);
+  }
+
+  boolean isTaken(Blob key, String name) {
+    return directory.accountWithKey(key) != null || directory.accountNamed(name) != null;
+  }
+
+  Plan register(int sender, Item.Register item) {
+    String name = item.profile().name();
+    Integer owner = directory.accountWithKey(item.key());
+    Refusal.ALREADY_DONE.unless(
+        owner == null || !owner.equals(directory.accountNamed(name)), "already registered");
+    Refusal.INVALID.unless(!isTaken(item.key(), name), "the name or the key is taken");
+    return Plan.spending(
+        item.funds(),
+        () -> {
+          credit(sender, -item.funds());
+          create(item.key(), item.profile(), item.funds());
+        });
+  }
+
+  Plan publish(int sender, Item.Publish item) {
+    Status.Listing old = listing(sender);
+    Refusal.ALREADY_DONE.unless(item.revision() > old.revision(), "not a higher revision");
+    Refusal.INVALID.unless(
+        item.profile().name().equals(old.profile().name()), "a name never changes");
+    return Plan.of(
+        () ->
+            announce(
+                sender, new Status.Listing(sender, old.key(), item.revision(), item.profile())));
+  }
+
+  Plan transfer(int sender, Item.Transfer item) {
+    long made = get(sender).transfers();
+    Refusal.ALREADY_DONE.unless(item.sequence() >= made, "that transfer has been made");
+    Refusal.INVALID.unless(get(item.to()).account() != sender, "a transfer to oneself");
+    Refusal.NOT_READY.unless(item.sequence() == made, "an earlier transfer is missing");
+    return Plan.spending(
+        item.amount(),
+        () -> {
+          add(sender, -item.amount(), 0, 0, 0, 1);
+          credit(item.to(), item.amount());
+        });
+  }
+
+  Plan postFixing(int sender, Item.PostFixing item, long height) {
+    Status.Fixing last =
+        directory.fixings().before(sender, item.index(), item.date(), Long.MAX_VALUE);
+    Refusal.ALREADY_DONE.unless(
+        last == null || item.revision() > last.revision(), "not a higher revision");
+    Status.Fixing fixing =
+        new Status.Fixing(sender, item.index(), item.date(), item.revision(), item.value(), height);
+    return Plan.of(() -> announce(fixing, fixing));
+  }
+
+  void create(Blob key, Profile profile, long funds) {
+    int account = balances.size();
+    save(new Status.Balance(account, funds, 0, 0, 0, 0));
+    announce(account, new Status.Listing(account, key, 0, profile));
+  }
+
+  void credit(int account, long cents) {
+    add(account, cents, 0, 0, 0, 0);
+  }
+
+  void burnFee(int account, long fee) {
+    add(account, -fee, 0, fee, 0, 0);
+  }
+
+  void postBond(int account, long bond) {
+    add(account, -bond, bond, 0, 0, 0);
+  }
+
+  void endBond(int account, long bond, boolean lost) {
+    add(account, lost ? 0 : bond, -bond, 0, lost ? bond : 0, 0);
+  }
+
+  /** Takes a balance, listing or fixing from an image. */
+  void restore(Status status) {
+    if (status instanceof Status.Balance balance) {
+      balances.put(balance.account(), balance);
+    } else {
+      directory.apply(new Block(0, false, List.of(), List.of(status)));
+    }
+  }
+
+  private Status.Listing listing(int account) {
+    Status.Listing listing = directory.listing(account);
+    if (listing == null) {
+      throw Refusal.NOT_FOUND.because("no such account");
+    }
+    return listing;
+  }
+
+  private void add(int account, long free, long bonded, long fees, long lost, long transfers) {
+    if ((free | bonded | fees | lost | transfers) == 0) {
+      return;
+    }
+    Status.Balance old = get(account);
+    save(
+        new Status.Balance(
+            account,
+            old.free() + free,
+            old.bonded() + bonded,
+            old.feesPaid() + fees,
+            old.bondsLost() + lost,
+            old.transfers() + transfers));
+  }
+
+  private void save(Status.Balance balance) {
+    announce(balance.account(), balance);
+  }
+
+  private void announce(Object id, Status status) {
+    restore(status);
+    changes.note(id, status);
+  }
+}

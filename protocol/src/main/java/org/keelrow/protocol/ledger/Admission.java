@@ -1,0 +1,183 @@
+package org.keelrow.protocol.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Keyring;
+import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+
+/** What may enter the queue: first the cheap tests, then the signatures. */
+final class Admission {
+  private final Network network;
+  private final Scheme scheme;
+  private final State state;
+  private final Answers answers;
+  private final TxQueue queue;
+  private final Keyring keys;
+
+  Admission(Network network, Scheme scheme, State state, Answers answers, TxQueue queue) {
+    this.network = network;
+    this.scheme = scheme;
+    this.state = state;
+    this.answers = answers;
+    this.queue = queue;
+    keys = state.accounts.directory();
+  }
+
+  /** The height is that of the next block. Any thread may call this. */
+  Checked check(Submission submission, long height) {
+    return switch (submission) {
+      case Tx tx -> check(tx, height);
+      case Answer answer -> check(answer);
+    };
+  }
+
+  /** Drops the items that are hopeless or already queued, and refuses if that is all of them. */
+  Checked.Items stillWanted(Checked.Items tx, long height) {
+    Refusal.EXPIRED.unless(height <= tx.expiry(), "the transaction has expired");
+    long funds = state.accounts.get(tx.sender()).free() - network.params().fee();
+    // A repeat is worth replicating only to keep its queued copy from expiring soon.
+    long soon = Math.min(tx.expiry(), height + network.params().window() / 3);
+    return keep(
+        tx,
+        item -> {
+          long cents = centsFor(tx.sender(), item, height);
+          Refusal.ALREADY_DONE.unless(queue.expiry(tx.sender(), item) < soon, "already queued");
+          Refusal.INSUFFICIENT_FUNDS.unless(cents <= funds, "the account cannot pay for it");
+        });
+  }
+
+  private Checked check(Tx tx, long height) {
+    Refusal.INVALID.unless(tx.items().size() <= network.params().itemsPerTx(), "too many items");
+    Refusal.INVALID.unless(tx.encode().length <= Params.MAX_TX_BYTES, "over 16 KiB");
+    Checked.Items wanted =
+        stillWanted(new Checked.Items(tx.sender(), tx.expiry(), tx.items()), height);
+    Refusal.BAD_SIGNATURE.unless(
+        tx.signature().isBy(keys.keyOf(tx.sender()), tx.digest(network.id())),
+        "not signed by its sender");
+    return keep(
+        wanted,
+        item -> Refusal.BAD_SIGNATURE.unless(isSigned(item), "a signature is missing or bad"));
+  }
+
+  private Checked check(Answer answer) {
+    Dispute dispute = answers.disputeOf(answer);
+    int sender = dispute.window().sender();
+    answers.requireUseful(dispute, new Checked.Defence(answer, sender));
+    Answer kept = answer instanceof Answer.OnLease on ? withRemovalBy(sender, on) : answer;
+    Checked.Defence defence = new Checked.Defence(kept, sender);
+    answers.requireUseful(dispute, defence);
+    Refusal.BAD_SIGNATURE.unless(isSigned(kept), "a signature is missing or bad");
+    return defence;
+  }
+
+  private long centsFor(int sender, Item item, long height) {
+    try {
+      return state.plan(sender, item, height).cents();
+    } catch (Refused refused) {
+      if (item instanceof Item.Transfer transfer && refused.code() == Refusal.NOT_READY) {
+        return transfer.amount(); // The transfers before it may be in the queue.
+      }
+      throw refused;
+    }
+  }
+
+  /** Only the removal that costs the bond is kept, so that an answer stays within its budget. */
+  private Answer withRemovalBy(int sender, Answer.OnLease answer) {
+    if (answer.removals().isEmpty()) {
+      return answer;
+    }
+    boolean closed = answer.version().version() instanceof LeaseVersion.Closed;
+    Hash digest = SignedLease.removalDigest(network.id(), answer.lease());
+    List<Signature> proof =
+        answer.removals().stream()
+            .filter(removal -> closed && removal.isBy(keys.keyOf(sender), digest))
+            .limit(1)
+            .toList();
+    return new Answer.OnLease(answer.lease(), answer.version(), proof);
+  }
+
+  private boolean isSigned(Answer answer) {
+    return switch (answer) {
+      case Answer.OnChannel on -> isByChannel(on.version(), on.version().body().channel());
+      case Answer.OnContract on ->
+          isByEnds(on.version(), state.contracts.get(on.version().body().contract()).terms());
+      case Answer.OnLease on -> isByPath(on.version(), state.leases.get(on.lease()).terms());
+    };
+  }
+
+  private boolean isSigned(Item item) {
+    return switch (item) {
+      case Item.Register register -> hasConsent(register);
+      case Item.Withdraw(var withdrawal) -> isByChannel(withdrawal, withdrawal.body().channel());
+      case Item.ClaimChannel claim ->
+          claim.version() == null || isByChannel(claim.version(), claim.channel());
+      case Item.ClaimContract claim ->
+          claim.version() == null || isByEnds(claim.version(), claim.terms());
+      case Item.ClaimLease claim ->
+          claim.version() == null || isByPath(claim.version(), claim.terms());
+      case Item.HandOff handOff ->
+          handOff.version() == null
+              || queue.hasShown(handOff.terms().address(), handOff.version())
+              || isByPath(handOff.version(), handOff.terms());
+      case Item.ReleasePot(var release) -> {
+        List<Integer> path = state.leases.get(release.body().lease()).terms().parties();
+        yield release.isValid(network.id(), keys, path.getFirst(), path.getLast());
+      }
+      case Item.Publish _, Item.Transfer _, Item.OpenChannel _, Item.Deposit _ -> true;
+      case Item.PostFixing _, Item.PayProxy _, Item.CollectPot _ -> true;
+    };
+  }
+
+  private boolean hasConsent(Item.Register item) {
+    Refusal.INVALID.unless(scheme.isSound(item.key()), "an unsound key");
+    Hash digest = Item.Register.consentDigest(network.id(), item.key(), item.profile());
+    return item.consent().isBy(scheme.verifier(item.key()), digest);
+  }
+
+  private boolean isByChannel(Cosigned<?> signed, int id) {
+    Status.Channel channel = state.channels.get(id).status();
+    return signed.isValid(network.id(), keys, channel.first(), channel.second());
+  }
+
+  private boolean isByEnds(Cosigned<?> signed, ContractTerms terms) {
+    return signed.isValid(network.id(), keys, terms.first(), terms.second());
+  }
+
+  private boolean isByPath(SignedLease signed, LeaseTerms terms) {
+    return signed.isComplete(network.id(), keys, terms);
+  }
+
+  private static Checked.Items keep(Checked.Items tx, Consumer<Item> test) {
+    List<Item> kept = new ArrayList<>();
+    Refused first = null;
+    for (Item item : tx.items()) {
+      try {
+        test.accept(item);
+        kept.add(item);
+      } catch (Refused refused) {
+        first = first == null ? refused : first;
+      }
+    }
+    if (kept.isEmpty() && first != null) {
+      throw first;
+    }
+    return new Checked.Items(tx.sender(), tx.expiry(), kept);
+  }
+}

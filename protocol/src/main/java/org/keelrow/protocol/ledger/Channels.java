@@ -1,0 +1,301 @@
+package org.keelrow.protocol.ledger;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.MerkleTree;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.Withdrawal;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Channels: deposits, withdrawals, claims, and payment once they are closed. */
+final class Channels {
+  /** A channel, and the highest version shown unless that is version 0. */
+  record Held(Status.Channel status, @Nullable Cosigned<ChannelVersion> signed)
+      implements Writable {
+    static Held read(In in) {
+      return new Held(
+          Image.status(in, Status.Channel.class),
+          in.maybe(i -> Cosigned.read(i, ChannelVersion::read)));
+    }
+
+    ChannelVersion shown() {
+      return signed == null ? ChannelVersion.initial(status.id()) : signed.body();
+    }
+
+    /** Refuses unless the proxy is in the version at which the channel closed. */
+    void requireProxy(Item.Proven proven) {
+      Refusal.WRONG_STATE.unless(status.closed(), "the channel is not closed");
+      Refusal.INVALID.unless(
+          MerkleTree.proves(shown().root(), proven.proxy().leaf(), proven.siblings()),
+          "the proxy is not in the version that stood");
+    }
+
+    @Override
+    public void write(Out out) {
+      out.put(status).maybe(signed);
+    }
+  }
+
+  private record Opening(int first, int second, long nonce) {}
+
+  private final Accounts accounts;
+  private final Disputes disputes;
+  private final Changes changes;
+  private final Map<Integer, Held> byId = new ConcurrentHashMap<>();
+  private final Set<Opening> opened = ConcurrentHashMap.newKeySet();
+
+  Channels(Accounts accounts, Disputes disputes, Changes changes) {
+    this.accounts = accounts;
+    this.disputes = disputes;
+    this.changes = changes;
+  }
+
+  @Nullable Held find(int id) {
+    return byId.get(id);
+  }
+
+  Held get(int id) {
+    Held held = find(id);
+    if (held == null) {
+      throw Refusal.NOT_FOUND.because("no such channel");
+    }
+    return held;
+  }
+
+  /** The channel, which the sender must be a party of. */
+  Held own(int sender, int id) {
+    Held held = get(id);
+    Refusal.INVALID.unless(
+        held.status.first() == sender || held.status.second() == sender,
+        "the sender is not a party of the channel");
+    return held;
+  }
+
+  /** In order of id. */
+  List<Held> all() {
+    return IntStream.range(0, byId.size()).mapToObj(this::get).toList();
+  }
+
+  Plan open(int sender, Item.OpenChannel item) {
+    Refusal.INVALID.unless(accounts.get(item.peer()).account() != sender, "a channel to oneself");
+    Refusal.ALREADY_DONE.unless(
+        !opened.contains(new Opening(sender, item.peer(), item.nonce())), "already opened");
+    return Plan.spending(
+        item.deposit(),
+        () -> {
+          accounts.credit(sender, -item.deposit());
+          create(sender, item.peer(), item.nonce(), new Amounts(item.deposit(), 0));
+        });
+  }
+
+  Plan deposit(int sender, Item.Deposit item) {
+    Held held = own(sender, item.channel());
+    Side side = held.status.sideOf(sender);
+    long more = item.total() - held.status.deposited().of(side);
+    Refusal.ALREADY_DONE.unless(more > 0, "that much has been deposited");
+    Refusal.WRONG_STATE.unless(!held.status.closed(), "the channel is closed");
+    return Plan.spending(
+        more,
+        () -> {
+          accounts.credit(sender, -more);
+          Edit edit = new Edit(held);
+          edit.deposited = edit.deposited.plus(Amounts.seenBy(side, more, 0));
+          edit.holds += more;
+          edit.save();
+        });
+  }
+
+  Plan withdraw(int sender, Withdrawal item, long height) {
+    Held held = own(sender, item.channel());
+    Status.Channel channel = held.status;
+    long more = item.total() - channel.withdrawn().of(item.side());
+    Refusal.ALREADY_DONE.unless(more > 0, "that much has been withdrawn");
+    Refusal.EXPIRED.unless(height <= item.expiry(), "the withdrawal has expired");
+    Refusal.DISPUTED.unless(channel.isUsable(), "the channel has been claimed");
+    Refusal.INSUFFICIENT_FUNDS.unless(more <= channel.holds(), "the channel holds less");
+    return Plan.of(
+        () -> {
+          accounts.credit(item.side() == Side.FIRST ? channel.first() : channel.second(), more);
+          Edit edit = new Edit(held);
+          edit.withdrawn = edit.withdrawn.plus(Amounts.seenBy(item.side(), more, 0));
+          edit.holds -= more;
+          edit.floor = Math.max(edit.floor, item.floor());
+          edit.save();
+        });
+  }
+
+  Plan claim(int sender, Item.ClaimChannel item, long height) {
+    Held held = own(sender, item.channel());
+    Cosigned<ChannelVersion> version = item.version();
+    long number = version == null ? 0 : version.body().number();
+    Refusal.INVALID.unless(
+        version == null || (number > 0 && version.body().channel() == item.channel()),
+        "not a version of this channel");
+    (number > held.status.shown() ? Refusal.DISPUTED : Refusal.ALREADY_DONE)
+        .unless(held.status.isUsable(), "the channel has been claimed");
+    Refusal.EXPIRED.unless(number >= held.status.floor(), "a withdrawal has retired that version");
+    return disputes.opening(
+        new Disputes.Claim(
+            Dispute.keyOf(item.channel()), Dispute.Kind.CHANNEL, number, AnswerSizes.CHANNEL),
+        sender,
+        height,
+        window -> {
+          Edit edit = new Edit(held);
+          edit.window = window;
+          edit.signed = version;
+          edit.save();
+        });
+  }
+
+  void create(int first, int second, long nonce, Amounts deposits) {
+    int id = byId.size();
+    Amounts none = Amounts.NONE;
+    save(
+        new Held(
+            new Status.Channel(
+                id,
+                first,
+                second,
+                nonce,
+                deposits,
+                none,
+                deposits.total(),
+                0,
+                null,
+                false,
+                0,
+                none),
+            null));
+  }
+
+  void show(Cosigned<ChannelVersion> version) {
+    Edit edit = new Edit(get(version.body().channel()));
+    edit.signed = version;
+    edit.save();
+  }
+
+  /** Ends the claim's window, and pays each side its free balance by the version that stands. */
+  void close(int id) {
+    Held held = get(id);
+    disputes.end(Dispute.keyOf(id), false);
+    Edit edit = new Edit(held);
+    edit.window = null;
+    edit.closed = true;
+    edit.pay(held.shown().free(edit.deposited, edit.withdrawn));
+    edit.save();
+  }
+
+  /** Pays the sides of a closed channel as far as it holds, and owes them the rest. */
+  void pay(int id, Amounts due) {
+    Edit edit = new Edit(get(id));
+    edit.pay(due);
+    edit.save();
+  }
+
+  void drawPot(int id, long total) {
+    Edit edit = new Edit(get(id));
+    edit.holds -= total;
+    edit.save();
+  }
+
+  void returnPot(int id, long total) {
+    Edit edit = new Edit(get(id));
+    edit.holds += total;
+    edit.pay(Amounts.NONE);
+    edit.save();
+  }
+
+  void restore(Held held) {
+    Status.Channel channel = held.status;
+    Held old = byId.put(channel.id(), held);
+    if (old == null) {
+      opened.add(new Opening(channel.first(), channel.second(), channel.nonce()));
+    }
+    for (int account : channel.accounts()) {
+      long before = old == null ? 0 : onDeposit(old.status, account);
+      accounts.countInChannels(account, onDeposit(channel, account) - before);
+    }
+  }
+
+  /** Capped by what the channel holds, so that money passed through it gives no lasting weight. */
+  private static long onDeposit(Status.Channel channel, int account) {
+    long net = channel.deposited().minus(channel.withdrawn()).of(channel.sideOf(account));
+    return Math.clamp(net, 0, channel.holds());
+  }
+
+  private void save(Held held) {
+    restore(held);
+    changes.note(held.status.id(), held.status);
+  }
+
+  /** The next state of a channel. */
+  private final class Edit {
+    private final Status.Channel old;
+    private Amounts deposited;
+    private Amounts withdrawn;
+    private long holds;
+    private long floor;
+    private Status.@Nullable Window window;
+    private boolean closed;
+    private Amounts owed;
+    private @Nullable Cosigned<ChannelVersion> signed;
+
+    Edit(Held held) {
+      old = held.status;
+      deposited = old.deposited();
+      withdrawn = old.withdrawn();
+      holds = old.holds();
+      floor = old.floor();
+      window = old.window();
+      closed = old.closed();
+      owed = old.owed();
+      signed = held.signed;
+    }
+
+    void pay(Amounts due) {
+      owed =
+          new Amounts(
+              payOut(old.first(), owed.first() + Math.max(0, due.first())),
+              payOut(old.second(), owed.second() + Math.max(0, due.second())));
+    }
+
+    /** Returns what stays owed. Two parties can sign any sum, so it is kept within range. */
+    private long payOut(int account, long due) {
+      long paid = Math.min(due, holds);
+      holds -= paid;
+      accounts.credit(account, paid);
+      return Math.min(due - paid, In.MAX_CENTS);
+    }
+
+    void save() {
+      long shown = signed == null ? 0 : signed.body().number();
+      Status.Channel status =
+          new Status.Channel(
+              old.id(),
+              old.first(),
+              old.second(),
+              old.nonce(),
+              deposited,
+              withdrawn,
+              holds,
+              floor,
+              window,
+              closed,
+              shown,
+              owed);
+      Channels.this.save(new Held(status, signed));
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.keelrow.protocol.ledger;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * An open window, with what the ledger knows of it beyond its object's status.
+ *
+ * @param key the lease's or contract's address, or {@link #keyOf} the channel
+ * @param claimed the channel or contract version that the claim showed
+ * @param answerBytes its largest possible answer, for which its end block keeps room
+ * @param forfeit whether an answer has proved that the sender revoked what it showed
+ * @param line where its next answer waits
+ * @param best the best answer that waits for a block
+ */
+record Dispute(
+    Hash key,
+    Kind kind,
+    Status.Window window,
+    long claimed,
+    int answerBytes,
+    boolean forfeit,
+    Line line,
+    @Nullable Answer best)
+    implements Writable {
+
+  enum Kind {
+    CHANNEL,
+    CONTRACT,
+    LEASE_CLAIM,
+    HAND_OFF,
+    BARE_HAND_OFF;
+
+    boolean isHandOff() {
+      return this == HAND_OFF || this == BARE_HAND_OFF;
+    }
+  }
+
+  enum Line {
+    /** The first answer in its window. */
+    FIRST,
+    /** The signatures for a bare hand-off. */
+    PROOF,
+    /** Answers are free and a cheat can make any number, so only the first has priority. */
+    FURTHER
+  }
+
+  static Dispute read(In in) {
+    return new Dispute(
+        Hash.read(in),
+        in.choice(Kind.values()),
+        new Status.Window(in.id(), in.count(), in.count()),
+        in.count(),
+        in.id(),
+        in.flag(),
+        in.choice(Line.values()),
+        in.maybe(Answer::read));
+  }
+
+  /** A key that no address equals. */
+  static Hash keyOf(int channel) {
+    return new Hash(0, 0, 0, channel);
+  }
+
+  static int channelOf(Hash key) {
+    return (int) key.w3();
+  }
+
+  Dispute withAnswer(Line next, @Nullable Answer answer) {
+    return new Dispute(key, kind, window, claimed, answerBytes, forfeit, next, answer);
+  }
+
+  Dispute forfeited() {
+    return new Dispute(key, kind, window, claimed, answerBytes, true, line, best);
+  }
+
+  @Override
+  public void write(Out out) {
+    out.put(key).choice(kind).put(window).count(claimed).count(answerBytes).flag(forfeit);
+    out.choice(line).maybe(best);
+  }
+}

@@ -1,0 +1,136 @@
+package org.keelrow.protocol.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+
+/** The open windows: their bonds, their share of the budget, and their waiting answers. */
+final class Disputes {
+  /** What a window is opened on. The fields are those of {@link Dispute}. */
+  record Claim(Hash key, Dispute.Kind kind, long shown, int answerBytes) {}
+
+  private static final Comparator<Dispute> ENDING_FIRST =
+      Comparator.<Dispute>comparingLong(dispute -> dispute.window().end())
+          .thenComparing(Dispute::key);
+
+  private final long bond;
+  private final Accounts accounts;
+  private final WindowBudget budget;
+  private final Map<Hash, Dispute> open = new ConcurrentHashMap<>();
+
+  /** May still list a window that has ended early or been replaced. */
+  private final Map<Long, List<Hash>> byEnd = new HashMap<>();
+
+  private final Map<Dispute.Line, NavigableSet<Dispute>> lines = new EnumMap<>(Dispute.Line.class);
+
+  Disputes(long bond, Accounts accounts, WindowBudget budget) {
+    this.bond = bond;
+    this.accounts = accounts;
+    this.budget = budget;
+  }
+
+  @Nullable Dispute find(Hash key) {
+    return open.get(key);
+  }
+
+  Collection<Dispute> all() {
+    return open.values();
+  }
+
+  /** A plan to post a bond and open a window, in place of any that is open on the same object. */
+  Plan opening(Claim claim, int sender, long height, Consumer<Status.Window> effect) {
+    return new Plan(
+        bond,
+        claim.answerBytes,
+        claim.kind == Dispute.Kind.BARE_HAND_OFF,
+        end -> {
+          Dispute replaced = find(claim.key);
+          if (replaced != null) {
+            end(claim.key, false);
+          }
+          Status.Window window = new Status.Window(sender, height, end);
+          accounts.postBond(sender, bond);
+          restore(
+              new Dispute(
+                  claim.key,
+                  claim.kind,
+                  window,
+                  claim.shown,
+                  claim.answerBytes,
+                  false,
+                  Dispute.Line.FIRST,
+                  replaced == null ? null : replaced.best()));
+          effect.accept(window);
+        });
+  }
+
+  /** Ends a window. The bond goes back unless it is forfeit or a bare hand-off has lapsed. */
+  void end(Hash key, boolean lapsed) {
+    Dispute dispute = requireNonNull(open.remove(key));
+    leaveLine(dispute);
+    budget.release(dispute.window().end(), dispute.answerBytes());
+    accounts.endBond(dispute.window().sender(), bond, lapsed || dispute.forfeit());
+  }
+
+  /** Replaces the record of a window that stays open. */
+  void update(Dispute dispute) {
+    Dispute old = open.put(dispute.key(), dispute);
+    if (old != null) {
+      leaveLine(old);
+    }
+    if (dispute.best() != null) {
+      line(dispute.line()).add(dispute);
+    }
+  }
+
+  /** Of the disputes with an answer waiting in a line, the one whose window ends first. */
+  @Nullable Dispute next(Dispute.Line line) {
+    return line(line).isEmpty() ? null : line(line).first();
+  }
+
+  int waiting(Dispute.Line line) {
+    return line(line).size();
+  }
+
+  /** In order of key, so that a replica that started from an image agrees. Call it once a block. */
+  List<Dispute> endingAt(long height) {
+    NavigableSet<Dispute> ending = new TreeSet<>(ENDING_FIRST);
+    for (Hash key : byEnd.getOrDefault(height, List.of())) {
+      Dispute dispute = find(key);
+      if (dispute != null && dispute.window().end() == height) {
+        ending.add(dispute);
+      }
+    }
+    byEnd.remove(height);
+    return List.copyOf(ending);
+  }
+
+  void restore(Dispute dispute) {
+    update(dispute);
+    byEnd.computeIfAbsent(dispute.window().end(), _ -> new ArrayList<>()).add(dispute.key());
+    budget.book(dispute.window().end(), dispute.answerBytes());
+  }
+
+  private void leaveLine(Dispute dispute) {
+    if (dispute.best() != null) {
+      line(dispute.line()).remove(dispute);
+    }
+  }
+
+  private NavigableSet<Dispute> line(Dispute.Line line) {
+    return lines.computeIfAbsent(line, _ -> new TreeSet<>(ENDING_FIRST));
+  }
+}

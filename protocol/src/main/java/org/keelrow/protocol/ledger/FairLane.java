@@ -1,0 +1,162 @@
+package org.keelrow.protocol.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's transactions, shared among their senders by weight.
+ *
+ * <p>In each block a sender's next turn is at (places used + offset) / weight, and the lowest goes
+ * first. The offset lies between 0 and 1 and moves evenly from block to block, so a sender owed a
+ * fraction of a place gets one in that fraction of blocks, and nothing is carried between blocks.
+ */
+final class FairLane {
+  /** By deadline, a sender can take up to this many times its share of a block. */
+  private static final int URGENT_SHARES = 4;
+
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  /**
+   * What became of a transaction that had its turn.
+   *
+   * @param charge the places that count against its sender; 0 if it took none
+   * @param rest the items that wait for the budget of a later block
+   */
+  record Outcome(double charge, @Nullable Waiting rest) {}
+
+  /** A sender's transactions that draw on one budget, and so wait for it together. */
+  private record Line(int sender, boolean needsNoOrdinaryWindow) {}
+
+  private record Turn(double at, double used, Waiting head) {}
+
+  private final boolean byDeadline;
+  private final int blockCap;
+  private final IntToLongFunction weights;
+  private final Map<Integer, Map<Boolean, NavigableSet<Waiting>>> senders = new TreeMap<>();
+  private int size;
+
+  FairLane(boolean byDeadline, int blockCap, IntToLongFunction weights) {
+    this.byDeadline = byDeadline;
+    this.blockCap = blockCap;
+    this.weights = weights;
+  }
+
+  int size() {
+    return size;
+  }
+
+  Stream<Waiting> all() {
+    return senders.keySet().stream().flatMap(this::linesOf).flatMap(Set::stream);
+  }
+
+  void add(Waiting tx) {
+    senders
+        .computeIfAbsent(tx.sender(), _ -> new TreeMap<>())
+        .computeIfAbsent(tx.needsNoOrdinaryWindow(), _ -> new TreeSet<>(Waiting.DUE_FIRST))
+        .add(tx);
+    size++;
+  }
+
+  /** Removes the sender's least urgent transaction, if it has any here. */
+  @Nullable Waiting removeLast(int sender) {
+    Waiting last = linesOf(sender).map(NavigableSet::last).max(Waiting.DUE_FIRST).orElse(null);
+    if (last != null) {
+      remove(last);
+    }
+    return last;
+  }
+
+  Round round(long height) {
+    return new Round(height);
+  }
+
+  private Stream<NavigableSet<Waiting>> linesOf(int sender) {
+    return senders.getOrDefault(sender, Map.of()).values().stream();
+  }
+
+  private void remove(Waiting tx) {
+    Map<Boolean, NavigableSet<Waiting>> lines = requireNonNull(senders.get(tx.sender()));
+    requireNonNull(lines.get(tx.needsNoOrdinaryWindow())).remove(tx);
+    lines.values().removeIf(Set::isEmpty);
+    if (lines.isEmpty()) {
+      senders.remove(tx.sender());
+    }
+    size--;
+  }
+
+  private static Line lineOf(Waiting tx) {
+    return new Line(tx.sender(), tx.needsNoOrdinaryWindow());
+  }
+
+  /** The order of the lane within one block. It visits each waiting sender once to begin. */
+  final class Round {
+    private final Comparator<Turn> byHead = Comparator.comparing(Turn::head, Waiting.DUE_FIRST);
+    private final NavigableSet<Turn> fair =
+        new TreeSet<>(Comparator.comparingDouble(Turn::at).thenComparing(byHead));
+    private final NavigableSet<Turn> urgent = new TreeSet<>(byHead);
+    private final Set<Line> outOfBudget = new HashSet<>();
+    private final double urgentUpTo;
+    private boolean urgentIsNext;
+
+    private Round(long height) {
+      long weight = senders.keySet().stream().mapToLong(weights::applyAsLong).sum();
+      urgentUpTo = byDeadline ? (double) URGENT_SHARES * blockCap / (double) weight : -1;
+      urgentIsNext = height % 2 == 0;
+      for (int sender : senders.keySet()) {
+        long phase = HashCommon.murmurHash3((long) sender) + height * GOLDEN_RATIO;
+        line(sender, (double) (phase >>> 11) * 0x1p-53);
+      }
+    }
+
+    /**
+     * Gives turns until a transaction takes a place, and says whether one did. Among hand-offs
+     * every other place goes to the earliest deadline, so false deadlines cannot starve anyone.
+     */
+    boolean fillPlace(Function<Waiting, Outcome> run) {
+      while (!fair.isEmpty()) {
+        Turn turn = urgentIsNext && !urgent.isEmpty() ? urgent.first() : fair.first();
+        fair.remove(turn);
+        urgent.remove(turn);
+        remove(turn.head);
+        Outcome outcome = run.apply(turn.head);
+        if (outcome.rest != null) {
+          add(outcome.rest);
+          outOfBudget.add(lineOf(outcome.rest));
+        }
+        line(turn.head.sender(), turn.used + outcome.charge);
+        if (outcome.charge > 0) {
+          urgentIsNext = !urgentIsNext;
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void line(int sender, double used) {
+      linesOf(sender)
+          .map(NavigableSet::first)
+          .filter(head -> !outOfBudget.contains(lineOf(head)))
+          .min(Waiting.DUE_FIRST)
+          .map(head -> new Turn(used / (double) weights.applyAsLong(sender), used, head))
+          .ifPresent(
+              turn -> {
+                fair.add(turn);
+                if (turn.at <= urgentUpTo) {
+                  urgent.add(turn);
+                }
+              });
+    }
+  }
+}

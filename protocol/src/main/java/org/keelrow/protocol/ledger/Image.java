@@ -1,0 +1,133 @@
+package org.keelrow.protocol.ledger;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * The ledger's whole state at one moment. Taking one copies only references; writing it may run on
+ * any thread while blocks go on. Replicas in the same state write the same bytes.
+ */
+public final class Image {
+  public static final int FORMAT = 1;
+
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** The tag of a record. Only ever appended to. */
+  private enum Part {
+    HEAD,
+    ACCOUNT,
+    CHANNEL,
+    LEASE,
+    CONTRACT,
+    DISPUTE,
+    TRANSACTION,
+    BACKLOG,
+    END
+  }
+
+  private final Writable head;
+  private final List<Status> accounts = new ArrayList<>();
+  private final List<Channels.Held> channels;
+  private final List<Leases.Held> leases;
+  private final List<Contracts.Held> contracts;
+  private final List<Dispute> disputes;
+  private final List<TxQueue.Stored> transactions;
+  private final List<TxQueue.Backlog> backlogs;
+
+  Image(Hash network, long height, State state, TxQueue queue) {
+    long arrivals = queue.arrivals();
+    head = out -> out.put(network).count(height).count(arrivals);
+    for (Status.Listing listing : state.accounts.listings()) {
+      accounts.add(listing);
+      accounts.add(state.accounts.get(listing.account()));
+    }
+    accounts.addAll(state.accounts.directory().fixings().all());
+    channels = state.channels.all();
+    leases = new ArrayList<>(state.leases.table().all());
+    contracts = new ArrayList<>(state.contracts.table().all());
+    disputes = new ArrayList<>(state.disputes.all());
+    transactions = queue.stored();
+    backlogs = queue.backlogs();
+  }
+
+  /** Gives the image in chunks of about 1 MiB at most. The caller keeps their boundaries. */
+  public void write(Consumer<byte[]> chunks) {
+    write(chunks, Part.HEAD, List.of(head));
+    write(chunks, Part.ACCOUNT, accounts);
+    write(chunks, Part.CHANNEL, channels);
+    write(chunks, Part.LEASE, sorted(leases, held -> held.status().address()));
+    write(chunks, Part.CONTRACT, sorted(contracts, held -> held.status().address()));
+    write(chunks, Part.DISPUTE, sorted(disputes, Dispute::key));
+    write(chunks, Part.TRANSACTION, transactions);
+    write(chunks, Part.BACKLOG, backlogs);
+    chunks.accept(chunk(Part.END).toBytes());
+  }
+
+  /** Fills an empty state and queue, and returns the height. */
+  static long read(Iterator<byte[]> chunks, Hash network, State state, TxQueue queue) {
+    In head = next(chunks);
+    Malformed.unless(head.choice(Part.values()) == Part.HEAD, "not the start of a ledger image");
+    Malformed.unless(Hash.read(head).equals(network), "an image of another network's ledger");
+    long height = head.count();
+    queue.restoreArrivals(head.count());
+    while (true) {
+      In in = next(chunks);
+      Part part = in.choice(Part.values());
+      if (part == Part.END) {
+        return height;
+      }
+      while (!in.isDone()) {
+        switch (part) {
+          case ACCOUNT -> state.accounts.restore(Status.read(in));
+          case CHANNEL -> state.channels.restore(Channels.Held.read(in));
+          case LEASE -> state.leases.restore(Leases.Held.read(in));
+          case CONTRACT -> state.contracts.restore(Contracts.Held.read(in));
+          case DISPUTE -> state.disputes.restore(Dispute.read(in));
+          case TRANSACTION -> queue.restore(TxQueue.Stored.read(in));
+          case BACKLOG -> queue.restore(TxQueue.Backlog.read(in));
+          case HEAD, END -> throw new Malformed("a ledger image has one head");
+        }
+      }
+    }
+  }
+
+  static <S extends Status> S status(In in, Class<S> kind) {
+    Status status = Status.read(in);
+    Malformed.unless(kind.isInstance(status), "a status of the wrong kind");
+    return kind.cast(status);
+  }
+
+  private static In next(Iterator<byte[]> chunks) {
+    Malformed.unless(chunks.hasNext(), "the ledger image is cut short");
+    return new In(chunks.next()).format(FORMAT);
+  }
+
+  private static <T> List<T> sorted(List<T> values, Function<T, Hash> key) {
+    return values.stream().sorted(Comparator.comparing(key)).toList();
+  }
+
+  private static Out chunk(Part part) {
+    return new Out().u8(FORMAT).choice(part);
+  }
+
+  private static void write(Consumer<byte[]> chunks, Part part, List<? extends Writable> records) {
+    Iterator<? extends Writable> rest = records.iterator();
+    while (rest.hasNext()) {
+      Out out = chunk(part);
+      while (rest.hasNext() && out.size() < CHUNK_BYTES) {
+        out.put(rest.next());
+      }
+      chunks.accept(out.toBytes());
+    }
+  }
+}

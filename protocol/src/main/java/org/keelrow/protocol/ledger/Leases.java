@@ -1,0 +1,284 @@
+package org.keelrow.protocol.ledger;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Leases: claims, hand-offs and the write-once verdict. */
+final class Leases {
+  /**
+   * A lease that someone has brought to the ledger.
+   *
+   * @param proof the highest version shown, signed; encoded, because that halves its memory
+   */
+  record Held(LeaseTerms terms, Status.Lease status, Blob proof) implements Writable {
+    static Held read(In in) {
+      return new Held(
+          LeaseTerms.read(in),
+          Image.status(in, Status.Lease.class),
+          Blob.read(in, AnswerSizes.LARGEST));
+    }
+
+    @Nullable SignedLease signed() {
+      return proof.size() == 0 ? null : In.decode(proof.bytes(), SignedLease::read);
+    }
+
+    long inPot() {
+      return status.pot() != null && status.potPaid() == null ? terms.total() : 0;
+    }
+
+    @Override
+    public void write(Out out) {
+      out.put(terms).put(status).put(proof);
+    }
+  }
+
+  private final Params params;
+  private final Accounts accounts;
+  private final Channels channels;
+  private final Disputes disputes;
+  private final Changes changes;
+  private final Table<Held> table = new Table<>(Held::status);
+
+  Leases(Params params, Accounts accounts, Channels channels, Disputes disputes, Changes changes) {
+    this.params = params;
+    this.accounts = accounts;
+    this.channels = channels;
+    this.disputes = disputes;
+    this.changes = changes;
+  }
+
+  Table<Held> table() {
+    return table;
+  }
+
+  @Nullable Held find(Hash address) {
+    return table.find(address);
+  }
+
+  Held get(Hash address) {
+    Held held = find(address);
+    if (held == null) {
+      throw Refusal.NOT_FOUND.because("the lease is not on the ledger");
+    }
+    return held;
+  }
+
+  Plan claim(int sender, Item.ClaimLease item, long height) {
+    LeaseTerms terms = item.terms();
+    Refusal.INVALID.unless(terms.parties().contains(sender), "the sender is not on the path");
+    Held held = undecided(terms);
+    Status.Lease lease = held.status;
+    SignedLease signed = item.version();
+    if (signed == null) {
+      Refusal.ALREADY_DONE.unless(
+          lease.shown() == null && lease.window() == null, "the lease has been claimed");
+      Refusal.NOT_READY.unless(height > terms.armBy(), "arm-by has not passed");
+    } else {
+      Refusal.ALREADY_DONE.unless(
+          signed.version().rank() > lease.shownRank(), "the ledger holds as high a version");
+      if (lease.window() != null || signed.version() instanceof LeaseVersion.Closed) {
+        return Plan.of(() -> show(held, signed));
+      }
+    }
+    return disputes.opening(
+        claimOn(held, Dispute.Kind.LEASE_CLAIM),
+        sender,
+        height,
+        window -> {
+          Edit edit = new Edit(held);
+          edit.raiseTo(signed);
+          edit.window = window;
+          edit.save();
+        });
+  }
+
+  Plan handOff(int sender, Item.HandOff item, long height) {
+    LeaseTerms terms = item.terms();
+    int hop = item.hop();
+    Refusal.INVALID.unless(hop < terms.channels().size(), "no such hop");
+    Channels.Held channel = channels.own(sender, terms.channels().get(hop));
+    Refusal.INVALID.unless(
+        carries(channel.status(), terms, hop), "the channel does not join that hop's parties");
+    Held held = undecided(terms);
+    Refusal.ALREADY_DONE.unless(held.status.pot() == null, "the lease has been handed off");
+    LeaseVersion version = item.version() == null ? held.status.shown() : item.version().version();
+    requireGrounds(item, held.status.address(), version, channel, height);
+    Refusal.INSUFFICIENT_FUNDS.unless(
+        channel.status().holds() >= terms.total(), "the channel holds less than the lease's total");
+    return disputes.opening(
+        claimOn(held, version == null ? Dispute.Kind.BARE_HAND_OFF : Dispute.Kind.HAND_OFF),
+        sender,
+        height,
+        window -> {
+          channels.drawPot(channel.status().id(), terms.total());
+          Edit edit = new Edit(held);
+          edit.raiseTo(item.version());
+          edit.pot = new Status.Pot(hop, height);
+          edit.window = window;
+          edit.save();
+        });
+  }
+
+  /** Whether this is the channel that the terms name for a hop, between that hop's parties. */
+  static boolean carries(Status.Channel channel, LeaseTerms terms, int hop) {
+    return terms.channels().get(hop) == channel.id()
+        && channel.joins(terms.parties().get(hop), terms.parties().get(hop + 1));
+  }
+
+  /** Takes a higher version. CLOSED gives the verdict at once. */
+  void show(Held held, SignedLease signed) {
+    Edit edit = new Edit(held);
+    edit.raiseTo(signed);
+    if (signed.version() instanceof LeaseVersion.Closed closed) {
+      edit.verdict = closed.verdict();
+      edit.returnPot();
+      edit.endWindow(false);
+    }
+    edit.save();
+  }
+
+  /** Ends a lease's window. */
+  void decide(Dispute dispute) {
+    Held held = get(dispute.key());
+    Edit edit = new Edit(held);
+    Status.Pot pot = edit.pot;
+    if (pot != null
+        && edit.shown instanceof LeaseVersion.Active active
+        && (dispute.kind() != Dispute.Kind.BARE_HAND_OFF || active.deadline() >= pot.height())) {
+      edit.verdict =
+          active.handedOff(pot.hop(), pot.height(), held.terms.total(), params.blockMs());
+      edit.endWindow(false);
+    } else {
+      edit.verdict = edit.shown == null ? new Verdict.Voided() : null;
+      edit.returnPot();
+      edit.endWindow(pot != null);
+    }
+    edit.save();
+  }
+
+  void markProxyPaid(Held held, int hop) {
+    Edit edit = new Edit(held);
+    edit.paidHops |= 1 << hop;
+    edit.save();
+  }
+
+  void markPotPaid(Held held, Amounts split) {
+    Edit edit = new Edit(held);
+    edit.potPaid = split;
+    edit.save();
+  }
+
+  void restore(Held held) {
+    table.put(held.status.address(), held);
+  }
+
+  /** From a closed channel a hand-off needs its proxy, and from an open one it must be in time. */
+  private static void requireGrounds(
+      Item.HandOff item,
+      Hash lease,
+      @Nullable LeaseVersion version,
+      Channels.Held channel,
+      long height) {
+    Refusal.INVALID.unless(
+        !(version instanceof LeaseVersion.Closed), "a hand-off shows an ACTIVE version");
+    Item.Proven proven = item.proxy();
+    if (proven != null) {
+      channel.requireProxy(proven);
+      Refusal.INVALID.unless(proven.proxy().lease().equals(lease), "another lease's proxy");
+      Refusal.WRONG_STATE.unless(version != null, "no bare hand-off from a closed channel");
+      return;
+    }
+    Refusal.WRONG_STATE.unless(!channel.status().closed(), "the channel is closed: show the proxy");
+    if (version instanceof LeaseVersion.Active active) {
+      Refusal.EXPIRED.unless(height <= active.deadline(), "the deadline has passed");
+    } else {
+      Refusal.NOT_READY.unless(height > item.terms().armBy(), "arm-by has not passed");
+    }
+  }
+
+  /** The lease with these terms, blank if it is new to the ledger. It must have no verdict. */
+  private Held undecided(LeaseTerms terms) {
+    Hash address = terms.address();
+    Held held = find(address);
+    if (held == null) {
+      terms.parties().forEach(accounts::get);
+      return new Held(
+          terms,
+          new Status.Lease(address, terms.parties(), null, null, null, null, null, 0),
+          Blob.EMPTY);
+    }
+    Refusal.ALREADY_DONE.unless(held.status.verdict() == null, "the lease has its verdict");
+    return held;
+  }
+
+  private static Disputes.Claim claimOn(Held held, Dispute.Kind kind) {
+    return new Disputes.Claim(held.status.address(), kind, 0, AnswerSizes.lease(held.terms.hubs()));
+  }
+
+  /** The next state of a lease. */
+  private final class Edit {
+    private final LeaseTerms terms;
+    private final Hash address;
+    private Blob proof;
+    private @Nullable LeaseVersion shown;
+    private Status.@Nullable Window window;
+    private Status.@Nullable Pot pot;
+    private @Nullable Verdict verdict;
+    private @Nullable Amounts potPaid;
+    private int paidHops;
+
+    Edit(Held held) {
+      terms = held.terms;
+      address = held.status.address();
+      proof = held.proof;
+      shown = held.status.shown();
+      window = held.status.window();
+      pot = held.status.pot();
+      verdict = held.status.verdict();
+      potPaid = held.status.potPaid();
+      paidHops = held.status.paidHops();
+    }
+
+    void raiseTo(@Nullable SignedLease signed) {
+      if (signed != null && (shown == null || signed.version().rank() > shown.rank())) {
+        shown = signed.version();
+        proof = new Blob(signed.encode());
+      }
+    }
+
+    void returnPot() {
+      if (pot != null) {
+        channels.returnPot(terms.channels().get(pot.hop()), terms.total());
+        pot = null;
+      }
+    }
+
+    void endWindow(boolean lapsed) {
+      if (window != null) {
+        disputes.end(address, lapsed);
+        window = null;
+      }
+    }
+
+    void save() {
+      Status.Lease status =
+          new Status.Lease(
+              address, terms.parties(), shown, window, pot, verdict, potPaid, paidHops);
+      restore(new Held(terms, status, proof));
+      changes.note(address, status);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package org.keelrow.protocol.ledger;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.rules.RuleBook;
+
+/**
+ * The ledger as a deterministic state machine: replicas that make the same calls to {@link #offer}
+ * and {@link #nextBlock} hold the same state.
+ *
+ * <p>{@link #check}, {@link #height} and the look-ups of one object may run on any thread at any
+ * time, and may see a block that is still being made. All other calls need one thread at a time.
+ */
+public final class Ledger {
+  private final Network network;
+  private final State state;
+  private final Answers answers;
+  private final TxQueue queue;
+  private final Admission admission;
+  private volatile long height;
+
+  /** The ledger at height 0. A genesis that breaks the ledger's rules is {@link Malformed}. */
+  public Ledger(Genesis genesis, Scheme scheme, RuleBook rules) {
+    this(genesis.network(), scheme, rules);
+    state.start(genesis);
+  }
+
+  private Ledger(Network network, Scheme scheme, RuleBook rules) {
+    this.network = network;
+    state = new State(network.params(), scheme, rules);
+    answers = new Answers(state);
+    queue = new TxQueue(network.params(), state.accounts::weight);
+    admission = new Admission(network, scheme, state, answers, queue);
+  }
+
+  /** Reads the chunks that {@link Image#write} gave, in order. */
+  public static Ledger read(
+      Genesis genesis, Scheme scheme, RuleBook rules, Iterator<byte[]> chunks) {
+    Ledger ledger = new Ledger(genesis.network(), scheme, rules);
+    ledger.height = Image.read(chunks, ledger.network.id(), ledger.state, ledger.queue);
+    return ledger;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  /** The height of the last block. */
+  public long height() {
+    return height;
+  }
+
+  /**
+   * Checks a submission's size and signatures, once, at the replica that received it. Items that
+   * are already queued or cannot succeed are dropped before any signature is checked.
+   *
+   * @return what is left, to be replicated and given to {@link #offer}
+   * @throws Refused if nothing is left, for the first item's reason
+   */
+  public Checked check(Submission submission) {
+    return admission.check(submission, height + 1);
+  }
+
+  /** Queues a checked submission. Returns null if any of it was taken, and otherwise the reason. */
+  public @Nullable Refusal offer(Checked checked) {
+    try {
+      switch (checked) {
+        case Checked.Items items -> queue.add(admission.stillWanted(items, height + 1));
+        case Checked.Defence defence -> answers.offer(defence);
+      }
+      return null;
+    } catch (Refused refused) {
+      return refused.code();
+    }
+  }
+
+  /** {@link #check} and {@link #offer} in one step, for a ledger that is not replicated. */
+  public @Nullable Refusal submit(Submission submission) {
+    try {
+      return offer(check(submission));
+    } catch (Refused refused) {
+      return refused.code();
+    }
+  }
+
+  /** Fills a block from the queue, and decides the disputes whose windows end in it. */
+  public Block nextBlock() {
+    long next = height + 1;
+    List<Integer> byLane = new BlockMaker(state, answers, queue, next).fill();
+    state.endWindows(next);
+    height = next;
+    return new Block(next, false, byLane, state.changes.drain());
+  }
+
+  /** The public statuses, and all that concern these accounts. Unknown accounts add nothing. */
+  public Block snapshot(Collection<Integer> accounts) {
+    return new Block(
+        height, true, Collections.nCopies(Lane.values().length, 0), state.statuses(accounts));
+  }
+
+  /** A copy of the whole state, queue included, that shares its immutable values. */
+  public Image image() {
+    return new Image(network.id(), height, state, queue);
+  }
+
+  /** Where all the money is. It visits every account, channel and lease. */
+  public Totals totals() {
+    return state.totals();
+  }
+
+  /** The transactions or answers that wait in a lane. */
+  public int waiting(Lane lane) {
+    return switch (lane) {
+      case LAST_ANSWERS -> 0;
+      case ANSWERS ->
+          state.disputes.waiting(Dispute.Line.FIRST) + state.disputes.waiting(Dispute.Line.FURTHER);
+      case PROOFS -> state.disputes.waiting(Dispute.Line.PROOF);
+      case HAND_OFFS, CLAIMS, REST -> queue.lane(lane).size();
+    };
+  }
+
+  public int openWindows() {
+    return state.disputes.all().size();
+  }
+
+  /** Accounts are numbered from 0 up to this, without gaps. */
+  public int accounts() {
+    return state.accounts.directory().accounts();
+  }
+
+  public Status.@Nullable Listing listing(int account) {
+    return state.accounts.directory().listing(account);
+  }
+
+  public Status.@Nullable Balance balance(int account) {
+    return state.accounts.find(account);
+  }
+
+  public Status.@Nullable Channel channel(int id) {
+    Channels.Held held = state.channels.find(id);
+    return held == null ? null : held.status();
+  }
+
+  public Status.@Nullable Lease lease(Hash address) {
+    Leases.Held held = state.leases.find(address);
+    return held == null ? null : held.status();
+  }
+
+  public Status.@Nullable Contract contract(Hash address) {
+    Contracts.Held held = state.contracts.find(address);
+    return held == null ? null : held.status();
+  }
+
+  /** The highest version shown, with its signatures; null if none, or only version 0, was shown. */
+  public @Nullable Cosigned<ChannelVersion> signedChannel(int id) {
+    Channels.Held held = state.channels.find(id);
+    return held == null ? null : held.signed();
+  }
+
+  /** The highest version shown, with its signatures; null if none was shown. */
+  public @Nullable SignedLease signedLease(Hash address) {
+    Leases.Held held = state.leases.find(address);
+    return held == null ? null : held.signed();
+  }
+
+  /** The highest version shown, with its signatures; null if none, or only version 0, was shown. */
+  public @Nullable Cosigned<ContractVersion> signedContract(Hash address) {
+    Contracts.Held held = state.contracts.find(address);
+    return held == null ? null : held.signed();
+  }
+}

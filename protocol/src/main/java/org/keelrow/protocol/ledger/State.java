@@ -1,0 +1,124 @@
+package org.keelrow.protocol.ledger;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.rules.RuleBook;
+
+/** All objects on the ledger, and which rule judges each kind of item. */
+final class State {
+  final Params params;
+  final Changes changes = new Changes();
+  final Accounts accounts;
+  final WindowBudget budget;
+  final Disputes disputes;
+  final Channels channels;
+  final Leases leases;
+  final Contracts contracts;
+  private final Payouts payouts;
+  private final Scheme scheme;
+
+  State(Params params, Scheme scheme, RuleBook rules) {
+    this.params = params;
+    this.scheme = scheme;
+    accounts = new Accounts(scheme, changes);
+    budget = new WindowBudget(params);
+    disputes = new Disputes(params.bond(), accounts, budget);
+    channels = new Channels(accounts, disputes, changes);
+    leases = new Leases(params, accounts, channels, disputes, changes);
+    contracts = new Contracts(accounts, disputes, changes);
+    payouts = new Payouts(rules, accounts, channels, leases, contracts);
+  }
+
+  void start(Genesis genesis) {
+    long issued = 0;
+    for (Genesis.Account account : genesis.accounts()) {
+      String name = account.profile().name();
+      Malformed.unless(scheme.isSound(account.key()), name + " has an unsound key");
+      Malformed.unless(
+          !accounts.isTaken(account.key(), name), name + " repeats another's name or key");
+      issued = issue(issued, account.balance());
+      accounts.create(account.key(), account.profile(), account.balance());
+    }
+    for (Genesis.Channel channel : genesis.channels()) {
+      Malformed.unless(
+          channel.first() != channel.second()
+              && accounts.find(channel.first()) != null
+              && accounts.find(channel.second()) != null,
+          "a channel joins two different accounts");
+      issued = issue(issue(issued, channel.deposits().first()), channel.deposits().second());
+      channels.create(channel.first(), channel.second(), 0, channel.deposits());
+    }
+    changes.drain();
+  }
+
+  /**
+   * Judges an item for the block at a height. Its signatures are not looked at here.
+   *
+   * @throws Refused if the item is not acceptable
+   */
+  Plan plan(int sender, Item item, long height) {
+    return switch (item) {
+      case Item.Register register -> accounts.register(sender, register);
+      case Item.Publish publish -> accounts.publish(sender, publish);
+      case Item.Transfer transfer -> accounts.transfer(sender, transfer);
+      case Item.PostFixing fixing -> accounts.postFixing(sender, fixing, height);
+      case Item.OpenChannel open -> channels.open(sender, open);
+      case Item.Deposit deposit -> channels.deposit(sender, deposit);
+      case Item.Withdraw withdraw ->
+          channels.withdraw(sender, withdraw.withdrawal().body(), height);
+      case Item.ClaimChannel claim -> channels.claim(sender, claim, height);
+      case Item.ClaimLease claim -> leases.claim(sender, claim, height);
+      case Item.HandOff handOff -> leases.handOff(sender, handOff, height);
+      case Item.ClaimContract claim -> contracts.claim(sender, claim, height);
+      case Item.PayProxy pay -> payouts.payProxy(sender, pay);
+      case Item.ReleasePot release -> payouts.release(sender, release.release().body(), height);
+      case Item.CollectPot collect -> payouts.collect(sender, collect.lease(), height);
+    };
+  }
+
+  void endWindows(long height) {
+    for (Dispute dispute : disputes.endingAt(height)) {
+      switch (dispute.kind()) {
+        case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
+        case CONTRACT -> contracts.freeze(dispute.key());
+        case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF -> leases.decide(dispute);
+      }
+    }
+  }
+
+  List<Status> statuses(Collection<Integer> wanted) {
+    List<Status> statuses = new ArrayList<>(accounts.listings());
+    channels.all().forEach(held -> statuses.add(held.status()));
+    statuses.addAll(accounts.directory().fixings().all());
+    wanted.stream().distinct().map(accounts::find).filter(Objects::nonNull).forEach(statuses::add);
+    leases.table().concerning(wanted).forEach(statuses::add);
+    contracts.table().concerning(wanted).forEach(statuses::add);
+    return statuses;
+  }
+
+  Totals totals() {
+    Collection<Status.Balance> balances = accounts.balances();
+    return new Totals(
+        balances.stream().mapToLong(Status.Balance::free).sum(),
+        balances.stream().mapToLong(Status.Balance::bonded).sum(),
+        channels.all().stream().mapToLong(held -> held.status().holds()).sum(),
+        leases.table().all().stream().mapToLong(Leases.Held::inPot).sum(),
+        balances.stream().mapToLong(Status.Balance::feesPaid).sum(),
+        balances.stream().mapToLong(Status.Balance::bondsLost).sum());
+  }
+
+  /** With all money bounded, no balance or sum of balances can overflow. */
+  private static long issue(long issued, long cents) {
+    Malformed.unless(cents >= 0 && cents <= In.MAX_CENTS - issued, "too much money at genesis");
+    return issued + cents;
+  }
+}
