@@ -141,9 +141,21 @@ public final class Replica {
     checkMerged();
   }
 
-  /** The peer stopped answering, so it is no source until its next summary. */
-  public void onPeerSilent(int peer) {
-    peerHeads[peer] = null;
+  /** The peers are being probed again. One that no longer answers is no source. */
+  public void onProbing() {
+    Arrays.fill(peerHeads, null);
+  }
+
+  /** One of the other keepers was replaced, so what they said no longer adds up to a merge. */
+  public void onPeersChanged() {
+    Arrays.fill(peerHeads, null);
+    Arrays.fill(lowestPeerHeads, null);
+    Arrays.fill(peerIncarnations, 0);
+  }
+
+  /** The node has not been heard for a while, so only peers can bring this replica further. */
+  public void onWriterSilent() {
+    inStep = false;
   }
 
   /** The peer to fetch from: the one that is furthest ahead of this replica, if any is. */
@@ -158,6 +170,15 @@ public final class Replica {
       }
     }
     return source;
+  }
+
+  /**
+   * What to ask a peer for. Our head is best, but the peer may not share our tail.
+   *
+   * @param fetched the last entry that this peer has sent, if any
+   */
+  public List<Position> fetchAfter(@Nullable Position fetched) {
+    return List.of(head(), fetched != null && holds(fetched) ? fetched : committed);
   }
 
   /** Takes entries fetched from a peer, and says whether that peer is still ahead. */

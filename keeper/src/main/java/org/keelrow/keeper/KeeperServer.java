@@ -1,0 +1,77 @@
+package org.keelrow.keeper;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.disk.Vault;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.Transport;
+
+/** A keeper's backup service: holds the logs of the nodes that it serves. */
+public final class KeeperServer implements AutoCloseable {
+  private final Transport transport;
+  private final Vault vault;
+  private final SyncLoop loop;
+  private final Peers peers;
+  private final Uploads uploads = new Uploads();
+  private final Transport.Listener listener;
+
+  /**
+   * Recovers the data folder and starts to serve. Closing the server closes the transport too.
+   *
+   * @throws IllegalArgumentException if a node is not listed with two other keepers
+   */
+  public KeeperServer(
+      Transport transport, Address listen, Path data, List<Served> nodes, Limits limits)
+      throws IOException {
+    Roster roster = Roster.of(nodes, transport.identity().fingerprint());
+    this.transport = transport;
+    vault = new Vault(data, limits);
+    loop = new SyncLoop(vault);
+    peers = new Peers(transport, vault, loop);
+    peers.use(roster);
+    listener =
+        transport.listen(
+            listen,
+            peer -> peers.roster().admitted().contains(peer),
+            new Requests(vault, loop, peers, uploads));
+    loop.start(peers::tick);
+  }
+
+  public Endpoint endpoint() {
+    return listener.endpoint();
+  }
+
+  /** Changes which nodes it serves, or their other keepers. It deletes no records. */
+  public void serve(List<Served> nodes) {
+    Roster roster = Roster.of(nodes, transport.identity().fingerprint());
+    loop.execute(() -> peers.use(roster));
+  }
+
+  /** Whether it has caught up for this node since it started. */
+  public boolean counts(Fingerprint node) {
+    return loop.call(() -> peers.roster().serves(node) && vault.replica(node).counts());
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    peers.close();
+    loop.close();
+    transport.close();
+    uploads.close();
+    vault.close();
+  }
+
+  Vault vault() {
+    return vault;
+  }
+
+  SyncLoop loop() {
+    return loop;
+  }
+}

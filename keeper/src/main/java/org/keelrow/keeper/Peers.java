@@ -1,0 +1,168 @@
+package org.keelrow.keeper;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Packet;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares each replica that its node is not feeding with the node's other keepers, and catches it
+ * up. Runs on the {@link SyncLoop}.
+ */
+final class Peers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final int TICKS_A_SECOND = 10;
+  private static final int MAX_CATCH_UPS = 3;
+
+  /** What is known of a node beside its replica. */
+  private static final class Node {
+    long age;
+    long writerHeardAt = -TICKS_A_SECOND;
+    boolean counted;
+  }
+
+  private final Transport transport;
+  private final Vault vault;
+  private final SyncLoop loop;
+  private final Map<Endpoint, Link> links = new HashMap<>();
+  private final LinkedHashMap<Fingerprint, Node> nodes = new LinkedHashMap<>();
+  private final Set<Fingerprint> catchingUp = new HashSet<>();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("catch-up-", 0).factory());
+  private volatile Roster roster = new Roster(Map.of(), Set.of());
+  private boolean closed;
+
+  Peers(Transport transport, Vault vault, SyncLoop loop) {
+    this.transport = transport;
+    this.vault = vault;
+    this.loop = loop;
+  }
+
+  /** From any thread. */
+  Roster roster() {
+    return roster;
+  }
+
+  void use(Roster next) {
+    Set<Endpoint> wanted = new HashSet<>();
+    nodes.keySet().retainAll(next.peersByNode().keySet());
+    next.peersByNode()
+        .forEach(
+            (node, peers) -> {
+              wanted.addAll(peers);
+              nodes.putIfAbsent(node, new Node());
+              if (!peers.equals(roster.peers(node))) {
+                vault.replica(node).onPeersChanged();
+              }
+            });
+    for (Link link : List.copyOf(links.values())) {
+      if (!wanted.contains(link.endpoint())) {
+        link.close();
+        links.remove(link.endpoint());
+      }
+    }
+    FrameHandler handler = this::onFrame;
+    wanted.forEach(peer -> links.computeIfAbsent(peer, _ -> transport.connect(peer, handler)));
+    roster = next;
+  }
+
+  void onWriterHeard(Fingerprint node) {
+    Node known = nodes.get(node);
+    if (known != null) {
+      known.writerHeardAt = known.age;
+    }
+  }
+
+  void tick() {
+    new LinkedHashMap<>(nodes).forEach(this::tick);
+  }
+
+  /** From another thread, while the loop still runs. */
+  @Override
+  public void close() {
+    loop.call(() -> closed = true);
+    threads.shutdownNow();
+    threads.close();
+  }
+
+  private void tick(Fingerprint node, Node known) {
+    Replica replica = vault.replica(node);
+    if (++known.age == TICKS_A_SECOND) {
+      replica.onWaitedForPeers();
+    }
+    if (replica.counts() && !known.counted) {
+      known.counted = true;
+      LOG.info("Caught up for node {}, at entry {}", node.brief(), replica.head().seq());
+    }
+    boolean fed = known.age - known.writerHeardAt <= TICKS_A_SECOND;
+    if (fed && replica.isInStep()) {
+      return;
+    }
+    if (!fed) {
+      replica.onWriterSilent();
+    }
+    if (!closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
+      replica.source().ifPresent(peer -> catchUp(node, known, roster.peers(node).get(peer)));
+    }
+    if (fed || !replica.counts() || known.age % TICKS_A_SECOND == 0) {
+      probe(node, replica);
+    }
+  }
+
+  private void probe(Fingerprint node, Replica replica) {
+    byte[] probe = new Packet(node, new Message.Probe(vault.incarnation())).encode();
+    replica.onProbing();
+    for (Endpoint peer : roster.peers(node)) {
+      Link link = links.get(peer);
+      Connection connection = link == null ? null : link.connection();
+      if (connection != null) {
+        connection.send(probe);
+      }
+    }
+  }
+
+  private void onFrame(Connection from, byte[] frame) {
+    Packet packet = Packet.decode(frame);
+    loop.execute(
+        () -> {
+          int peer = roster.peerIndex(packet.node(), from.peer());
+          if (peer != Roster.NOT_A_PEER && packet.message() instanceof Message.Summary summary) {
+            vault.replica(packet.node()).onSummary(peer, summary);
+          }
+        });
+  }
+
+  private void catchUp(Fingerprint node, Node known, Endpoint source) {
+    catchingUp.add(node);
+    nodes.putLast(node, known); // So that every node gets its turn.
+    threads.execute(
+        () -> {
+          try (Download peer = new Download(transport, source, node)) {
+            new CatchUp(vault, loop, node, peer).run();
+          } catch (IOException e) {
+            LOG.warn("Catching up for node {} will be retried: {}", node.brief(), e.getMessage());
+          } catch (InterruptedException closing) {
+            Thread.currentThread().interrupt();
+          }
+          loop.execute(() -> catchingUp.remove(node));
+        });
+  }
+}

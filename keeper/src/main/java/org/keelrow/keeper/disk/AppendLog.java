@@ -1,0 +1,238 @@
+package org.keelrow.keeper.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checksummed records in numbered files. An address is a file's number in the high half and an
+ * offset in the low. One thread writes, and any may {@link #read}.
+ *
+ * <p>Old files are renamed and overwritten, because syncing a file that does not grow needs no
+ * commit of the file system's journal, which compaction keeps busy. The checksum covers the
+ * address, so what is left of a file's earlier life reads as its end.
+ */
+final class AppendLog implements AutoCloseable {
+  private static final int HEADER = 2 * Integer.BYTES;
+  private static final String SUFFIX = ".log";
+
+  private final Path folder;
+  private final Limits limits;
+  private final TreeSet<Integer> segments = new TreeSet<>();
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
+  private @Nullable FileChannel file;
+  private long end;
+  private long neededFrom;
+  private boolean dirty;
+
+  AppendLog(Path folder, Limits limits) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.limits = limits;
+    try (Stream<Path> files = Files.list(folder)) {
+      files
+          .map(path -> path.getFileName().toString())
+          .filter(name -> name.matches("[0-9]{10}\\" + SUFFIX))
+          .forEach(name -> segments.add(Integer.parseInt(name, 0, 10, 10)));
+    }
+  }
+
+  /**
+   * Visits every record, then moves on to a new file, so that nothing is ever written next to a
+   * torn record.
+   *
+   * @param atLeast an address that new records must not be below
+   */
+  void replay(long atLeast, ObjLongConsumer<byte[]> visitor) throws IOException {
+    for (int segment : segments) {
+      try (FileChannel old = FileChannel.open(path(segment), READ, WRITE)) {
+        old.force(false); // What a killed process wrote may be readable and yet not on disk.
+        end = address(segment);
+        for (byte[] record = read(old, end); record != null; record = read(old, end)) {
+          long at = end;
+          end += HEADER + record.length;
+          visitor.accept(record, at);
+        }
+      }
+    }
+    end = address(segment(Math.max(end, atLeast)) + 1);
+  }
+
+  /** The address of the oldest record that is retained. */
+  long start() {
+    return segments.isEmpty() ? end : address(segments.first());
+  }
+
+  /** An address above all records so far, and not above any later one. */
+  long end() {
+    return end;
+  }
+
+  /** Returns the record's address. It is on disk after the next {@link #sync}. */
+  long append(byte[] record) {
+    try {
+      if ((int) end >= limits.segmentBytes()) {
+        sync();
+        close();
+        end = address(segment(end) + 1);
+      }
+      long at = end;
+      put(ByteBuffer.allocate(HEADER).putInt(record.length).putInt(checksum(at, record)).array());
+      put(record);
+      end += HEADER + record.length;
+      dirty = true;
+      return at;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the log in " + folder, e);
+    }
+  }
+
+  void sync() {
+    try {
+      if (dirty) {
+        drain().force(false);
+        dirty = false;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot sync the log in " + folder, e);
+    }
+  }
+
+  /** The address up to which records must be released before the next file can be reused. */
+  long wantsReleased() {
+    // Two files ahead, so that the release has come by the time it is needed.
+    int surplus = segments.size() + 2 - limits.segments();
+    return surplus <= 0 ? 0 : address(segments.stream().skip(surplus).findFirst().orElse(0));
+  }
+
+  /** Records below this address will not be needed after a restart. */
+  void release(long below) {
+    neededFrom = below;
+  }
+
+  /** Reads records that are synced, or throws if one has been overwritten since. */
+  List<byte[]> read(long[] addresses, int enoughBytes) throws IOException {
+    List<byte[]> records = new ArrayList<>();
+    int bytes = 0;
+    for (int next = 0; next < addresses.length && bytes < enoughBytes; ) {
+      int segment = segment(addresses[next]);
+      try (FileChannel old = FileChannel.open(path(segment), READ)) {
+        while (next < addresses.length
+            && segment(addresses[next]) == segment
+            && bytes < enoughBytes) {
+          byte[] record = read(old, addresses[next++]);
+          if (record == null) {
+            throw new IOException("a record in " + path(segment) + " is gone");
+          }
+          records.add(record);
+          bytes += record.length;
+        }
+      }
+    }
+    return records;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+
+  private void put(byte[] bytes) throws IOException {
+    for (int at = 0; at < bytes.length; ) {
+      if (!buffer.hasRemaining()) {
+        drain();
+      }
+      int length = Math.min(buffer.remaining(), bytes.length - at);
+      buffer.put(bytes, at, length);
+      at += length;
+    }
+  }
+
+  private FileChannel drain() throws IOException {
+    if (file == null) {
+      file = openSegment(segment(end));
+    }
+    for (buffer.flip(); buffer.hasRemaining(); ) {
+      file.write(buffer);
+    }
+    buffer.clear();
+    return file;
+  }
+
+  private FileChannel openSegment(int segment) throws IOException {
+    while (segments.size() >= limits.segments() && segments.first() < segment(neededFrom)) {
+      Path oldest = path(segments.removeFirst());
+      if (segments.size() >= limits.segments()) {
+        Files.delete(oldest);
+      } else {
+        Files.move(oldest, path(segment));
+      }
+    }
+    segments.add(segment);
+    FileChannel opened = FileChannel.open(path(segment), CREATE, WRITE);
+    try (FileChannel names = FileChannel.open(folder, READ)) {
+      names.force(true);
+    }
+    return opened;
+  }
+
+  /** Returns null unless a whole record was written at this address. */
+  private static byte @Nullable [] read(FileChannel from, long address) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER);
+    int offset = (int) address;
+    if (!fill(header, from, offset)) {
+      return null;
+    }
+    int length = header.getInt(0);
+    if (length <= 0 || length > from.size() - offset - HEADER) {
+      return null;
+    }
+    byte[] record = new byte[length];
+    boolean whole = fill(ByteBuffer.wrap(record), from, offset + HEADER);
+    return whole && checksum(address, record) == header.getInt(Integer.BYTES) ? record : null;
+  }
+
+  private static boolean fill(ByteBuffer into, FileChannel from, long offset) throws IOException {
+    while (into.hasRemaining()) {
+      if (from.read(into, offset + into.position()) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int checksum(long address, byte[] record) {
+    CRC32C crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(address).array());
+    crc.update(record);
+    return (int) crc.getValue();
+  }
+
+  private Path path(int segment) {
+    return folder.resolve("%010d%s".formatted(segment, SUFFIX));
+  }
+
+  private static long address(int segment) {
+    return (long) segment << 32;
+  }
+
+  private static int segment(long address) {
+    return (int) (address >> 32);
+  }
+}

@@ -1,0 +1,204 @@
+package org.keelrow.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+@Timeout(120)
+class KeeperServerTest {
+  @TempDir Path folder;
+  private Keepers keepers;
+
+  @BeforeEach
+  void start() throws Exception {
+    keepers = new Keepers(folder);
+    keepers.awaitCounting(0, 1, 2);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    keepers.close();
+  }
+
+  @Test
+  void aRestartReadsOnlyWhatItsCacheLacks() throws Exception {
+    MapCache old;
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      node.save(20);
+      old = latest.copy();
+      node.save(20);
+    }
+    node(old).close();
+    assertThat(old.records).isNotEmpty().isEqualTo(latest.records);
+    assertThat(old.fullCopies).isZero();
+  }
+
+  @Test
+  void aCacheOlderThanTheRetainedLogIsCopiedInFull() throws Exception {
+    MapCache old;
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      node.save(10);
+      old = latest.copy();
+      while (Files.exists(firstLogFile(0))
+          || Files.exists(firstLogFile(1))
+          || Files.exists(firstLogFile(2))) {
+        node.save(20);
+      }
+    }
+    node(old).close();
+    assertThat(old.fullCopies).isEqualTo(1);
+    assertThat(old.records).isEqualTo(latest.records);
+
+    keepers.stop(0, 1, 2);
+    keepers.wipe(1);
+    keepers.start(0, 1, 2);
+    keepers.awaitCounting(1);
+    keepers.stop(1);
+    keepers.start(1);
+    keepers.awaitCounting(0, 1, 2);
+    keepers.stop(0);
+    assertRestores(latest);
+  }
+
+  @Test
+  void twoKeepersSaveAndOneDoesNot() throws Exception {
+    try (TestNode node = node(new MapCache())) {
+      keepers.stop(0);
+      node.save(10);
+      keepers.stop(1);
+      node.write(1);
+      Keepers.await("one keeper is left", () -> node.log.keepersInStep() == 1);
+      assertThat(node.unsaved()).isEqualTo(1);
+      keepers.start(1);
+      node.awaitSaved();
+    }
+  }
+
+  @Test
+  void anOldDiskDoesNotOutvoteTheOnlyKeeperThatHasASave() throws Exception {
+    MapCache latest = new MapCache();
+    Path backup;
+    try (TestNode node = node(latest)) {
+      node.save(10);
+      keepers.stop(0);
+      backup = keepers.backUp(0);
+      keepers.start(0);
+      keepers.awaitCounting(0);
+      keepers.stop(2);
+      node.save(50);
+    }
+    keepers.stop(0, 1);
+    keepers.rollBack(0, backup);
+    keepers.start(0, 2);
+    Thread.sleep(1500); // Longer than a keeper waits for its peers.
+    assertThat(keepers.counts(0) || keepers.counts(2)).isFalse();
+
+    keepers.start(1);
+    keepers.awaitCounting(0, 2);
+    keepers.stop(1);
+    assertRestores(latest);
+  }
+
+  @Test
+  void anEmptyKeeperCatchesUpWhileItsNodeWritesAndTheThirdIsDown() throws Exception {
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      node.save(500);
+      keepers.stop(0, 2);
+      keepers.wipe(0);
+      node.write(50);
+      keepers.start(0);
+      node.save(50);
+    }
+    keepers.start(2);
+    keepers.awaitCounting(2);
+    keepers.stop(1);
+    assertRestores(latest);
+  }
+
+  @Test
+  void anOlderCopyIsFencedAndToldSo() throws Exception {
+    try (TestNode older = node(new MapCache())) {
+      older.save(10);
+      try (TestNode newer = node(new MapCache())) {
+        assertThat(newer.cache.records).isEqualTo(older.cache.records);
+        older.write(1);
+        Keepers.await("the older copy is told", () -> older.fenced);
+        assertThat(older.unsaved()).isEqualTo(1);
+        newer.save(10);
+        assertRestores(newer.cache);
+      }
+    }
+  }
+
+  @Test
+  void everyKeeperIsReplacedWhileTheNodeRuns() throws Exception {
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      for (int keeper = 0; keeper < 3; keeper++) {
+        node.write(100);
+        keepers.replace(keeper);
+        node.log.useKeepers(keepers.endpoints());
+        node.save(100);
+        Keepers.await("all are in step", () -> node.log.keepersInStep() == 3);
+      }
+    }
+    assertRestores(latest);
+  }
+
+  @Test
+  void aNodeCannotReadAnotherNodesRecords() throws Exception {
+    try (TestNode node = node(new MapCache());
+        TestNode other = new TestNode(keepers.otherNode, keepers.endpoints(), new MapCache());
+        Transport transport = new Transport(keepers.otherNode, null, 1);
+        Download download =
+            new Download(transport, keepers.endpoints().getFirst(), keepers.node.fingerprint())) {
+      node.save(5);
+      other.save(1);
+      assertThatThrownBy(() -> download.fetch(List.of())).isInstanceOf(IOException.class);
+      assertRestores(node.cache);
+    }
+  }
+
+  @Test
+  void theLargestBatchIsSavedAndALargerOneIsRefused() throws Exception {
+    byte[] key = Records.key(1, Records.Kind.NOTE, 1);
+    try (TestNode node = node(new MapCache())) {
+      List<Write> tooLarge = List.of(new Write(key, new byte[KeeperLog.MAX_BATCH_BYTES]));
+      assertThatThrownBy(() -> node.log.append(tooLarge)).hasMessageContaining("over the limit");
+      node.append(List.of(new Write(key, new byte[KeeperLog.MAX_BATCH_BYTES - key.length - 6])));
+      node.awaitSaved();
+      assertRestores(node.cache);
+    }
+  }
+
+  private TestNode node(MapCache cache) throws InterruptedException {
+    return new TestNode(keepers.node, keepers.endpoints(), cache);
+  }
+
+  private Path firstLogFile(int keeper) {
+    return keepers.data(keeper).resolve("log/0000000001.log");
+  }
+
+  private void assertRestores(MapCache expected) throws InterruptedException {
+    try (TestNode wiped = node(new MapCache())) {
+      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(expected.records);
+    }
+  }
+}

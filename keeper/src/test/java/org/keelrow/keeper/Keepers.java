@@ -1,0 +1,133 @@
+package org.keelrow.keeper;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.keelrow.keeper.disk.Limits;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.Transport;
+
+/** Three keepers on real sockets and disks, which a test can stop, wipe and roll back. */
+final class Keepers implements AutoCloseable {
+  /** A short log, so that tests also reach reused files and full copies. */
+  static final Limits SMALL = new Limits(64 << 10, 4);
+
+  final Identity node = Identity.generate();
+  final Identity otherNode = Identity.generate();
+
+  private final Path folder;
+  private final List<Identity> identities = new ArrayList<>();
+  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final Map<Integer, KeeperServer> running = new HashMap<>();
+
+  Keepers(Path folder) throws IOException {
+    this.folder = folder;
+    for (int keeper = 0; keeper < 3; keeper++) {
+      identities.add(Identity.generate());
+      endpoints.add(launch(keeper, Address.loopback(0), List.of()));
+    }
+    running.values().forEach(server -> server.serve(served()));
+  }
+
+  static void await(String what, BooleanSupplier condition) throws InterruptedException {
+    long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError("timed out waiting until " + what);
+      }
+      Thread.sleep(5);
+    }
+  }
+
+  List<Endpoint> endpoints() {
+    return List.copyOf(endpoints);
+  }
+
+  KeeperServer get(int keeper) {
+    return Objects.requireNonNull(running.get(keeper));
+  }
+
+  Path data(int keeper) {
+    return folder.resolve("keeper" + keeper);
+  }
+
+  void start(int... keepers) throws IOException {
+    for (int keeper : keepers) {
+      launch(keeper, endpoints.get(keeper).address(), served());
+    }
+  }
+
+  void stop(int... keepers) throws IOException {
+    for (int keeper : keepers) {
+      get(keeper).close();
+      running.remove(keeper);
+    }
+  }
+
+  boolean counts(int keeper) {
+    return get(keeper).counts(node.fingerprint());
+  }
+
+  void awaitCounting(int... keepers) throws InterruptedException {
+    for (int keeper : keepers) {
+      await("keeper " + keeper + " counts", () -> counts(keeper));
+    }
+  }
+
+  void wipe(int keeper) throws IOException {
+    Files.move(data(keeper), Files.createTempDirectory(folder, "lost").resolve("data"));
+  }
+
+  /** Copies a stopped keeper's disk. */
+  Path backUp(int keeper) throws IOException {
+    Path backup = Files.createTempDirectory(folder, "backup").resolve("data");
+    try (Stream<Path> files = Files.walk(data(keeper))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, backup.resolve(data(keeper).relativize(file)));
+      }
+    }
+    return backup;
+  }
+
+  void rollBack(int keeper, Path backup) throws IOException {
+    wipe(keeper);
+    Files.move(backup, data(keeper));
+  }
+
+  /** Puts a keeper with a new identity, address and disk in a running one's place. */
+  void replace(int keeper) throws IOException {
+    stop(keeper);
+    wipe(keeper);
+    identities.set(keeper, Identity.generate());
+    endpoints.set(keeper, launch(keeper, Address.loopback(0), List.of()));
+    running.values().forEach(server -> server.serve(served()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private Endpoint launch(int keeper, Address address, List<Served> nodes) throws IOException {
+    Transport transport = new Transport(identities.get(keeper), null, 1);
+    running.put(keeper, new KeeperServer(transport, address, data(keeper), nodes, SMALL));
+    return get(keeper).endpoint();
+  }
+
+  private List<Served> served() {
+    return Stream.of(node, otherNode)
+        .map(each -> new Served(each.fingerprint(), endpoints()))
+        .toList();
+  }
+}
