@@ -1,0 +1,56 @@
+package org.keelrow.api;
+
+import io.grpc.Status;
+import java.util.Objects;
+import org.keelrow.api.v1.ErrorCode;
+
+/** How an {@link ErrorCode} travels in a failed call: its message is {@code CODE: detail}. */
+public final class Errors {
+  private Errors() {}
+
+  public static Status toStatus(ErrorCode code, String detail) {
+    Status status =
+        switch (code) {
+          case INVALID -> Status.INVALID_ARGUMENT;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+          case NOT_READY, UNREACHABLE -> Status.UNAVAILABLE;
+          case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+          case FORBIDDEN -> Status.PERMISSION_DENIED;
+          case INTERNAL -> Status.INTERNAL;
+          default -> Status.FAILED_PRECONDITION;
+        };
+    return status.withDescription(code + ": " + detail);
+  }
+
+  /** The code of a failed call. */
+  public static ErrorCode codeOf(Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    String message = Objects.requireNonNullElse(status.getDescription(), "");
+    for (ErrorCode code : ErrorCode.values()) {
+      if (message.startsWith(code + ": ")) {
+        return code;
+      }
+    }
+    return switch (status.getCode()) {
+      case INVALID_ARGUMENT, RESOURCE_EXHAUSTED, UNIMPLEMENTED -> ErrorCode.INVALID;
+      default -> ErrorCode.UNREACHABLE;
+    };
+  }
+
+  /** In words, why a call failed. */
+  public static String detailOf(Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    String message = status.getDescription();
+    return message == null
+        ? String.valueOf(Objects.requireNonNullElse(status.getCause(), status.getCode()))
+        : message.replaceFirst("^" + codeOf(failure) + ": ", "");
+  }
+
+  /** Whether the same request may succeed later. */
+  public static boolean isTransient(ErrorCode code) {
+    return code == ErrorCode.OVERLOADED
+        || code == ErrorCode.NOT_READY
+        || code == ErrorCode.UNREACHABLE;
+  }
+}

@@ -1,0 +1,99 @@
+package org.keelrow.api;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.grpc.GrpcClients;
+import com.linecorp.armeria.common.auth.AuthToken;
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+
+/** One node's API under one token. Any thread may use it, and it reconnects by itself. */
+public final class KeelrowClient {
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(90);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final int LONGEST_WAIT_MS = 30_000;
+  private static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  private final Channel channel;
+
+  /** The node is {@code http://host:port}, or {@code https} with a certificate the JVM trusts. */
+  public KeelrowClient(URI node, String token) {
+    this(node, token, ClientFactory.ofDefault());
+  }
+
+  /** With a factory that sets the threads, proxy or trusted certificates. The caller closes it. */
+  public KeelrowClient(URI node, String token, ClientFactory factory) {
+    channel =
+        GrpcClients.builder(node)
+            .factory(factory)
+            .auth(AuthToken.ofOAuth2(token))
+            .responseTimeoutMillis(0)
+            .maxResponseLength(0)
+            .maxResponseMessageLength(MAX_MESSAGE_BYTES)
+            .build(KeelrowGrpc.KeelrowStub.class)
+            .getChannel();
+  }
+
+  /** Every call, blocking, for the next 90 seconds. {@link Errors} reads their failures. */
+  public KeelrowGrpc.KeelrowBlockingStub calls() {
+    return KeelrowGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(CALL_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Every call, with callbacks on an I/O thread and no time limit. */
+  public KeelrowGrpc.KeelrowStub async() {
+    return KeelrowGrpc.newStub(channel);
+  }
+
+  /** Opens a stream for commands in volume. */
+  public CommandStream stream(CommandStream.Listener listener) {
+    return new CommandStream(async(), listener);
+  }
+
+  /**
+   * Runs a command, and repeats it while it is pending or the node is away. If patience runs out
+   * the result is PENDING. A request with no id is given one, so set it to resume such a request.
+   */
+  public Result execute(Request request, Duration patience) {
+    Request.Builder attempt = request.toBuilder();
+    if (request.getRequestId().isEmpty()) {
+      attempt.setRequestId(UUID.randomUUID().toString());
+    }
+    long giveUp = System.nanoTime() + patience.toNanos();
+    while (true) {
+      long leftMs = TimeUnit.NANOSECONDS.toMillis(giveUp - System.nanoTime());
+      Result result = attempt(attempt.setWaitMs(Math.clamp(leftMs, 1, LONGEST_WAIT_MS)).build());
+      if (result.getOutcome() != Result.Outcome.PENDING
+          || giveUp - System.nanoTime() < PAUSE.toNanos()) {
+        return result;
+      }
+      Uninterruptibles.sleepUninterruptibly(PAUSE);
+    }
+  }
+
+  private Result attempt(Request request) {
+    try {
+      return calls()
+          .withDeadlineAfter(request.getWaitMs() + 5000L, TimeUnit.MILLISECONDS)
+          .execute(request);
+    } catch (StatusRuntimeException failure) {
+      ErrorCode code = Errors.codeOf(failure);
+      if (!Errors.isTransient(code)) {
+        throw failure;
+      }
+      return Result.newBuilder()
+          .setOutcome(Result.Outcome.PENDING)
+          .setCode(code)
+          .setDetail(Errors.detailOf(failure))
+          .build();
+    }
+  }
+}
