@@ -1,0 +1,5 @@
+/** The {@code keelrow} command. */
+@NullMarked
+package org.keelrow.cli;
+
+import org.jspecify.annotations.NullMarked;

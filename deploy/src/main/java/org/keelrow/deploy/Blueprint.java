@@ -1,0 +1,97 @@
+package org.keelrow.deploy;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Address;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+
+/**
+ * A whole network, before it has any key. A party's account is its position in {@code parties}.
+ *
+ * @param seed derives the parties' keys, for drills only; null makes them random
+ */
+public record Blueprint(
+    Params params,
+    @Nullable Long seed,
+    List<Server> replicas,
+    List<Server> keepers,
+    List<Node> nodes,
+    List<Party> parties,
+    List<Genesis.Channel> channels) {
+
+  /**
+   * One process.
+   *
+   * @param name also the name of its folder
+   * @param proxy a SOCKS5 proxy for all its outgoing connections
+   */
+  public record Server(String name, Address address, @Nullable Address proxy, Resources resources) {
+    public Server {
+      require(name.matches("[A-Za-z][A-Za-z0-9-]*"), "'" + name + "' is not a process's name");
+    }
+  }
+
+  /**
+   * A process that hosts parties.
+   *
+   * @param keepers the names of its three keepers
+   * @param policy the starting policy of its parties, as in its config file
+   */
+  public record Node(
+      Server server, Address api, List<String> keepers, Map<String, Object> policy) {}
+
+  /**
+   * An account at genesis.
+   *
+   * @param node the name of the process that hosts it
+   * @param balance cents in its ledger account, on top of its channels' deposits
+   * @param offer present for a hub
+   */
+  public record Party(String name, String node, long balance, Profile.@Nullable Offer offer) {}
+
+  public Blueprint {
+    require(replicas.size() == 3 || replicas.size() == 5, "a ledger has three or five replicas");
+    Set<String> keeperNames = keepers.stream().map(Server::name).collect(toSet());
+    for (Node node : nodes) {
+      require(
+          Set.copyOf(node.keepers).size() == 3 && keeperNames.containsAll(node.keepers),
+          node.server.name + " must name three different keepers");
+    }
+    Set<String> nodeNames = nodes.stream().map(node -> node.server.name).collect(toSet());
+    Set<String> names = new HashSet<>();
+    for (Party party : parties) {
+      require(nodeNames.contains(party.node), party.name + " names no node that exists");
+      require(names.add(party.name), "two parties are called " + party.name);
+    }
+    names.clear();
+    for (Server server : servers(replicas, keepers, nodes)) {
+      require(names.add(server.name), "two processes are called " + server.name);
+    }
+  }
+
+  /** Every process: replicas, then keepers, then nodes. */
+  public List<Server> servers() {
+    return servers(replicas, keepers, nodes);
+  }
+
+  private static List<Server> servers(
+      List<Server> replicas, List<Server> keepers, List<Node> nodes) {
+    return Stream.of(replicas.stream(), keepers.stream(), nodes.stream().map(Node::server))
+        .flatMap(servers -> servers)
+        .toList();
+  }
+
+  private static void require(boolean holds, String problem) {
+    if (!holds) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package org.keelrow.deploy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.ProcessConfig;
+
+/**
+ * One replica, keeper or node as an operating-system process, through any number of restarts. It
+ * never outlives this JVM, however that ends. Any thread may call any method.
+ */
+public final class Child {
+  /**
+   * Kills process $0 when this JVM's end of the pipe closes with nothing written. It is a process
+   * of its own so that it works after a SIGKILL of this JVM, and on a child that is paused.
+   */
+  private static final String TETHER = "trap '' INT TERM HUP; read -r _ || kill -KILL \"$0\"";
+
+  private final Home home;
+  private final ProcessConfig config;
+  private @Nullable Process process;
+  private Duration earlierCpu = Duration.ZERO;
+  private Duration latestCpu = Duration.ZERO;
+
+  public Child(Home home) {
+    this.home = home;
+    this.config = home.config();
+  }
+
+  public String name() {
+    return home.name();
+  }
+
+  public Home home() {
+    return home;
+  }
+
+  /** Its config as it was when this object was made. */
+  public ProcessConfig config() {
+    return config;
+  }
+
+  /** Starts it unless it runs, and does not wait for it. Its output is appended to its log. */
+  public synchronized void start() {
+    if (isAlive()) {
+      return;
+    }
+    earlierCpu = earlierCpu.plus(latestCpu);
+    latestCpu = Duration.ZERO;
+    var builder =
+        new ProcessBuilder(Jvm.command(home.resources(), mainClass(), home.configFile().toString()))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(home.log().toFile()));
+    // Else every SIGKILL leaves a copy of the native library in the temporary folder.
+    builder.environment().put("ROCKSDB_SHAREDLIB_DIR", home.folder().toString());
+    Process started = launch(builder);
+    process = started;
+    Process tether = shell(TETHER, started.pid());
+    started.onExit().thenRun(() -> release(tether));
+  }
+
+  public synchronized boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  /** The id of its latest process, or 0 before the first. */
+  public synchronized long pid() {
+    return process == null ? 0 : process.pid();
+  }
+
+  /** SIGKILL. Returns once it is gone. */
+  public synchronized void kill() {
+    if (process != null) {
+      cpu();
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** SIGSTOP. */
+  public void pause() {
+    signal("STOP");
+  }
+
+  /** SIGCONT. */
+  public void resume() {
+    signal("CONT");
+  }
+
+  /** SIGTERM, then SIGKILL if it has not gone in time. */
+  public synchronized void stop(Duration patience) {
+    if (process != null) {
+      cpu();
+      process.destroy();
+      process.onExit().completeOnTimeout(process, patience.toMillis(), MILLISECONDS).join();
+      kill();
+    }
+  }
+
+  /** Kills it and deletes its data. Its keys and config stay. */
+  public synchronized void wipe() {
+    kill();
+    Folders.delete(home.data());
+  }
+
+  /** User and system time of all its runs. Of one that died by itself, up to the last call. */
+  public synchronized Duration cpu() {
+    if (process != null && process.isAlive()) {
+      latestCpu = process.info().totalCpuDuration().orElse(latestCpu);
+    }
+    return earlierCpu.plus(latestCpu);
+  }
+
+  /** Resident bytes as Linux counts them; 0 while it is down, and on other systems. */
+  public synchronized long rssBytes() {
+    if (!isAlive()) {
+      return 0;
+    }
+    try {
+      return Files.readAllLines(Path.of("/proc/" + pid() + "/status")).stream()
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")) * 1024)
+          .sum();
+    } catch (IOException gone) {
+      return 0;
+    }
+  }
+
+  private String mainClass() {
+    return switch (config.role()) {
+      case LEDGER -> "org.keelrow.ledger.LedgerMain";
+      case KEEPER -> "org.keelrow.keeper.KeeperMain";
+      case NODE -> "org.keelrow.node.NodeMain";
+    };
+  }
+
+  private synchronized void signal(String name) {
+    if (isAlive()) {
+      shell("kill -" + name + " \"$0\"", pid()).onExit().join();
+    }
+  }
+
+  private static Process shell(String script, long pid) {
+    return launch(
+        new ProcessBuilder(List.of("sh", "-c", script, Long.toString(pid)))
+            .redirectOutput(Redirect.DISCARD)
+            .redirectError(Redirect.DISCARD));
+  }
+
+  private static Process launch(ProcessBuilder builder) {
+    try {
+      return builder.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + builder.command().getFirst(), e);
+    }
+  }
+
+  private static void release(Process tether) {
+    try (OutputStream pipe = tether.getOutputStream()) {
+      pipe.write('\n');
+    } catch (IOException e) {
+      tether.destroyForcibly();
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package org.keelrow.deploy;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.deploy.Blueprint.Node;
+import org.keelrow.deploy.Blueprint.Party;
+import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.NodeSettings;
+import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.TomlFiles;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Writes a network's keys, identities, genesis, tokens and configs. */
+public final class Layout {
+  private final Blueprint blueprint;
+  private final Function<Server, Site> siteOf;
+  private final Map<String, Endpoint> endpoints;
+  private final List<byte[]> seeds;
+
+  private Layout(Blueprint blueprint, Function<Server, Site> siteOf) {
+    this.blueprint = blueprint;
+    this.siteOf = siteOf;
+    this.endpoints =
+        blueprint.servers().parallelStream().collect(toMap(Server::name, this::writeIdentity));
+    Long seed = blueprint.seed();
+    this.seeds =
+        accounts().mapToObj(id -> seed == null ? Keys.random() : Keys.derived(seed, id)).toList();
+  }
+
+  /** Puts every process in one folder. */
+  public static Site write(Blueprint blueprint, Path folder) {
+    Site site = new Site(folder);
+    write(blueprint, _ -> site);
+    return site;
+  }
+
+  /** Puts each process in the folder of its machine. It never overwrites a network. */
+  public static Genesis write(Blueprint blueprint, Function<Server, Site> siteOf) {
+    List<Site> sites = blueprint.servers().stream().map(siteOf).distinct().toList();
+    for (Site site : sites) {
+      if (site.exists()) {
+        throw new DeployException(site.folder() + " already holds a network.");
+      }
+    }
+    Layout layout = new Layout(blueprint, siteOf);
+    Genesis genesis = layout.genesis();
+    layout.writeProcesses();
+    byte[] encoded = genesis.encode();
+    try {
+      for (Site site : sites) {
+        Files.write(site.genesisFile(), encoded);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the genesis", e);
+    }
+    return genesis;
+  }
+
+  private Endpoint writeIdentity(Server server) {
+    return writeIdentity(siteOf.apply(server), server);
+  }
+
+  static Endpoint writeIdentity(Site site, Server server) {
+    Identity identity = Identity.generate();
+    identity.write(site.home(server.name()).identityFile());
+    return new Endpoint(server.address(), identity.fingerprint());
+  }
+
+  static Profile profile(String name, Endpoint node, Profile.@Nullable Offer offer) {
+    Hash fingerprint = In.decode(node.fingerprint().bytes(), Hash::read);
+    return new Profile(name, node.address().toString(), fingerprint, offer);
+  }
+
+  private Genesis genesis() {
+    List<Genesis.Account> accounts = accounts().parallel().mapToObj(this::account).toList();
+    return new Genesis(Hash.of(Keys.random()), blueprint.params(), accounts, blueprint.channels());
+  }
+
+  private Genesis.Account account(int id) {
+    Party party = blueprint.parties().get(id);
+    return new Genesis.Account(
+        Ed25519.SCHEME.signer(seeds.get(id)).publicKey(),
+        profile(party.name(), endpoint(party.node()), party.offer()),
+        party.balance());
+  }
+
+  private void writeProcesses() {
+    List<Endpoint> ledger = blueprint.replicas().stream().map(r -> endpoint(r.name())).toList();
+    for (Server replica : blueprint.replicas()) {
+      writeConfig(siteOf.apply(replica), Role.LEDGER, replica, ledger, List.of(), List.of(), null);
+    }
+    for (Server keeper : blueprint.keepers()) {
+      writeConfig(
+          siteOf.apply(keeper), Role.KEEPER, keeper, ledger, List.of(), servedBy(keeper), null);
+    }
+    Map<String, List<Integer>> hosted =
+        accounts().boxed().collect(groupingBy(id -> blueprint.parties().get(id).node()));
+    blueprint.nodes().parallelStream()
+        .forEach(
+            node ->
+                writeNode(
+                    siteOf.apply(node.server()),
+                    node,
+                    ledger,
+                    node.keepers().stream().map(this::endpoint).toList(),
+                    hosted.getOrDefault(node.server().name(), List.of()).stream()
+                        .map(seeds::get)
+                        .toList()));
+  }
+
+  private List<Served> servedBy(Server keeper) {
+    return blueprint.nodes().stream()
+        .filter(node -> node.keepers().contains(keeper.name()))
+        .map(
+            node ->
+                new Served(
+                    endpoint(node.server().name()).fingerprint(),
+                    node.keepers().stream()
+                        .filter(other -> !other.equals(keeper.name()))
+                        .map(this::endpoint)
+                        .toList()))
+        .toList();
+  }
+
+  static void writeNode(
+      Site site, Node node, List<Endpoint> ledger, List<Endpoint> keepers, List<byte[]> seeds) {
+    Home home = site.home(node.server().name());
+    PrivateFiles.write(
+        home.keysFile(),
+        seeds.stream().map(seed -> HexFormat.of().formatHex(seed) + "\n").collect(joining()));
+    String token = HexFormat.of().formatHex(Keys.random());
+    PrivateFiles.write(home.adminTokenFile(), token + "\n");
+    var settings = new NodeSettings(node.api(), home.tokensFile(), home.keysFile(), node.policy());
+    writeConfig(site, Role.NODE, node.server(), ledger, keepers, List.of(), settings);
+  }
+
+  static void writeConfig(
+      Site site,
+      Role role,
+      Server server,
+      List<Endpoint> ledger,
+      List<Endpoint> keepers,
+      List<Served> serves,
+      @Nullable NodeSettings node) {
+    Home home = site.home(server.name());
+    TomlFiles.write(home.resourcesFile(), server.resources());
+    new ProcessConfig(
+            role,
+            server.name(),
+            server.address(),
+            home.identityFile(),
+            site.genesisFile(),
+            home.data(),
+            server.proxy(),
+            server.resources().threads(),
+            ledger,
+            keepers,
+            serves,
+            node)
+        .write(home.configFile());
+  }
+
+  private Endpoint endpoint(String process) {
+    return requireNonNull(endpoints.get(process));
+  }
+
+  private IntStream accounts() {
+    return IntStream.range(0, blueprint.parties().size());
+  }
+}

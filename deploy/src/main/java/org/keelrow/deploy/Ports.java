@@ -1,0 +1,85 @@
+package org.keelrow.deploy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.keelrow.net.Address;
+
+/**
+ * Loopback ports that stay free while their process is down. They are below the ephemeral range, so
+ * no outgoing connection takes one. They come in blocks, and listening on a block's first port
+ * keeps other networks on this machine out of it until {@link #close}.
+ */
+public final class Ports implements AutoCloseable {
+  private static final int FIRST = 12_000;
+  private static final int END = 32_000;
+  private static final int BLOCK = 50;
+
+  private final Iterator<Integer> blocks;
+  private final List<ServerSocket> guards = new ArrayList<>();
+  private int next;
+
+  private Ports(Iterator<Integer> blocks) {
+    this.blocks = blocks;
+  }
+
+  public static Ports reserve() {
+    List<Integer> blocks = new ArrayList<>();
+    for (int block = FIRST; block < END; block += BLOCK) {
+      blocks.add(block);
+    }
+    Collections.shuffle(blocks);
+    return new Ports(blocks.iterator());
+  }
+
+  public synchronized Address next() {
+    while (next % BLOCK == 0) {
+      if (!blocks.hasNext()) {
+        throw new DeployException("No ports are free between " + FIRST + " and " + END + ".");
+      }
+      claim(blocks.next());
+    }
+    return Address.loopback(next++);
+  }
+
+  private void claim(int block) {
+    try {
+      guards.add(listen(block));
+    } catch (IOException taken) {
+      return;
+    }
+    if (IntStream.range(block + 1, block + BLOCK).allMatch(Ports::isFree)) {
+      next = block + 1;
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try {
+      listen(port).close();
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  private static ServerSocket listen(int port) throws IOException {
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      for (ServerSocket guard : guards) {
+        guard.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.keelrow.deploy;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one process may use.
+ *
+ * @param threads how many cores it spreads its work over
+ * @param flags more JVM flags, which override the usual ones
+ */
+public record Resources(int threads, int heapMb, List<String> flags) {
+  /** For a process with little to do, which should start quickly beside many others. */
+  public static final Resources LIGHT = new Resources(1, 384, List.of("-XX:TieredStopAtLevel=1"));
+
+  /** Above this, a full collection on one thread would pause for most of a second. */
+  private static final int LARGEST_SERIAL_HEAP_MB = 768;
+
+  public Resources {
+    if (threads < 1 || heapMb < 32) {
+      throw new IllegalArgumentException("a process needs a thread and 32 MB of heap");
+    }
+  }
+
+  public static Resources of(int threads, int heapMb) {
+    return new Resources(threads, heapMb, List.of());
+  }
+
+  List<String> jvmFlags() {
+    List<String> all = new ArrayList<>();
+    all.add("-Xmx" + heapMb + "m");
+    all.add("-Xms" + Math.max(32, heapMb / 4) + "m");
+    // Else each of many JVMs on one machine sizes its thread pools for all of the cores.
+    int cores = Math.min(Math.max(2, threads), Runtime.getRuntime().availableProcessors());
+    all.add("-XX:ActiveProcessorCount=" + cores);
+    all.add("-XX:+UseCompactObjectHeaders");
+    all.add("-XX:+ExitOnOutOfMemoryError");
+    all.add("-XX:-UsePerfData");
+    if (flags.stream().noneMatch(flag -> flag.matches("-XX:\\+Use.*GC"))) {
+      all.addAll(
+          heapMb <= LARGEST_SERIAL_HEAP_MB
+              ? List.of("-XX:+UseSerialGC")
+              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+    }
+    all.addAll(flags);
+    return all;
+  }
+}
