@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param data the folder of its state, which holds no key
  * @param proxy a SOCKS5 proxy for all its outgoing connections
  * @param threads how many cores it should spread its work over; 0 or absent is 1
- * @param ledger every replica of the ledger
+ * @param ledger every replica of the ledger, in the same order in every config
  * @param keepers a node's three keepers
  * @param serves the nodes that a keeper serves
  * @param node what only a node needs
@@ -31,7 +31,7 @@ public record ProcessConfig(
     @JsonProperty(required = true) Path data,
     @Nullable Address proxy,
     int threads,
-    List<Replica> ledger,
+    List<Endpoint> ledger,
     List<Endpoint> keepers,
     List<Served> serves,
     @Nullable NodeSettings node) {
@@ -43,16 +43,6 @@ public record ProcessConfig(
     KEEPER,
     @JsonProperty("node")
     NODE
-  }
-
-  /** A ledger replica: clients use {@code address}, and the other replicas use {@code raft}. */
-  public record Replica(
-      @JsonProperty(required = true) Address address,
-      @JsonProperty(required = true) Fingerprint fingerprint,
-      @JsonProperty(required = true) Address raft) {
-    public Endpoint endpoint() {
-      return new Endpoint(address, fingerprint);
-    }
   }
 
   /** A node that a keeper serves, with that node's other keepers. */
@@ -99,7 +89,7 @@ public record ProcessConfig(
   }
 
   public List<Endpoint> ledgerEndpoints() {
-    return ledger.stream().map(Replica::endpoint).toList();
+    return ledger;
   }
 
   private static void require(boolean holds, String problem) {

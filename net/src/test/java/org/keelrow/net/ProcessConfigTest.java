@@ -32,9 +32,7 @@ class ProcessConfigTest {
         folder.resolve("data"),
         null,
         2,
-        List.of(
-            new ProcessConfig.Replica(
-                replica.address(), replica.fingerprint(), Address.loopback(7100))),
+        List.of(replica),
         List.of(endpoint(1), endpoint(2), endpoint(3)),
         List.of(),
         new ProcessConfig.NodeSettings(
