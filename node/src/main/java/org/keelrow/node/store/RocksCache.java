@@ -1,0 +1,194 @@
+package org.keelrow.node.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.Cache;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Records in RocksDB. Nothing is synced: after a crash RocksDB keeps some prefix of what was
+ * applied, and the watermark in that prefix tells the keepers what to send.
+ */
+public final class RocksCache implements Cache, Store, AutoCloseable {
+  // A record's key starts with an account, which is never negative, so these sort after them all.
+  private static final byte[] END_OF_RECORDS = {(byte) 0x80};
+  private static final byte[] WATERMARK_KEY = {(byte) 0x80, 'w'};
+  private static final byte[] FORMAT_KEY = {(byte) 0x80, 'f'};
+  private static final byte[] FORMAT = {1};
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Path folder;
+  private final LRUCache blockCache = new LRUCache(16 << 20);
+  private final BloomFilter filter = new BloomFilter(10);
+  private final WriteOptions unsynced = new WriteOptions();
+  private final Options options;
+
+  // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private @Nullable RocksDB db;
+
+  public RocksCache(Path folder) {
+    this.folder = folder;
+    this.options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setCompressionType(CompressionType.NO_COMPRESSION) // Mostly hashes and signatures.
+            .setWriteBufferSize(32 << 20)
+            .setMaxWriteBufferNumber(3)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
+            .setAllowFAllocate(false)
+            .setAvoidFlushDuringShutdown(true)
+            .setKeepLogFileNum(2)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
+    this.db = open();
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return use(db -> db.get(key));
+  }
+
+  @Override
+  public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+    use(
+        db -> {
+          try (Slice end = new Slice(after(prefix));
+              ReadOptions bounded = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
+              RocksIterator records = db.newIterator(bounded)) {
+            records.seek(Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix);
+            while (records.isValid() && visitor.test(records.key(), records.value())) {
+              records.next();
+            }
+            records.status();
+          }
+          return null;
+        });
+  }
+
+  @Override
+  public byte @Nullable [] watermark() {
+    return get(WATERMARK_KEY);
+  }
+
+  @Override
+  public void apply(List<Write> writes, byte @Nullable [] watermark) {
+    use(
+        db -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            for (Write write : writes) {
+              if (write.value() == null) {
+                batch.delete(write.key());
+              } else {
+                batch.put(write.key(), write.value());
+              }
+            }
+            if (watermark != null) {
+              batch.put(WATERMARK_KEY, watermark);
+            }
+            db.write(unsynced, batch);
+          }
+          return null;
+        });
+  }
+
+  @Override
+  public void clear() {
+    use(
+        db -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            batch.delete(WATERMARK_KEY);
+            batch.deleteRange(new byte[0], END_OF_RECORDS);
+            db.write(unsynced, batch);
+          }
+          db.compactRange();
+          return null;
+        });
+  }
+
+  @Override
+  public void close() {
+    lock.writeLock().lock();
+    try {
+      if (db != null) {
+        db.close();
+        db = null;
+        List.of(options, unsynced, filter, blockCache).forEach(resource -> resource.close());
+      }
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private RocksDB open() {
+    try {
+      Files.createDirectories(folder);
+      RocksDB opened = RocksDB.open(options, folder.toString());
+      byte[] format = opened.get(FORMAT_KEY);
+      if (format != null && !Arrays.equals(format, FORMAT)) {
+        opened.close();
+        throw new IOException("another release wrote it in format " + format[0]);
+      }
+      opened.put(FORMAT_KEY, FORMAT);
+      return opened;
+    } catch (RocksDBException | IOException e) {
+      throw new UncheckedIOException(
+          "cannot open " + folder + ": " + e.getMessage(), new IOException(e));
+    }
+  }
+
+  /** The first key beyond all those that start with the prefix. */
+  private static byte[] after(byte[] prefix) {
+    for (int last = prefix.length - 1; last >= 0; last--) {
+      if (prefix[last] != (byte) 0xFF) {
+        byte[] end = Arrays.copyOf(prefix, last + 1);
+        end[last]++;
+        return end;
+      }
+    }
+    return END_OF_RECORDS;
+  }
+
+  private interface Call {
+    byte @Nullable [] on(RocksDB db) throws RocksDBException;
+  }
+
+  private byte @Nullable [] use(Call call) {
+    lock.readLock().lock();
+    try {
+      if (db == null) {
+        throw new IllegalStateException("the node has stopped");
+      }
+      return call.on(db);
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException("cannot use " + folder, new IOException(e));
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+}
