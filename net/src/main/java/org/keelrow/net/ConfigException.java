@@ -7,6 +7,11 @@ public final class ConfigException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public ConfigException(Path file, String problem) {
-    super(file + ": " + problem);
+    this(file + ": " + problem);
+  }
+
+  /** For a problem that names its key in the process's own config. */
+  public ConfigException(String problem) {
+    super(problem);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,14 +99,23 @@ public final class Link implements AutoCloseable {
   synchronized void startDialing() {
     if (!dialing && !closed) {
       dialing = true;
-      Transport.execute(loop, () -> loop.schedule(this::dial, retryMillis, MILLISECONDS));
+      Transport.execute(loop, () -> loop.schedule(this::lookUp, retryMillis, MILLISECONDS));
     }
   }
 
-  private synchronized void dial() {
+  /** Anyone can publish a host name that is slow to look up, so no I/O thread waits for one. */
+  private void lookUp() {
+    Thread.startVirtualThread(
+        () -> {
+          InetSocketAddress address = endpoint.address().resolve();
+          Transport.execute(loop, () -> dial(address));
+        });
+  }
+
+  private synchronized void dial(InetSocketAddress address) {
     if (!closed && !loop.isShuttingDown()) {
       retryMillis = Math.clamp(retryMillis * 2, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
-      channel = transport.dial(loop, endpoint, new Relay());
+      channel = transport.dial(loop, address, endpoint.fingerprint(), new Relay());
       channel.closeFuture().addListener(_ -> onChannelClosed());
     }
   }

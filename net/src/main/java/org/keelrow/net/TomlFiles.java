@@ -69,7 +69,8 @@ public final class TomlFiles {
     }
   }
 
-  private static String describe(JsonMappingException e) {
+  /** The key at fault and what is wrong with it. */
+  public static String describe(JsonMappingException e) {
     String key =
         e.getPath().stream()
             .map(step -> step.getFieldName() == null ? "" + step.getIndex() : step.getFieldName())
@@ -79,7 +80,7 @@ public final class TomlFiles {
       problem = "unknown key";
     } else if (e instanceof InvalidFormatException invalid) {
       problem = "'" + invalid.getValue() + "' is not allowed here";
-    } else if (e.getCause() instanceof IllegalArgumentException cause) {
+    } else if (e.getCause() instanceof RuntimeException cause) {
       problem = String.valueOf(cause.getMessage());
     } else if (e.getOriginalMessage().startsWith("Missing required")) {
       problem = "is missing";

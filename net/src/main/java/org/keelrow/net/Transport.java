@@ -143,13 +143,13 @@ public final class Transport implements AutoCloseable {
     loops.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly(5000);
   }
 
-  Channel dial(EventLoop loop, Endpoint endpoint, FrameHandler handler) {
-    Address address = endpoint.address();
+  Channel dial(EventLoop loop, InetSocketAddress address, Fingerprint peer, FrameHandler handler) {
     return new Bootstrap()
         .group(loop)
+        .disableResolver()
         .channel(NioSocketChannel.class)
-        .handler(pipeline(clientTls, proxy, endpoint.fingerprint()::equals, handler))
-        .connect(address.host(), address.port())
+        .handler(pipeline(clientTls, proxy, peer::equals, handler))
+        .connect(address)
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .channel();
   }

@@ -79,7 +79,8 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
     use(
         db -> {
           try (Slice end = new Slice(after(prefix));
-              ReadOptions bounded = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
+              ReadOptions bounded =
+                  new ReadOptions().setIterateUpperBound(end).setFillCache(false);
               RocksIterator records = db.newIterator(bounded)) {
             records.seek(Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix);
             while (records.isValid() && visitor.test(records.key(), records.value())) {

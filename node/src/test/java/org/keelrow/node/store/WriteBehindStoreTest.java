@@ -26,7 +26,8 @@ class WriteBehindStoreTest {
 
   private byte[] anyKey() {
     Records.Kind kind = random.nextBoolean() ? Records.Kind.LEASE : Records.Kind.CONTRACT;
-    return Records.key(254 + random.nextInt(3), kind, new byte[] {(byte) (random.nextInt(16) * 17)});
+    return Records.key(
+        254 + random.nextInt(3), kind, new byte[] {(byte) (random.nextInt(16) * 17)});
   }
 
   private Write anyWrite() {

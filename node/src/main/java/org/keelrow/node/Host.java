@@ -1,0 +1,107 @@
+package org.keelrow.node;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.Store;
+
+/**
+ * A running node, as the client API sees it. Any thread may call any method. Callbacks come on the
+ * node's own threads, so they must only hand the news on.
+ */
+public interface Host {
+  ProcessConfig config();
+
+  Genesis genesis();
+
+  Network network();
+
+  /** Empty until the node has first heard from the ledger. */
+  Directory directory();
+
+  LedgerClient ledger();
+
+  /** The accounts hosted now. A key that is registered later adds its account. */
+  Set<Integer> accounts();
+
+  /**
+   * Gives a command to a party, without blocking. The callback gets exactly one reply, at once if
+   * the node refuses: {@code OVERLOADED} while it is starting, full or stopping, and {@code
+   * NOT_FOUND} for an account that it does not host. {@code OVERLOADED} says nothing of what became
+   * of an earlier try with the same request id.
+   */
+  void submit(int account, String requestId, Command command, Consumer<Reply> callback);
+
+  /**
+   * The saved records of all hosted parties. Reads may wait for the disk.
+   *
+   * @throws Refused {@code OVERLOADED} unless the node is {@link State#SERVING}
+   */
+  Store store();
+
+  /**
+   * One party's saved records.
+   *
+   * @throws Refused as {@link #store} does, or {@code NOT_FOUND}
+   */
+  Views views(int account);
+
+  /** The number of a party's latest saved event, or 0. Cheap enough to poll. */
+  long lastEvent(int account);
+
+  /** From now on, calls the listener with each block, once the directory has applied it. */
+  void onBlock(Consumer<Block> listener);
+
+  Health health();
+
+  Counters counters();
+
+  enum State {
+    /** Fencing its earlier self and catching up from its keepers. */
+    RESTORING,
+    /** Waiting for the ledger, and then loading its parties. */
+    LOADING,
+    SERVING,
+    /** A newer copy of this node has started, so this one does nothing more. */
+    FENCED,
+    STOPPED
+  }
+
+  /**
+   * @param height the latest block that the node has
+   * @param ledgerLag how long ago that was last known to be the ledger's latest
+   * @param fresh whether the lag is short enough for parties to sign
+   * @param keepersInStep of three; with fewer than two nothing is saved
+   */
+  record Health(State state, long height, Duration ledgerLag, boolean fresh, int keepersInStep) {
+    /** Whether a command can be carried out now. */
+    public boolean isReady() {
+      return state == State.SERVING && fresh && keepersInStep >= 2;
+    }
+  }
+
+  /** Totals since the process started, except for {@code commandsWaiting}. */
+  record Counters(
+      long signaturesMade,
+      long signaturesChecked,
+      long commands,
+      long commandsOverloaded,
+      long commandsWaiting,
+      long messagesSent,
+      long messagesReceived,
+      long messagesDropped,
+      long recordsWritten,
+      long bytesWritten,
+      long submissions,
+      long submissionsRefused) {}
+}

@@ -1,0 +1,175 @@
+package org.keelrow.node;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.keelrow.ledger.client.Follower;
+import org.keelrow.ledger.client.Following;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.Setup;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the ledger for the whole node: keeps the directory, starts a party for each of the node's
+ * keys once the ledger lists it, and gives each party the statuses that concern it.
+ */
+final class LedgerFeed implements Follower {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerFeed.class);
+
+  private final Fingerprint self;
+  private final Directory directory;
+  private final List<Shard> shards;
+  private final BiFunction<Integer, Signer, Setup> setups;
+  private final Map<Integer, Shard> hosted = new ConcurrentHashMap<>();
+  private final Set<Fingerprint> listedNodes = ConcurrentHashMap.newKeySet();
+  private final List<Consumer<Block>> listeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Following> following = new CompletableFuture<>();
+  private final CompletableFuture<Void> loaded = new CompletableFuture<>();
+  private volatile long height;
+  private volatile long currentAsOfNanos = System.nanoTime();
+
+  // Used by the follower's thread only, once it has started.
+  private final Map<Blob, Signer> unhosted;
+  private final Set<Integer> followed = new HashSet<>();
+
+  LedgerFeed(
+      Fingerprint self,
+      Directory directory,
+      List<Shard> shards,
+      Map<Blob, Signer> signers,
+      BiFunction<Integer, Signer, Setup> setups) {
+    this.self = self;
+    this.directory = directory;
+    this.shards = shards;
+    this.unhosted = new HashMap<>(signers);
+    this.setups = setups;
+  }
+
+  /** Returns a future that is done once the parties are loaded and their view is current. */
+  CompletableFuture<Void> start(LedgerClient ledger, Genesis genesis) {
+    for (int account = 0; account < genesis.accounts().size(); account++) {
+      if (unhosted.containsKey(genesis.accounts().get(account).key())) {
+        followed.add(account);
+      }
+    }
+    following.complete(ledger.follow(List.copyOf(followed), this));
+    return loaded;
+  }
+
+  /** The shard of each party that is loaded. */
+  Map<Integer, Shard> hosted() {
+    return hosted;
+  }
+
+  /** Whether any account's listing has named this node. */
+  boolean isListed(Fingerprint node) {
+    return listedNodes.contains(node);
+  }
+
+  void listen(Consumer<Block> listener) {
+    listeners.add(listener);
+  }
+
+  long height() {
+    return height;
+  }
+
+  Duration lag() {
+    return Duration.ofNanos(System.nanoTime() - currentAsOfNanos);
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    directory.apply(block);
+    Map<Shard, List<Setup>> starting = new HashMap<>();
+    List<Integer> toFollow = new ArrayList<>();
+    for (Status status : block.statuses()) {
+      if (status instanceof Status.Listing listing) {
+        listedNodes.add(Fingerprint.of(listing.profile().node().encode()));
+        if (!unhosted.containsKey(listing.key()) || !isForThisNode(listing.profile())) {
+          continue;
+        }
+        int account = listing.account();
+        if (block.snapshot() && followed.contains(account)) {
+          Signer signer = Objects.requireNonNull(unhosted.remove(listing.key()));
+          Shard inTurn = shards.get(unhosted.size() % shards.size());
+          starting
+              .computeIfAbsent(inTurn, _ -> new ArrayList<>())
+              .add(setups.apply(account, signer));
+        } else {
+          toFollow.add(account); // A party must begin with a snapshot of its own statuses.
+        }
+      }
+    }
+    giveToShards(block, starting);
+    starting.forEach((shard, list) -> list.forEach(setup -> hosted.put(setup.account(), shard)));
+    height = block.height();
+    listeners.forEach(listener -> listener.accept(block));
+    if (followed.addAll(toFollow)) {
+      following.join().add(toFollow);
+    }
+  }
+
+  @Override
+  public void onCurrent(long asOfNanos) {
+    currentAsOfNanos = asOfNanos;
+    shards.forEach(shard -> shard.onCurrent(asOfNanos));
+    if (loaded.complete(null) && !unhosted.isEmpty()) {
+      LOG.info("{} of the node's keys wait for the ledger to list them here", unhosted.size());
+    }
+  }
+
+  /** Two nodes with one key would each sign from records that the other never sees. */
+  private boolean isForThisNode(Profile profile) {
+    if (profile.address().isEmpty() || self.matches(profile.node().encode())) {
+      return true;
+    }
+    LOG.warn("Not hosting {}: the ledger lists it at a node of another identity", profile.name());
+    return false;
+  }
+
+  /** Waits for the shards, so the directory is never more than one block ahead of a party. */
+  private void giveToShards(Block block, Map<Shard, List<Setup>> starting) {
+    Map<Integer, List<Status>> byAccount = new HashMap<>();
+    for (Status status : block.statuses()) {
+      for (int account : status.accounts()) {
+        if (followed.contains(account)) {
+          byAccount.computeIfAbsent(account, _ -> new ArrayList<>()).add(status);
+        }
+      }
+    }
+    try {
+      CompletableFuture.allOf(
+              shards.stream()
+                  .map(
+                      s ->
+                          s.onBlock(block.height(), byAccount, starting.getOrDefault(s, List.of())))
+                  .toArray(CompletableFuture[]::new))
+          .get();
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,258 @@
+package org.keelrow.node;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.node.store.RocksCache;
+import org.keelrow.node.store.WriteBehindStore;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.rules.StandardRules;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node: its parties, and their ways to the keepers, the ledger and other nodes. */
+public final class Node implements Host, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration WRITE_BEHIND = Duration.ofSeconds(1);
+
+  private final ProcessConfig config;
+  private final Genesis genesis;
+  private final Network network;
+  private final Duration staleAfter;
+  private final Directory directory = new Directory(Ed25519.SCHEME);
+  private final Tally tally = new Tally();
+  private final List<Shard> shards = new ArrayList<>();
+  private final Map<Integer, Long> lastEvents = new ConcurrentHashMap<>();
+  private final AtomicReference<State> state = new AtomicReference<>(State.RESTORING);
+  private final CompletableFuture<Void> fenced = new CompletableFuture<>();
+  private final RocksCache cache;
+  private final WriteBehindStore store;
+  private final Saver saver;
+  private final LedgerClient ledger;
+  private final LedgerFeed feed;
+
+  // Apart, so that checking incoming signatures never holds up a save or a send.
+  private final Transport dialing;
+  private final Transport listening;
+
+  /** Reads the node's files and opens its disk. It answers {@code OVERLOADED} until started. */
+  public Node(ProcessConfig config) {
+    this.config = config;
+    this.genesis = NodeFiles.genesis(config.genesis());
+    this.network = genesis.network();
+    this.staleAfter = Duration.ofMillis(network.params().staleAfterMs());
+    Policy policy = NodeFiles.policy(config.nodeSettings().policy());
+    Map<Blob, Signer> signers = NodeFiles.signers(config.nodeSettings().keys());
+    Identity identity = Identity.read(config.identity());
+
+    this.cache = new RocksCache(config.data().resolve("records"));
+    this.store = new WriteBehindStore(cache, WRITE_BEHIND);
+    this.dialing = new Transport(identity, config.proxy(), 1);
+    this.listening = new Transport(identity, null, config.threads());
+    this.saver = new Saver(store, tally, () -> shards.forEach(Shard::wake), this::onFenced);
+    this.ledger = new LedgerClient(dialing, config.ledgerEndpoints(), network);
+
+    Outbound outbound = new Outbound(dialing, directory, tally);
+    for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
+      var outlets = new Shard.Outlets(saver, outbound.new Batch(), this::toLedger, lastEvents);
+      shards.add(new Shard("shard-" + i, outlets, tally, staleAfter));
+    }
+    this.feed =
+        new LedgerFeed(
+            identity.fingerprint(),
+            directory,
+            shards,
+            signers,
+            (account, signer) ->
+                new Setup(account, signer, network, directory, StandardRules.BOOK, store, policy));
+  }
+
+  /** Catches up from the keepers and the ledger, however long that takes, and starts to serve. */
+  public void start() throws InterruptedException, ExecutionException {
+    long began = System.nanoTime();
+    saver.open(dialing, config.keepers(), cache);
+    long restored = System.nanoTime();
+    if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
+      return;
+    }
+    shards.forEach(Shard::start);
+    CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
+    listening.listen(
+        config.listen(),
+        feed::isListed,
+        new Inbound(network.id(), directory, feed.hosted(), tally));
+    if (state.compareAndSet(State.LOADING, State.SERVING)) {
+      LOG.info(
+          "Serving {} parties at height {}, after {} ms for the keepers and {} ms to load",
+          accounts().size(),
+          feed.height(),
+          Duration.ofNanos(restored - began).toMillis(),
+          Duration.ofNanos(System.nanoTime() - restored).toMillis());
+    }
+  }
+
+  /** Done when a newer copy of this node has started, and this one has stopped for good. */
+  public CompletableFuture<Void> fenced() {
+    return fenced.copy();
+  }
+
+  @Override
+  public ProcessConfig config() {
+    return config;
+  }
+
+  @Override
+  public Genesis genesis() {
+    return genesis;
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Directory directory() {
+    return directory;
+  }
+
+  @Override
+  public LedgerClient ledger() {
+    return ledger;
+  }
+
+  @Override
+  public Set<Integer> accounts() {
+    return Collections.unmodifiableSet(feed.hosted().keySet());
+  }
+
+  @Override
+  public void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
+    tally.commands.increment();
+    Shard shard;
+    try {
+      shard = shardOf(account);
+      Refusal.OVERLOADED.unless(!saver.isFull(), "the node waits for its keepers or its disk");
+    } catch (Refused refused) {
+      if (refused.code() == Refusal.OVERLOADED) {
+        tally.commandsOverloaded.increment();
+      }
+      callback.accept(Reply.Failed.of(refused));
+      return;
+    }
+    shard.submit(account, requestId, command, callback);
+  }
+
+  @Override
+  public Store store() {
+    requireServing();
+    return store;
+  }
+
+  @Override
+  public Views views(int account) {
+    shardOf(account);
+    return new Views(account, network, directory, store);
+  }
+
+  @Override
+  public long lastEvent(int account) {
+    return lastEvents.getOrDefault(account, 0L);
+  }
+
+  @Override
+  public void onBlock(Consumer<Block> listener) {
+    feed.listen(listener);
+  }
+
+  @Override
+  public Health health() {
+    State now = Objects.requireNonNull(state.get());
+    Duration lag = feed.lag();
+    boolean fresh = now == State.SERVING && lag.compareTo(staleAfter) < 0;
+    return new Health(now, feed.height(), lag, fresh, saver.keepersInStep());
+  }
+
+  @Override
+  public Counters counters() {
+    return tally.read(shards.stream().mapToLong(Shard::commandsWaiting).sum());
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    state.set(State.STOPPED);
+    listening.close();
+    ledger.close();
+    shards.forEach(Shard::stop);
+    for (Shard shard : shards) {
+      shard.join();
+    }
+    saver.close();
+    dialing.close();
+    store.close();
+    cache.close();
+  }
+
+  private void requireServing() {
+    Refusal.OVERLOADED.unless(state.get() == State.SERVING, "the node is starting or stopping");
+  }
+
+  private Shard shardOf(int account) {
+    requireServing();
+    Shard shard = feed.hosted().get(account);
+    if (shard == null) {
+      throw Refusal.NOT_FOUND.because("this node does not host account " + account);
+    }
+    return shard;
+  }
+
+  /** Parties repeat a submission until they see its effect, so a refusal is only counted. */
+  private void toLedger(Submission submission) {
+    tally.submissions.increment();
+    ledger
+        .submit(submission)
+        .thenAccept(
+            receipt -> {
+              Refused why = receipt.refusal();
+              if (why != null) {
+                tally.submissionsRefused.increment();
+                LOG.debug("The ledger refused {}: {}, {}", submission, why.code(), why.detail());
+              }
+            });
+  }
+
+  private void onFenced() {
+    LOG.error("A newer copy of this node has started, so this one stops for good");
+    state.set(State.FENCED);
+    shards.forEach(Shard::stop);
+    fenced.complete(null);
+  }
+}

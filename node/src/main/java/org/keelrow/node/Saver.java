@@ -1,0 +1,96 @@
+package org.keelrow.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.Cache;
+import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Transport;
+import org.keelrow.node.store.WriteBehindStore;
+import org.keelrow.protocol.store.Write;
+
+/** Takes writes to the keepers and, once they are saved there, into the local store. */
+final class Saver implements KeeperLog.Listener, AutoCloseable {
+  private final WriteBehindStore store;
+  private final Tally tally;
+  private final Runnable whenSaved;
+  private final Runnable whenFenced;
+
+  /** In order of ticket. Tickets count up from 1, so the head's is {@code saved + 1}. */
+  private final Queue<List<Write>> unsaved = new ConcurrentLinkedQueue<>();
+
+  private volatile @Nullable KeeperLog log;
+  private volatile long saved;
+
+  Saver(WriteBehindStore store, Tally tally, Runnable whenSaved, Runnable whenFenced) {
+    this.store = store;
+    this.tally = tally;
+    this.whenSaved = whenSaved;
+    this.whenFenced = whenFenced;
+  }
+
+  /** Fences earlier copies of the node, and blocks until the cache has caught up. */
+  void open(Transport transport, List<Endpoint> keepers, Cache cache) throws InterruptedException {
+    log = KeeperLog.open(transport, keepers, cache, this);
+  }
+
+  /** Starts to save a batch, whole or not at all, and returns its ticket. */
+  synchronized long append(List<Write> batch) {
+    tally.recordsWritten.add(batch.size());
+    tally.bytesWritten.add(size(batch));
+    unsaved.add(batch);
+    return Objects.requireNonNull(log).append(batch);
+  }
+
+  /** The ticket up to which all batches are saved, and readable in the store. */
+  long saved() {
+    return saved;
+  }
+
+  /** Whether new work must wait for the keepers or the local disk. */
+  boolean isFull() {
+    KeeperLog open = log;
+    return open == null || open.isFull() || store.isFull();
+  }
+
+  int keepersInStep() {
+    KeeperLog open = log;
+    return open == null ? 0 : open.keepersInStep();
+  }
+
+  @Override
+  public void onSaved(long ticket, byte[] watermark) {
+    List<Write> writes = new ArrayList<>();
+    for (long next = saved + 1; next <= ticket; next++) {
+      writes.addAll(unsaved.remove());
+    }
+    store.put(writes, watermark);
+    saved = ticket;
+    whenSaved.run();
+  }
+
+  @Override
+  public void onFenced() {
+    whenFenced.run();
+  }
+
+  @Override
+  public void close() {
+    KeeperLog open = log;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  static long size(List<Write> writes) {
+    long bytes = 0;
+    for (Write write : writes) {
+      bytes += write.key().length + (write.value() == null ? 0 : write.value().length);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,340 @@
+package org.keelrow.node;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.Party;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * One thread and the parties that it owns. Each turn it releases what has been saved, gives the
+ * parties what has arrived, and flushes those that have work. Other threads only add to its queues.
+ */
+final class Shard {
+  /** Commands without a reply yet. One party may hold half, so it cannot shut the others out. */
+  private static final int MAX_COMMANDS = 200_000;
+
+  // A turn is kept short, because what is saved meanwhile waits for its end.
+  private static final int TASKS_PER_TURN = 512;
+  private static final int MAIL_PER_TURN = 512;
+  private static final long FLUSH_NANOS_PER_TURN = Duration.ofMillis(2).toNanos();
+  private static final long BATCH_BYTES = 1 << 20;
+  private static final Duration FULL_RECHECK = Duration.ofMillis(5);
+
+  /** Where effects go. */
+  record Outlets(
+      Saver saver,
+      Outbound.Batch mail,
+      Consumer<Submission> ledger,
+      Map<Integer, Long> lastEvents) {}
+
+  private static final class Hosted {
+    final int account;
+    final Party party;
+    boolean queued;
+    int heldEffects;
+    int commands;
+    long lastEvent;
+
+    Hosted(Setup setup) {
+      this.account = setup.account();
+      this.party = new Party(setup);
+    }
+  }
+
+  /** Effects that wait for a save. */
+  private record Held(Hosted hosted, Effects effects) {}
+
+  private record Batch(long ticket, List<Held> held) {}
+
+  private final Outlets outlets;
+  private final Tally tally;
+  private final long staleAfterNanos;
+  private final Thread thread;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Mailbox mailbox = new Mailbox();
+  private final AtomicInteger commands = new AtomicInteger();
+  private volatile boolean stopped;
+
+  // Used by the shard's thread only.
+  private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Consumer<Reply>> callbacks = new Long2ObjectOpenHashMap<>();
+  private final Queue<Hosted> toFlush = new ArrayDeque<>();
+  private final Queue<Batch> unsaved = new ArrayDeque<>();
+  private List<Held> nextHeld = new ArrayList<>();
+  private List<Write> nextWrites = new ArrayList<>();
+  private long nextBytes;
+  private long lastSaveTicket;
+  private long lastCommandTicket;
+  private long currentAsOfNanos;
+
+  /** Whether some party may have work that waits for a fresh view. */
+  private boolean sawStale;
+
+  Shard(String name, Outlets outlets, Tally tally, Duration staleAfter) {
+    this.outlets = outlets;
+    this.tally = tally;
+    this.staleAfterNanos = staleAfter.toNanos();
+    this.currentAsOfNanos = System.nanoTime() - staleAfterNanos;
+    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
+    if (commands.incrementAndGet() > MAX_COMMANDS) {
+      overloaded(callback);
+    } else {
+      post(() -> onCommand(parties.get(account), requestId, command, callback));
+    }
+  }
+
+  /** Returns false if the sender should now wait for {@link #whenRoom}. */
+  boolean deliver(List<Mail> mail, int bytes) {
+    boolean room = mailbox.add(mail, bytes);
+    wake();
+    return room;
+  }
+
+  void whenRoom(Runnable resume) {
+    mailbox.whenRoom(resume);
+  }
+
+  /** Loads the new parties, for whom this must be a snapshot, and gives all of them the block. */
+  CompletableFuture<Void> onBlock(
+      long height, Map<Integer, List<Status>> byAccount, List<Setup> newParties) {
+    CompletableFuture<Void> given = new CompletableFuture<>();
+    post(
+        () -> {
+          newParties.forEach(this::load);
+          for (Hosted hosted : parties.values()) {
+            hosted.party.onBlock(height, byAccount.getOrDefault(hosted.account, List.of()));
+            queueIfWork(hosted);
+          }
+          given.complete(null);
+        });
+    return given;
+  }
+
+  /** Goes through the same queue as the blocks, so it never vouches for one not yet given. */
+  void onCurrent(long asOfNanos) {
+    post(
+        () -> {
+          currentAsOfNanos = asOfNanos;
+          if (sawStale) {
+            sawStale = false;
+            parties.values().forEach(this::queueIfWork);
+          }
+        });
+  }
+
+  int commandsWaiting() {
+    return commands.get();
+  }
+
+  void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  /** Ends the thread after its turn. Nothing unsaved is released. */
+  void stop() {
+    stopped = true;
+    wake();
+  }
+
+  void join() throws InterruptedException {
+    thread.join();
+  }
+
+  private void post(Runnable task) {
+    tasks.add(task);
+    wake();
+  }
+
+  private void run() {
+    while (!stopped) {
+      releaseSaved();
+      runTasks();
+      boolean full = outlets.saver.isFull();
+      // A stale party could only pile mail up, so the senders hold it instead.
+      boolean takesMail = !full && isFresh();
+      if (takesMail) {
+        readMail();
+      }
+      if (!full) {
+        flushParties();
+      }
+      outlets.mail.flush();
+      if (!tasks.isEmpty() || canRelease()) {
+        continue;
+      }
+      if (full) {
+        LockSupport.parkNanos(FULL_RECHECK.toNanos());
+      } else if (toFlush.isEmpty() && (!takesMail || mailbox.isEmpty())) {
+        LockSupport.park();
+      }
+    }
+    Reply unknown = new Reply.Pending("the node to start again");
+    callbacks.values().forEach(callback -> callback.accept(unknown));
+  }
+
+  private void runTasks() {
+    Runnable task;
+    for (int i = 0; i < TASKS_PER_TURN && (task = tasks.poll()) != null; i++) {
+      task.run();
+    }
+  }
+
+  private void load(Setup setup) {
+    Hosted hosted = new Hosted(setup);
+    parties.put(hosted.account, hosted);
+    queue(hosted); // Even with no work, its first flush tells the number of its last event.
+  }
+
+  private void onCommand(Hosted hosted, String requestId, Command command, Consumer<Reply> reply) {
+    if (hosted.commands >= MAX_COMMANDS / 2) {
+      overloaded(reply);
+      return;
+    }
+    hosted.commands++;
+    callbacks.put(++lastCommandTicket, reply);
+    hosted.party.onCommand(lastCommandTicket, requestId, command);
+    queueIfWork(hosted);
+  }
+
+  private void overloaded(Consumer<Reply> callback) {
+    commands.decrementAndGet();
+    tally.commandsOverloaded.increment();
+    callback.accept(new Reply.Failed(Refusal.OVERLOADED, "too many commands are under way"));
+  }
+
+  private void readMail() {
+    for (int read = 0; read < MAIL_PER_TURN && !mailbox.isEmpty(); ) {
+      for (Mail mail : mailbox.poll()) {
+        Hosted hosted = parties.get(mail.to());
+        hosted.party.onMessage(mail.from(), mail.message());
+        queueIfWork(hosted);
+        read++;
+      }
+    }
+  }
+
+  private void queueIfWork(Hosted hosted) {
+    if (!hosted.queued && hosted.party.hasWork()) {
+      queue(hosted);
+    }
+  }
+
+  private void queue(Hosted hosted) {
+    hosted.queued = true;
+    toFlush.add(hosted);
+  }
+
+  private boolean isFresh() {
+    return System.nanoTime() - currentAsOfNanos < staleAfterNanos;
+  }
+
+  private void flushParties() {
+    long end = System.nanoTime() + FLUSH_NANOS_PER_TURN;
+    for (int left = toFlush.size(); left > 0 && System.nanoTime() - end < 0; left--) {
+      Hosted hosted = toFlush.remove();
+      hosted.queued = false;
+      boolean fresh = isFresh();
+      carryOut(hosted, hosted.party.flush(fresh));
+      if (fresh) {
+        queueIfWork(hosted);
+      } else {
+        sawStale = true;
+      }
+    }
+    closeBatch();
+  }
+
+  private void carryOut(Hosted hosted, Effects effects) {
+    answer(hosted, effects.confirmations());
+    if (effects.writes().isEmpty() && hosted.heldEffects == 0) {
+      release(hosted, effects);
+      return;
+    }
+    long bytes = Saver.size(effects.writes());
+    if (nextBytes + bytes > BATCH_BYTES) {
+      closeBatch();
+    }
+    hosted.heldEffects++;
+    nextHeld.add(new Held(hosted, effects));
+    nextWrites.addAll(effects.writes());
+    nextBytes += bytes;
+  }
+
+  /** A batch with no writes of its own waits for the one before it. */
+  private void closeBatch() {
+    if (!nextWrites.isEmpty()) {
+      lastSaveTicket = outlets.saver.append(nextWrites);
+      nextWrites = new ArrayList<>();
+      nextBytes = 0;
+    }
+    if (!nextHeld.isEmpty()) {
+      unsaved.add(new Batch(lastSaveTicket, nextHeld));
+      nextHeld = new ArrayList<>();
+    }
+  }
+
+  private boolean canRelease() {
+    return !unsaved.isEmpty() && unsaved.element().ticket <= outlets.saver.saved();
+  }
+
+  private void releaseSaved() {
+    while (canRelease()) {
+      for (Held held : unsaved.remove().held) {
+        held.hosted.heldEffects--;
+        release(held.hosted, held.effects);
+        if (!held.effects.writes().isEmpty()) {
+          held.hosted.party.onSaved(held.effects.batch());
+          queueIfWork(held.hosted);
+        }
+      }
+    }
+    outlets.mail.flush();
+  }
+
+  private void release(Hosted hosted, Effects effects) {
+    for (Effects.Send send : effects.sends()) {
+      outlets.mail.add(new Mail(hosted.account, send.to(), send.message()));
+    }
+    effects.submissions().forEach(outlets.ledger);
+    answer(hosted, effects.replies());
+    if (effects.lastEvent() > hosted.lastEvent) {
+      hosted.lastEvent = effects.lastEvent();
+      outlets.lastEvents.put(hosted.account, hosted.lastEvent);
+    }
+  }
+
+  private void answer(Hosted hosted, List<Effects.Answered> replies) {
+    for (Effects.Answered answered : replies) {
+      hosted.commands--;
+      commands.decrementAndGet();
+      callbacks.remove(answered.ticket()).accept(answered.reply());
+    }
+  }
+}

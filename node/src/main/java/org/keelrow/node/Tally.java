@@ -1,0 +1,33 @@
+package org.keelrow.node;
+
+import java.util.concurrent.atomic.LongAdder;
+import org.keelrow.protocol.crypto.Ed25519;
+
+/** The running totals behind {@link Host.Counters}. */
+final class Tally {
+  final LongAdder commands = new LongAdder();
+  final LongAdder commandsOverloaded = new LongAdder();
+  final LongAdder messagesSent = new LongAdder();
+  final LongAdder messagesReceived = new LongAdder();
+  final LongAdder messagesDropped = new LongAdder();
+  final LongAdder recordsWritten = new LongAdder();
+  final LongAdder bytesWritten = new LongAdder();
+  final LongAdder submissions = new LongAdder();
+  final LongAdder submissionsRefused = new LongAdder();
+
+  Host.Counters read(long commandsWaiting) {
+    return new Host.Counters(
+        Ed25519.SCHEME.made(),
+        Ed25519.SCHEME.checked(),
+        commands.sum(),
+        commandsOverloaded.sum(),
+        commandsWaiting,
+        messagesSent.sum(),
+        messagesReceived.sum(),
+        messagesDropped.sum(),
+        recordsWritten.sum(),
+        bytesWritten.sum(),
+        submissions.sum(),
+        submissionsRefused.sum());
+  }
+}
