@@ -74,7 +74,7 @@ public final class Fleet implements AutoCloseable {
   private static DeployException failure(Child child, String what) {
     return new DeployException(
         "%s %s. The end of %s:%n%s"
-            .formatted(child.name(), what, child.home().log(), child.home().lastWords(15)));
+            .formatted(child.name(), what, child.home().log(), TextFiles.tail(child.home().log())));
   }
 
   /** Asks all to stop at once, and kills those that have not in time. */

@@ -1,7 +1,5 @@
 package org.keelrow.deploy;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -34,12 +32,21 @@ public record Home(Path folder) {
     return folder.resolve("party.keys");
   }
 
+  /** The names of a node's parties, one a line, for the command line to find them by. */
+  public Path partiesFile() {
+    return folder.resolve("parties.txt");
+  }
+
+  public Path pidFile() {
+    return folder.resolve("pid");
+  }
+
   public Path tokensFile() {
     return folder.resolve("tokens");
   }
 
-  public Path adminTokenFile() {
-    return folder.resolve("admin.token");
+  public Path operatorTokenFile() {
+    return folder.resolve("operator.token");
   }
 
   public Path data() {
@@ -63,9 +70,9 @@ public record Home(Path folder) {
     return new Endpoint(config().listen(), Identity.read(identityFile()).fingerprint());
   }
 
-  /** A node's first token, which acts for every party that it hosts. */
-  public String adminToken() {
-    return PrivateFiles.read(adminTokenFile()).strip();
+  /** The token that acts for every party that it hosts. */
+  public String operatorToken() {
+    return PrivateFiles.read(operatorTokenFile()).strip();
   }
 
   /** The seeds of a node's parties' keys. */
@@ -73,13 +80,8 @@ public record Home(Path folder) {
     return PrivateFiles.read(keysFile()).lines().map(HexFormat.of()::parseHex).toList();
   }
 
-  /** The last lines of its log. */
-  public String lastWords(int lines) {
-    try {
-      List<String> all = Files.readAllLines(log());
-      return String.join("\n", all.subList(Math.max(0, all.size() - lines), all.size()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** The names of the parties that it hosts; none unless it is a node. */
+  public List<String> parties() {
+    return Files.exists(partiesFile()) ? TextFiles.lines(partiesFile()) : List.of();
   }
 }

@@ -10,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -119,15 +121,14 @@ public final class Layout {
         accounts().boxed().collect(groupingBy(id -> blueprint.parties().get(id).node()));
     blueprint.nodes().parallelStream()
         .forEach(
-            node ->
-                writeNode(
-                    siteOf.apply(node.server()),
-                    node,
-                    ledger,
-                    node.keepers().stream().map(this::endpoint).toList(),
-                    hosted.getOrDefault(node.server().name(), List.of()).stream()
-                        .map(seeds::get)
-                        .toList()));
+            node -> {
+              SequencedMap<String, byte[]> keys = new LinkedHashMap<>();
+              for (int id : hosted.getOrDefault(node.server().name(), List.of())) {
+                keys.put(blueprint.parties().get(id).name(), seeds.get(id));
+              }
+              List<Endpoint> keepers = node.keepers().stream().map(this::endpoint).toList();
+              writeNode(siteOf.apply(node.server()), node, ledger, keepers, keys);
+            });
   }
 
   private List<Served> servedBy(Server keeper) {
@@ -145,13 +146,14 @@ public final class Layout {
   }
 
   static void writeNode(
-      Site site, Node node, List<Endpoint> ledger, List<Endpoint> keepers, List<byte[]> seeds) {
+      Site site, Node node, List<Endpoint> ledger, List<Endpoint> keepers, SequencedMap<String, byte[]> keys) {
     Home home = site.home(node.server().name());
     PrivateFiles.write(
         home.keysFile(),
-        seeds.stream().map(seed -> HexFormat.of().formatHex(seed) + "\n").collect(joining()));
+        keys.values().stream().map(seed -> HexFormat.of().formatHex(seed) + "\n").collect(joining()));
+    TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
-    PrivateFiles.write(home.adminTokenFile(), token + "\n");
+    PrivateFiles.write(home.operatorTokenFile(), token + "\n");
     var settings = new NodeSettings(node.api(), home.tokensFile(), home.keysFile(), node.policy());
     writeConfig(site, Role.NODE, node.server(), ledger, keepers, List.of(), settings);
   }

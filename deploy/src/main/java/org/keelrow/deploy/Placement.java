@@ -1,0 +1,133 @@
+package org.keelrow.deploy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.keelrow.deploy.Blueprint.Node;
+import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.net.Address;
+
+/**
+ * Spreads a network's processes over machines. The replicas take the first machines, one each.
+ * Every working machine has a keeper, and a node uses those of the next three working machines: no
+ * party shares a machine with its keepers, and a keeper's load does not grow with the network.
+ */
+public final class Placement {
+  /** A node's own machine and those of its three keepers. */
+  private static final int FEWEST_MACHINES = 4;
+
+  /** With this many machines for each replica, the replicas have theirs to themselves. */
+  private static final int MACHINES_PER_LONE_REPLICA = 4;
+
+  /** The rest is for RocksDB, network buffers, the JVMs themselves and the page cache. */
+  private static final double HEAP_SHARE = 0.55;
+
+  private static final int LEAST_HEAP_MB = 96;
+  private static final int MOST_HEAP_MB = 16 * 1024;
+  private static final int MOST_THREADS = 8;
+
+  private enum Kind {
+    REPLICA(3),
+    KEEPER(1),
+    NODE(2);
+
+    final int heapWeight;
+
+    Kind(int heapWeight) {
+      this.heapWeight = heapWeight;
+    }
+  }
+
+  private record Seat(String name, Kind kind) {}
+
+  private final Map<Machine, List<Seat>> seats = new HashMap<>();
+  private final Map<String, Machine> machines = new HashMap<>();
+  private final List<String> replicas = new ArrayList<>();
+  private final List<String> keepers = new ArrayList<>();
+  private final List<String> nodes;
+
+  /** Deals the named nodes round the working machines, in order. */
+  public Placement(List<Machine> all, int replicaCount, List<String> nodes) {
+    this.nodes = nodes;
+    List<Machine> working = working(all, replicaCount);
+    for (int i = 0; i < replicaCount; i++) {
+      replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
+    }
+    for (int i = 0; i < working.size(); i++) {
+      keepers.add(seat(working.get(i), "keeper-" + i, Kind.KEEPER));
+    }
+    for (int i = 0; i < nodes.size(); i++) {
+      seat(working.get(i % working.size()), nodes.get(i), Kind.NODE);
+    }
+  }
+
+  /** The machines that run keepers and nodes. */
+  public static List<Machine> working(List<Machine> all, int replicas) {
+    int fewest = Math.max(FEWEST_MACHINES, replicas);
+    if (all.size() < fewest) {
+      throw new DeployException(
+          "It takes %d machines to keep the replicas apart and each party away from its keepers."
+              .formatted(fewest));
+    }
+    if (all.stream().map(Machine::name).distinct().count() < all.size()) {
+      throw new DeployException("A machine is listed twice.");
+    }
+    return all.size() >= MACHINES_PER_LONE_REPLICA * replicas
+        ? all.subList(replicas, all.size())
+        : all;
+  }
+
+  public List<Server> replicas() {
+    return replicas.stream().map(this::server).toList();
+  }
+
+  public List<Server> keepers() {
+    return keepers.stream().map(this::server).toList();
+  }
+
+  /** Each node's API listens on its own machine's loopback, one port above the node. */
+  public List<Node> nodes(Map<String, Object> policy) {
+    List<Node> placed = new ArrayList<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      Server server = server(nodes.get(i));
+      List<String> own =
+          IntStream.rangeClosed(i + 1, i + 3).mapToObj(k -> keepers.get(k % keepers.size())).toList();
+      placed.add(new Node(server, Address.loopback(server.address().port() + 1), own, policy));
+    }
+    return placed;
+  }
+
+  public Machine machineOf(String process) {
+    return requireNonNull(machines.get(process));
+  }
+
+  private String seat(Machine machine, String name, Kind kind) {
+    seats.computeIfAbsent(machine, _ -> new ArrayList<>()).add(new Seat(name, kind));
+    machines.put(name, machine);
+    return name;
+  }
+
+  private Server server(String name) {
+    Machine machine = machineOf(name);
+    List<Seat> sharing = requireNonNull(seats.get(machine));
+    int index = sharing.stream().map(Seat::name).toList().indexOf(name);
+    Kind kind = sharing.get(index).kind;
+    int weights = sharing.stream().mapToInt(seat -> seat.kind.heapWeight).sum();
+    int heapMb = (int) (machine.memoryMb() * HEAP_SHARE * kind.heapWeight / weights);
+    if (heapMb < LEAST_HEAP_MB) {
+      throw new DeployException(
+          "%s has too little memory for %d processes. Add machines, or put more parties in a process."
+              .formatted(machine.name(), sharing.size()));
+    }
+    int threads = Math.min(machine.cores(), kind == Kind.KEEPER ? 2 : MOST_THREADS);
+    return new Server(
+        name,
+        new Address(machine.first().host(), machine.first().port() + 2 * index),
+        null,
+        Resources.of(threads, Math.min(heapMb, MOST_HEAP_MB)));
+  }
+}

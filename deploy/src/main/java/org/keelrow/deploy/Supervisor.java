@@ -1,0 +1,140 @@
+package org.keelrow.deploy;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.ConfigException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a site's processes running. It starts a process whose folder appears, stops one whose
+ * config goes, and restarts one that dies, waiting longer each time that it dies young.
+ */
+public final class Supervisor {
+  /** How long a process gets to stop in good order. A kill loses nothing but time. */
+  public static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+  private static final Duration HEALTHY_LIFE = Duration.ofMinutes(1);
+  private static final long LONGEST_LOG_BYTES = 64 << 20;
+
+  private final Site site;
+  private final Map<Home, Slot> slots = new HashMap<>();
+  private final CountDownLatch stopping = new CountDownLatch(1);
+  private final CountDownLatch stopped = new CountDownLatch(1);
+
+  public Supervisor(Site site) {
+    this.site = site;
+  }
+
+  /** Runs until {@link #stop}. */
+  public void run() throws InterruptedException {
+    if (site.homes().isEmpty()) {
+      throw new DeployException(site.folder() + " holds no process to run.");
+    }
+    try (var _ = RunLock.take(site)) {
+      try {
+        do {
+          tick();
+        } while (!stopping.await(TICK.toMillis(), MILLISECONDS));
+      } finally {
+        slots.values().parallelStream().forEach(Slot::stop);
+      }
+    } finally {
+      stopped.countDown();
+    }
+  }
+
+  /** Returns once every process has gone. */
+  public void stop() throws InterruptedException {
+    stopping.countDown();
+    stopped.await();
+  }
+
+  private void tick() {
+    List<Home> homes = site.homes();
+    for (Slot slot : List.copyOf(slots.values())) {
+      if (!homes.contains(slot.home)) {
+        LOG.info("Stopping {}, whose config has gone", slot.home.name());
+        slot.stop();
+        slots.remove(slot.home);
+      }
+    }
+    for (Home home : homes) {
+      try {
+        slots.computeIfAbsent(home, Slot::new).tend();
+      } catch (ConfigException | UncheckedIOException e) {
+        // A full disk or a wrong file must not take down the other processes.
+        LOG.error("{}: {}", home.name(), e.getMessage());
+      }
+    }
+  }
+
+  private static final class Slot {
+    private final Home home;
+    private @Nullable Child child;
+    private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
+    private Duration pause = FIRST_PAUSE;
+
+    Slot(Home home) {
+      this.home = home;
+    }
+
+    void tend() {
+      if (child != null && child.isAlive()) {
+        rotateLog();
+        return;
+      }
+      if (child != null) {
+        LOG.warn("{} has stopped; see {}", home.name(), home.log());
+        child = null;
+      }
+      long lived = System.nanoTime() - startedAt;
+      if (lived < pause.toNanos()) {
+        return;
+      }
+      pause =
+          lived >= HEALTHY_LIFE.toNanos()
+              ? FIRST_PAUSE
+              : Duration.ofNanos(Math.min(2 * pause.toNanos(), LONGEST_PAUSE.toNanos()));
+      startedAt = System.nanoTime();
+      child = new Child(home);
+      child.start();
+      LOG.info("Started {} as process {}", home.name(), child.pid());
+      TextFiles.write(home.pidFile(), Long.toString(child.pid()));
+    }
+
+    /** The process appends, so its log can be emptied under it. */
+    private void rotateLog() {
+      Path log = home.log();
+      try {
+        if (log.toFile().length() > LONGEST_LOG_BYTES) {
+          Files.copy(log, log.resolveSibling("earlier.log"), REPLACE_EXISTING);
+          Files.write(log, new byte[0]);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot rotate " + log, e);
+      }
+    }
+
+    void stop() {
+      if (child != null) {
+        child.stop(STOP_PATIENCE);
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package org.keelrow.deploy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Text files that hold no secret. */
+public final class TextFiles {
+  private static final int TAIL_LINES = 15;
+
+  private TextFiles() {}
+
+  public static List<String> lines(Path file) {
+    try {
+      return Files.readAllLines(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + file, e);
+    }
+  }
+
+  /** The last lines of a log. */
+  public static String tail(Path file) {
+    List<String> all = lines(file);
+    return String.join("\n", all.subList(Math.max(0, all.size() - TAIL_LINES), all.size()));
+  }
+
+  public static void write(Path file, String text) {
+    try {
+      Files.writeString(file, text + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+}
