@@ -83,6 +83,11 @@ public final class LedgerClient implements AutoCloseable {
     return replicas.call(new Request.Survey(), Overview::read);
   }
 
+  /** Where all the money is, for an audit of conservation. */
+  public CompletableFuture<Holdings> totals() {
+    return replicas.call(new Request.AddUp(), Holdings::read);
+  }
+
   /** What one replica says of itself, unless it is silent for a second. */
   public CompletableFuture<Optional<ReplicaState>> describe(int replica) {
     return describe(replica, System.nanoTime());

@@ -22,7 +22,7 @@ public final class Frames {
   /** The longest request from a client. */
   public static final int MAX_CLIENT_BYTES = 1 << 20;
 
-  private static final int MAX_DETAIL_BYTES = 4096;
+  private static final int MAX_DETAIL_CHARS = 500;
 
   private Frames() {}
 
@@ -60,11 +60,12 @@ public final class Frames {
   }
 
   public static void writeRefusal(Out out, Refused why) {
-    out.choice(why.code()).text(why.detail());
+    String detail = why.detail();
+    out.choice(why.code()).text(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)));
   }
 
   public static Refused readRefusal(In in) {
-    return Refusal.read(in).because(in.text(MAX_DETAIL_BYTES));
+    return Refusal.read(in).because(in.text(3 * MAX_DETAIL_CHARS));
   }
 
   private static <T> T whole(In in, Function<In, T> reader) {

@@ -23,6 +23,7 @@ public sealed interface Request extends Writable {
       case 5 -> new Survey();
       case 6 -> new Describe();
       case 7 -> new FromReplica(in.bytes(Frames.MAX_BYTES));
+      case 8 -> new AddUp();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -88,6 +89,14 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(6);
+    }
+  }
+
+  /** The holdings. */
+  record AddUp() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(8);
     }
   }
 

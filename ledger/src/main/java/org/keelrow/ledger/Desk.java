@@ -1,0 +1,159 @@
+package org.keelrow.ledger;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Held;
+import org.keelrow.ledger.client.Holdings;
+import org.keelrow.ledger.client.Overview;
+import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.client.ReplicaState.Role;
+import org.keelrow.ledger.client.Subject;
+import org.keelrow.ledger.feed.Feed;
+import org.keelrow.ledger.feed.Snapshots;
+import org.keelrow.ledger.feed.Subscription;
+import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Connection;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.ledger.Ledger;
+
+/** Works out the reply to each kind of request. */
+final class Desk implements AutoCloseable {
+  private final ReplicatedLog<?> log;
+  private final Batcher batcher;
+  private final Intake intake;
+  private final Chain chain;
+  private final Feed feed;
+  private final Snapshots snapshots;
+  private final Duration probePace;
+  private final ExecutorService reader =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("reader").factory());
+
+  /** Adding up visits every object, so it is done once a block at most. */
+  private @Nullable Holdings holdings;
+
+  Desk(Params params, ReplicatedLog<?> log, Batcher batcher, Intake in, Chain chain, Feed feed) {
+    this.log = log;
+    this.batcher = batcher;
+    this.intake = in;
+    this.chain = chain;
+    this.feed = feed;
+    this.snapshots = new Snapshots(chain::snapshot);
+    // However many clients probe, they share a few entries a second.
+    this.probePace = Duration.ofMillis(Math.min(params.staleAfterMs() / 20, 200));
+  }
+
+  CompletableFuture<? extends Writable> answer(Request request) {
+    return switch (request) {
+      case Request.FromReplica(byte[] call) -> log.serve(call).thenApply(Blob::new);
+      case Request.Submit submit ->
+          intake.take(submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
+      case Request.Describe _ -> CompletableFuture.completedFuture(state());
+      case Request.Probe _ -> batcher.sync(probePace).thenApply(_ -> state());
+      case Request.Survey _ -> read(this::overview);
+      case Request.AddUp _ -> read(this::holdings);
+      case Request.LookUp(Subject subject) ->
+          read(
+              ledger -> {
+                Held held = find(ledger, subject);
+                return out -> out.maybe(held);
+              });
+      case Request.Follow _ -> throw new IllegalArgumentException("a stream has no single reply");
+    };
+  }
+
+  /** Completes when this replica has every block that a client can have seen. */
+  CompletableFuture<Void> sync() {
+    return batcher.sync(Batcher.PROMPTLY);
+  }
+
+  Subscription subscribe(Connection connection, long requestId, Request.Follow request) {
+    return new Subscription(feed, snapshots, connection, requestId, request);
+  }
+
+  private CompletableFuture<Writable> read(Function<Ledger, Writable> query) {
+    return sync().thenApplyAsync(_ -> chain.locked(query), reader);
+  }
+
+  private ReplicaState state() {
+    Role role = !log.caughtUp() ? Role.STARTING : log.leads() ? Role.LEADER : Role.FOLLOWER;
+    return new ReplicaState(role, feed.height());
+  }
+
+  private Overview overview(Ledger ledger) {
+    return new Overview(
+        ledger.height(),
+        feed.headers(Overview.LISTED),
+        Stream.of(Lane.values()).map(ledger::waiting).toList(),
+        ledger.openWindows(),
+        endingFirst(ledger));
+  }
+
+  private static List<Status> endingFirst(Ledger ledger) {
+    return ledger.snapshot(Chain.everyone(ledger)).statuses().stream()
+        .filter(status -> windowEnd(status) > 0)
+        .sorted(Comparator.comparingLong(Desk::windowEnd))
+        .limit(Overview.LISTED)
+        .toList();
+  }
+
+  private static long windowEnd(Status status) {
+    Status.Window window =
+        switch (status) {
+          case Status.Channel channel -> channel.window();
+          case Status.Lease lease -> lease.window();
+          case Status.Contract contract -> contract.window();
+          default -> null;
+        };
+    return window == null ? 0 : window.end();
+  }
+
+  private Holdings holdings(Ledger ledger) {
+    if (holdings == null || holdings.height() != ledger.height()) {
+      holdings = new Holdings(ledger.height(), ledger.totals());
+    }
+    return holdings;
+  }
+
+  private static @Nullable Held find(Ledger ledger, Subject subject) {
+    return switch (subject) {
+      case Subject.Account(int id) -> held(ledger, ledger.balance(id), null, Answer.class::cast);
+      case Subject.Channel(int id) ->
+          held(ledger, ledger.channel(id), ledger.signedChannel(id), Answer.OnChannel::new);
+      case Subject.Contract(var at) ->
+          held(ledger, ledger.contract(at), ledger.signedContract(at), Answer.OnContract::new);
+      case Subject.Lease(var at) ->
+          held(
+              ledger,
+              ledger.lease(at),
+              ledger.signedLease(at),
+              signed -> new Answer.OnLease(at, signed, List.of()));
+    };
+  }
+
+  private static <V> @Nullable Held held(
+      Ledger ledger, @Nullable Status status, @Nullable V signed, Function<V, Answer> shown) {
+    return status == null
+        ? null
+        : new Held(ledger.height(), status, signed == null ? null : shown.apply(signed));
+  }
+
+  @Override
+  public void close() {
+    intake.close();
+    snapshots.close();
+    reader.shutdownNow();
+  }
+}

@@ -1,0 +1,136 @@
+package org.keelrow.ledger;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.keelrow.ledger.client.Receipt;
+import org.keelrow.ledger.feed.Feed;
+import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Hash;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running replica: builds its parts, runs their threads and stops them. */
+public final class LedgerServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
+
+  /** A snapshot holds up blocks while it is written, and these replay in seconds. */
+  private static final int ENTRIES_PER_SNAPSHOT = 20_000;
+
+  private static final Duration GLANCE = Duration.ofMillis(50);
+
+  /** One round of a thread's work. */
+  interface Step {
+    void run() throws InterruptedException;
+  }
+
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+  private final Transport transport;
+  private final ReplicaLinks links;
+  private final Feed feed = new Feed();
+  private final Ticker ticker;
+  private final ReplicatedLog<List<Receipt>> log;
+  private final Desk desk;
+  private boolean led;
+
+  /** Starts serving at once. Requests are answered when the replica has caught up. */
+  public LedgerServer(ProcessConfig config) {
+    this(config, ENTRIES_PER_SNAPSHOT);
+  }
+
+  LedgerServer(ProcessConfig config, int entriesPerSnapshot) {
+    Genesis genesis = readGenesis(config.genesis());
+    Hash network = genesis.network().id();
+    this.transport = Transport.of(config);
+    this.links = new ReplicaLinks(transport, network, config.ledgerEndpoints());
+    this.ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
+    var chain = new Chain(genesis, feed, ticker);
+    try {
+      var group = new UUID(network.w0(), network.w1());
+      this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open " + config.data() + ": " + e.getMessage(), e);
+    }
+    var batcher = new Batcher(log);
+    var intake = new Intake(chain, batcher, config.threads());
+    this.desk = new Desk(genesis.params(), log, batcher, intake, chain, feed);
+    transport.listen(
+        config.listen(), _ -> true, new Port(from -> new Session(from, network, links, desk)));
+    repeat("batches", batcher::appendNext);
+    repeat("blocks", this::tick);
+    repeat("health", this::checkHealth);
+  }
+
+  private static Genesis readGenesis(Path file) {
+    try {
+      return In.decode(Files.readAllBytes(file), Genesis::read);
+    } catch (IOException | Malformed e) {
+      throw new ConfigException(file, "cannot be read as a genesis: " + e);
+    }
+  }
+
+  private void tick() throws InterruptedException {
+    // Read first: if a block is made in between, the tick is a repeat and does nothing.
+    long height = feed.height();
+    Duration wait = ticker.untilDue(System.nanoTime());
+    if (wait.isPositive()) {
+      Thread.sleep(wait);
+    } else if (log.leads()) {
+      log.append(new Entry.Tick(height + 1).encode());
+    } else {
+      Thread.sleep(GLANCE);
+    }
+  }
+
+  private void checkHealth() throws InterruptedException {
+    Thread.sleep(GLANCE.multipliedBy(5));
+    if (!log.alive()) {
+      throw new IllegalStateException("the replicated log has stopped after the error above");
+    }
+    links.logChanges();
+    if (led != log.leads()) {
+      led = !led;
+      LOG.info("{} at height {}", led ? "Leading" : "No longer leading", feed.height());
+    }
+  }
+
+  /** Takes a new list of replicas, of the same length and with this one in the same place. */
+  public void reseat(List<Endpoint> replicas) {
+    links.reseat(replicas);
+  }
+
+  /** Runs a step again and again, on a thread of its own, until the replica is closed. */
+  void repeat(String name, Step step) {
+    Runnable loop =
+        () -> {
+          try {
+            while (!Thread.interrupted()) {
+              step.run();
+            }
+          } catch (InterruptedException e) {
+            LOG.debug("Stopped the {} thread", name);
+          }
+        };
+    threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
+  }
+
+  @Override
+  public void close() throws IOException {
+    threads.forEach(Thread::interrupt);
+    transport.close();
+    desk.close();
+    log.close();
+  }
+}

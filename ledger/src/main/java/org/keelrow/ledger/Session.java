@@ -1,0 +1,127 @@
+package org.keelrow.ledger;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.feed.Subscription;
+import org.keelrow.ledger.wire.Frames;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.net.Connection;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection to the port: reads its requests, bounds them, and sends their replies. */
+final class Session {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+  private static final int MAX_OPEN_REQUESTS = 1024;
+
+  /** A peer with this much unread is not reading its replies. */
+  private static final int MAX_UNREAD_BYTES = 8 << 20;
+
+  private final Connection connection;
+  private final Hash network;
+  private final ReplicaLinks links;
+  private final Desk desk;
+  private final AtomicInteger openRequests = new AtomicInteger();
+
+  // Used on the connection's thread only.
+  private boolean follows;
+  private @Nullable Subscription subscription;
+
+  Session(Connection connection, Hash network, ReplicaLinks links, Desk desk) {
+    this.connection = connection;
+    this.network = network;
+    this.links = links;
+    this.desk = desk;
+  }
+
+  void receive(byte[] frame) {
+    In in = new In(frame);
+    long id = 0;
+    try {
+      id = Frames.readId(in);
+      boolean replica = links.isReplica(connection.peer());
+      Refusal.INVALID.unless(
+          replica || frame.length <= Frames.MAX_CLIENT_BYTES, "a request is at most 1 MiB");
+      Request request = Frames.readRequest(in, network);
+      Refusal.DECLINED.unless(
+          replica || !(request instanceof Request.FromReplica), "only replicas may send this");
+      Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
+      if (request instanceof Request.Follow follow) {
+        follow(id, follow);
+      } else {
+        answer(id, request);
+      }
+    } catch (Refused | Malformed e) {
+      refuse(id, e);
+    }
+  }
+
+  private void answer(long id, Request request) {
+    CompletableFuture<? extends Writable> reply = desk.answer(request);
+    openRequests.incrementAndGet();
+    reply
+        .thenAccept(result -> send(Frames.reply(id, result)))
+        .exceptionally(thrown -> refuse(id, thrown))
+        .thenRun(openRequests::decrementAndGet);
+  }
+
+  private void follow(long id, Request.Follow request) {
+    Refusal.WRONG_STATE.unless(!follows, "this connection already follows");
+    follows = true;
+    desk.sync()
+        .thenRunAsync(
+            () -> {
+              if (connection.isOpen()) {
+                subscription = desk.subscribe(connection, id, request);
+              }
+            },
+            connection::execute)
+        .exceptionally(thrown -> refuse(id, thrown));
+  }
+
+  private @Nullable Void refuse(long id, Throwable thrown) {
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    Refused why =
+        switch (cause) {
+          case Refused refused -> refused;
+          case Malformed malformed ->
+              Refusal.INVALID.because(String.valueOf(malformed.getMessage()));
+          case IOException notNow -> Refusal.OVERLOADED.because(notNow.toString());
+          case null, default -> {
+            LOG.error("A request from {} failed", connection, cause);
+            yield Refusal.OVERLOADED.because("the replica failed; see its log");
+          }
+        };
+    send(Frames.refusal(id, why));
+    return null;
+  }
+
+  private void send(byte[] frame) {
+    if (connection.queuedBytes() > MAX_UNREAD_BYTES) {
+      connection.close();
+    } else {
+      connection.send(frame);
+    }
+  }
+
+  void onWritable() {
+    if (subscription != null) {
+      subscription.wake();
+    }
+  }
+
+  void close() {
+    if (subscription != null) {
+      subscription.close();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package org.keelrow.ledger.feed;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Block;
+
+/** The latest blocks. Subscriptions pull from here, so a slow follower costs no memory. */
+public final class Feed {
+  private static final int MAX_BLOCKS = 2048;
+  private static final long MAX_BYTES = 128 << 20;
+
+  private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
+  private final NavigableMap<Long, EncodedBlock> recent = new TreeMap<>();
+  private long bytes;
+  private volatile long height;
+
+  public long height() {
+    return height;
+  }
+
+  public void publish(Block block) {
+    keep(new EncodedBlock(block));
+    subscriptions.forEach(Subscription::wake);
+  }
+
+  /** The ledger has jumped to this height, over blocks that this replica will never see. */
+  public synchronized void skipTo(long restored) {
+    recent.clear();
+    bytes = 0;
+    height = restored;
+  }
+
+  /** The latest blocks, oldest first and without their statuses. */
+  public synchronized List<Block> headers(int most) {
+    return recent.tailMap(height - most, false).values().stream()
+        .map(EncodedBlock::header)
+        .toList();
+  }
+
+  private synchronized void keep(EncodedBlock block) {
+    while (recent.size() >= MAX_BLOCKS || bytes > MAX_BYTES) {
+      bytes -= Objects.requireNonNull(recent.pollFirstEntry()).getValue().heapBytes();
+    }
+    recent.put(block.header().height(), block);
+    bytes += block.heapBytes();
+    height = block.header().height();
+  }
+
+  synchronized @Nullable EncodedBlock at(long wanted) {
+    return recent.get(wanted);
+  }
+
+  void add(Subscription subscription) {
+    subscriptions.add(subscription);
+  }
+
+  void remove(Subscription subscription) {
+    subscriptions.remove(subscription);
+  }
+}

@@ -1,0 +1,145 @@
+package org.keelrow.ledger.raft;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a {@link Machine} from Ratis's log and snapshots, and spots this replica's entries. */
+final class Applier<R> extends BaseStateMachine {
+  private static final byte FORMAT = 1;
+  private static final int HEADER_BYTES = 1 + Long.BYTES + Long.BYTES;
+
+  /** An entry for the log, and the result of applying it here. Cancel the result to forget it. */
+  record Awaited<R>(byte[] entry, CompletableFuture<R> result) {}
+
+  private final Machine<R> machine;
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+
+  /** New at each start, so that no entry on any disk can pass for one appended since. */
+  private final long incarnation = new SecureRandom().nextLong();
+
+  private final AtomicLong serials = new AtomicLong();
+  private final Map<Long, CompletableFuture<R>> awaited = new ConcurrentHashMap<>();
+
+  private @Nullable CompletableFuture<SingleFileSnapshotInfo> writing;
+
+  Applier(Machine<R> machine) {
+    this.machine = machine;
+  }
+
+  Awaited<R> await(byte[] payload) {
+    long serial = serials.incrementAndGet();
+    var result = new CompletableFuture<R>();
+    awaited.put(serial, result);
+    result.whenComplete((_, _) -> awaited.remove(serial));
+    ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+    entry.put(FORMAT).putLong(incarnation).putLong(serial).put(payload);
+    return new Awaited<>(entry.array(), result);
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    ByteBuffer entry = logged.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+    byte format = entry.get();
+    if (format != FORMAT) {
+      throw new IllegalStateException("log entry format " + format + " needs a newer release");
+    }
+    boolean ours = entry.getLong() == incarnation;
+    long serial = entry.getLong();
+    byte[] payload = new byte[entry.remaining()];
+    entry.get(payload);
+    R result = machine.apply(payload);
+    updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+    CompletableFuture<R> waiter = ours ? awaited.get(serial) : null;
+    if (waiter != null) {
+      waiter.complete(result);
+    }
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /**
+   * Ratis calls this on the applying thread, after every entry, until it gets an index. So the file
+   * is written in the background, and a large state holds up no block.
+   */
+  @Override
+  public long takeSnapshot() throws IOException {
+    if (writing == null) {
+      TermIndex last = getLastAppliedTermIndex();
+      File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
+      Machine.Frozen state = machine.freeze();
+      writing =
+          CompletableFuture.supplyAsync(
+              () -> new SingleFileSnapshotInfo(SnapshotFile.write(file, state), last),
+              task -> Thread.ofPlatform().daemon().name("snapshot").start(task));
+    }
+    if (!writing.isDone()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    CompletableFuture<SingleFileSnapshotInfo> written = writing;
+    writing = null;
+    if (written.isCompletedExceptionally()) {
+      throw new IOException("cannot write a snapshot", written.exceptionNow());
+    }
+    return snapshots.updateLatestSnapshot(written.resultNow()).getIndex();
+  }
+
+  @Override
+  public void close() {
+    if (writing != null) {
+      writing.handle((_, _) -> true).join();
+    }
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    reinitialize();
+  }
+
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::restoreLatest, IOException.class);
+  }
+
+  private void restoreLatest() throws IOException {
+    SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+    if (latest != null) {
+      SnapshotFile.restore(latest.getFile(), machine);
+      setLastAppliedTermIndex(latest.getTermIndex());
+    }
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+}

@@ -1,0 +1,37 @@
+package org.keelrow.ledger.raft;
+
+import java.util.Arrays;
+
+/** What one replica asks of another. On the wire: this kind's number, then the body. */
+enum Call {
+  /** No body; the reply is the replica's current term. */
+  TERM,
+  /** Ratis's request; the reply is Ratis's, after one byte that is 1 if the voter is in doubt. */
+  VOTE,
+  APPEND,
+  SNAPSHOT,
+  /** An entry for the leader to append; the reply is empty. */
+  PROPOSE;
+
+  byte[] with(byte[] body) {
+    return prefixed(ordinal(), body);
+  }
+
+  static Call of(byte[] request) {
+    if (request.length == 0 || request[0] < 0 || request[0] >= values().length) {
+      throw new IllegalArgumentException("unknown call between replicas");
+    }
+    return values()[request[0]];
+  }
+
+  static byte[] prefixed(int first, byte[] rest) {
+    byte[] bytes = new byte[rest.length + 1];
+    bytes[0] = (byte) first;
+    System.arraycopy(rest, 0, bytes, 1, rest.length);
+    return bytes;
+  }
+
+  static byte[] body(byte[] prefixed) {
+    return Arrays.copyOfRange(prefixed, 1, prefixed.length);
+  }
+}

@@ -1,0 +1,162 @@
+package org.keelrow.ledger.raft;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.jspecify.annotations.Nullable;
+
+/** Carries what Ratis sends, and holds it to this replica's {@link Standing}. */
+final class PeerRpc implements RaftServerRpc, ServerFactory {
+  /** Ratis retries a failed snapshot with no pause of its own. */
+  private static final long PAUSE_AFTER_FAILURE_MS = 100;
+
+  private final Peers peers;
+  private final Standing standing;
+  private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
+  private @Nullable Ballot ballot;
+
+  PeerRpc(Peers peers, Standing standing) {
+    this.peers = peers;
+    this.standing = standing;
+  }
+
+  static RaftPeerId id(int replica) {
+    return RaftPeerId.valueOf(Integer.toString(replica));
+  }
+
+  static int number(RaftPeerId id) {
+    return Integer.parseInt(id.toString());
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    int voter = target(request.getServerRequest());
+    Ballot round = roundOf(request, voter);
+    if (!request.getPreVote()) {
+      standing.checkMayVoteIn(request.getCandidateTerm());
+    }
+    byte[] answer = call(voter, Call.VOTE.with(request.toByteArray()));
+    var reply = RequestVoteReplyProto.parseFrom(Call.body(answer)).toBuilder();
+    if (reply.getServerReply().getSuccess() && !round.counts(answer[0] == 1)) {
+      reply.getServerReplyBuilder().setSuccess(false);
+    }
+    // Shown an empty log, Ratis would strike that vote too, and one bad disk would cost two.
+    return reply.clearLastEntry().build();
+  }
+
+  private synchronized Ballot roundOf(RequestVoteRequestProto request, int voter) {
+    long term = request.getCandidateTerm();
+    while (ballot == null || !ballot.admit(term, request.getPreVote(), voter)) {
+      ballot = new Ballot(term, request.getPreVote(), standing.inDoubt());
+    }
+    return ballot;
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    int follower = target(request.getServerRequest());
+    LogAppender appender = appenders.get(follower);
+    var reply =
+        AppendEntriesReplyProto.parseFrom(call(follower, Call.APPEND.with(request.toByteArray())));
+    // Ratis never lowers what it believes a follower holds, so one that lost entries needs a new
+    // appender, which believes nothing.
+    if (appender != null
+        && reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
+      appender.getLeaderState().restart(appender);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        call(target(request.getServerRequest()), Call.SNAPSHOT.with(request.toByteArray())));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership is never transferred");
+  }
+
+  private byte[] call(int peer, byte[] request) throws IOException {
+    try {
+      try {
+        return peers.call(peer, request).get();
+      } catch (ExecutionException e) {
+        Thread.sleep(PAUSE_AFTER_FAILURE_MS);
+        throw new IOException("replica " + peer + " did not answer", e);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private static int target(RaftRpcRequestProto request) {
+    return number(RaftPeerId.valueOf(request.getReplyId()));
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
+    appenders.put(number(follower.getId()), appender);
+    return appender;
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new PeerRpcType();
+  }
+
+  // Sockets, addresses and reconnection belong to Peers, so Ratis's hooks for them have no work.
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(0);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> added) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

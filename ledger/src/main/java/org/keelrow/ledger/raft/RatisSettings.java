@@ -1,0 +1,58 @@
+package org.keelrow.ledger.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we depart from Ratis's defaults, and why. */
+final class RatisSettings {
+  /** Room for a round trip between continents and for a busy machine. */
+  static final long ELECTION_MIN_MS = 500;
+
+  static final long ELECTION_MAX_MS = 1000;
+
+  private RatisSettings() {}
+
+  static RaftProperties of(Path folder, int entriesPerSnapshot) {
+    var settings = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(settings, new PeerRpcType());
+    RaftServerConfigKeys.setStorageDir(settings, List.of(folder.toFile()));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(ELECTION_MIN_MS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(ELECTION_MAX_MS));
+
+    // By default a pause of a minute closes the server for good.
+    RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+    // By default a leader that lost its quorum sits out 10 s, though it may be the only one whose
+    // log can win.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        settings, millis(ELECTION_MAX_MS));
+    // Nothing is ever retried under the same id.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(1000));
+
+    // Commit marks would double the entries, and a replica waits for a leader at each start anyway.
+    Log.setLogMetadataEnabled(settings, false);
+    Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("8MB"));
+    Log.setSegmentCacheNumMax(settings, 2);
+    Log.Appender.setSnapshotChunkSizeMax(settings, SizeInBytes.valueOf("2MB"));
+
+    Snapshot.setAutoTriggerEnabled(settings, true);
+    Snapshot.setAutoTriggerThreshold(settings, entriesPerSnapshot);
+    Snapshot.setTriggerWhenStopEnabled(settings, false);
+    Snapshot.setRetentionFileNum(settings, 2);
+    // A replica that is down must not stop the others from purging: it gets a snapshot.
+    Log.setPurgeUptoSnapshotIndex(settings, true);
+    Log.setPurgeGap(settings, 1);
+    return settings;
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

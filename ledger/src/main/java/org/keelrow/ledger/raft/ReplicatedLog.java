@@ -1,0 +1,192 @@
+package org.keelrow.ledger.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's end of the log. Any replica may append.
+ *
+ * @param <R> the result of applying an entry
+ */
+public final class ReplicatedLog<R> implements AutoCloseable {
+  /** The largest entry, well inside the 4 MB that Ratis sends to a follower at once. */
+  public static final int MAX_ENTRY_BYTES = 3 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final long RETRY_MS = 50;
+  private static final Duration APPEND_LIMIT = Duration.ofSeconds(3);
+
+  private final Peers peers;
+  private final Standing standing;
+  private final Applier<R> applier;
+  private final RaftServer server;
+  private final DivisionInfo info;
+  private final PeerService service;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-", 0).factory());
+
+  /**
+   * Recovers whatever the folder holds and joins the others.
+   *
+   * @param network tells this log from any other: replicas that differ refuse each other
+   */
+  public ReplicatedLog(
+      UUID network, Path folder, int entriesPerSnapshot, Peers peers, Machine<R> machine)
+      throws IOException {
+    long started = System.nanoTime();
+    this.peers = peers;
+    this.standing = new Standing(peers.count());
+    this.applier = new Applier<>(machine);
+    var parameters = new Parameters();
+    parameters.put(PeerRpcType.PARAMETER, new PeerRpc(peers, standing), PeerRpc.class);
+    RaftGroup group =
+        RaftGroup.valueOf(
+            RaftGroupId.valueOf(network),
+            IntStream.range(0, peers.count())
+                .mapToObj(replica -> RaftPeer.newBuilder().setId(PeerRpc.id(replica)).build())
+                .toList());
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(PeerRpc.id(peers.self()))
+            .setGroup(group)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(applier)
+            .setProperties(RatisSettings.of(folder, entriesPerSnapshot))
+            .setParameters(parameters)
+            .build();
+    server.start();
+    RaftServer.Division division = server.getDivision(group.getGroupId());
+    this.info = division.getInfo();
+    this.service = new PeerService(division, standing);
+    inBackground(() -> learnTerms(started));
+  }
+
+  private boolean learnTerms(long started) throws InterruptedException {
+    // An election that holds a vote from before this start must be over before terms are asked.
+    Thread.sleep(
+        Duration.ofMillis(RatisSettings.ELECTION_MAX_MS).minusNanos(System.nanoTime() - started));
+    while (!standing.knowsTerms()) {
+      IntStream.range(0, peers.count()).filter(peer -> peer != peers.self()).forEach(this::askTerm);
+      Thread.sleep(RETRY_MS);
+    }
+    return true;
+  }
+
+  private void askTerm(int peer) {
+    peers
+        .call(peer, Call.TERM.with(new byte[0]))
+        .thenAccept(reply -> standing.heard(peer, ByteBuffer.wrap(reply).getLong()));
+  }
+
+  /**
+   * Appends an entry and waits until this replica has applied it. The machine then reflects all
+   * that any replica had committed when the call began. An entry may be applied more than once.
+   *
+   * @return nothing if that took too long, in which case the entry may yet be applied
+   */
+  public Optional<R> append(byte[] payload) throws InterruptedException {
+    if (payload.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException("an entry of " + payload.length + " bytes is too large");
+    }
+    Applier.Awaited<R> awaited = applier.await(payload);
+    byte[] request = Call.PROPOSE.with(awaited.entry());
+    long started = System.nanoTime();
+    Proposal last = null;
+    try {
+      while (System.nanoTime() - started < APPEND_LIMIT.toNanos()) {
+        last = proposeUnlessUnderWay(request, last);
+        try {
+          R result = awaited.result().get(RETRY_MS, MILLISECONDS);
+          if (standing.inDoubt()) {
+            standing.caughtUp();
+            LOG.info("Replica {} has caught up", peers.self());
+          }
+          return Optional.of(result);
+        } catch (TimeoutException | ExecutionException e) {
+          LOG.trace("The entry is not applied yet", e);
+        }
+      }
+      return Optional.empty();
+    } finally {
+      awaited.result().cancel(false);
+    }
+  }
+
+  private record Proposal(long term, CompletableFuture<byte[]> reply) {}
+
+  private @Nullable Proposal proposeUnlessUnderWay(byte[] request, @Nullable Proposal last) {
+    long term = info.getCurrentTerm();
+    RaftPeerId leader = info.getLeaderId();
+    boolean underWay =
+        last != null && last.term() == term && !last.reply().isCompletedExceptionally();
+    if (leader == null || underWay) {
+      return last;
+    }
+    int number = PeerRpc.number(leader);
+    return new Proposal(
+        term, number == peers.self() ? serve(request) : peers.call(number, request));
+  }
+
+  /** Answers another replica's {@link Peers#call}. */
+  public CompletableFuture<byte[]> serve(byte[] request) {
+    return inBackground(() -> service.serve(request));
+  }
+
+  private <T> CompletableFuture<T> inBackground(Callable<T> task) {
+    var result = new CompletableFuture<T>();
+    threads.execute(
+        () -> {
+          try {
+            result.complete(task.call());
+          } catch (Exception e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+
+  /** Whether this replica believes that it leads. One that is cut off finds out within seconds. */
+  public boolean leads() {
+    return info.isLeaderReady();
+  }
+
+  /** Whether an {@link #append} has succeeded since this replica started. */
+  public boolean caughtUp() {
+    return !standing.inDoubt();
+  }
+
+  /** False once Ratis has shut itself down, as it does when the disk or the machine fails. */
+  public boolean alive() {
+    return info.isAlive();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    threads.shutdownNow();
+  }
+}

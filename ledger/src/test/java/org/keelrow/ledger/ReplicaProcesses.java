@@ -1,0 +1,63 @@
+package org.keelrow.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The replicas of a {@link TestNetwork} as real processes. */
+final class ReplicaProcesses implements AutoCloseable {
+  private final Path folder;
+  private final TestNetwork net;
+  private final Map<Integer, Process> running = new HashMap<>();
+
+  ReplicaProcesses(Path folder, TestNetwork net) {
+    this.folder = folder;
+    this.net = net;
+  }
+
+  Path writeConfig(int seat) {
+    Path file = folder.resolve("ledger-" + seat + ".toml");
+    net.config(seat).write(file);
+    return file;
+  }
+
+  void start(int... seats) throws IOException {
+    for (int seat : seats) {
+      var command =
+          new ProcessBuilder(
+              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+              "-Xmx256m",
+              "-XX:+UseSerialGC",
+              "-XX:TieredStopAtLevel=1",
+              "-Djava.io.tmpdir=" + folder,
+              "-cp",
+              System.getProperty("java.class.path"),
+              LedgerMain.class.getName(),
+              writeConfig(seat).toString());
+      var log =
+          ProcessBuilder.Redirect.appendTo(folder.resolve("ledger-" + seat + ".log").toFile());
+      running.put(seat, command.redirectErrorStream(true).redirectOutput(log).start());
+    }
+  }
+
+  void kill(int... seats) {
+    for (int seat : seats) {
+      Objects.requireNonNull(running.remove(seat)).destroyForcibly().onExit().join();
+    }
+  }
+
+  void signal(String name, int seat) throws Exception {
+    long pid = Objects.requireNonNull(running.get(seat)).pid();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
+        .isZero();
+  }
+
+  @Override
+  public void close() {
+    kill(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+}

@@ -1,0 +1,163 @@
+package org.keelrow.ledger;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.client.Subject;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.doc.Amounts;
+
+/** The files of a ledger on loopback, and a client of it. Channel 0 joins accounts 0 and 1. */
+final class TestNetwork implements AutoCloseable {
+  static final long BALANCE = 1_000_000_000;
+  static final long DEPOSIT = 1000;
+
+  /** Below the ports that outgoing connections take, since a replica leaves its own for a while. */
+  private static final AtomicInteger PORTS =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+
+  final Network network;
+  final List<Signer> keys;
+  final List<Endpoint> seats = new ArrayList<>();
+  final Transport transport = new Transport(Identity.generate(), null, 1);
+  final LedgerClient client;
+  private final Path folder;
+
+  TestNetwork(Path folder, int replicas, int accounts, Params params) throws IOException {
+    this.folder = folder;
+    this.keys =
+        IntStream.range(0, accounts)
+            .mapToObj(id -> Ed25519.SCHEME.signer(new Hash(1, 2, 3, id).encode()))
+            .toList();
+    var genesis =
+        new Genesis(
+            Hash.ZERO,
+            params,
+            IntStream.range(0, accounts).mapToObj(id -> account(id, keys.get(id))).toList(),
+            List.of(new Genesis.Channel(0, 1, new Amounts(DEPOSIT, DEPOSIT))));
+    Files.write(folder.resolve("genesis"), genesis.encode());
+    this.network = genesis.network();
+    for (int seat = 0; seat < replicas; seat++) {
+      seats.add(newMachine(folder, seat));
+    }
+    this.client = new LedgerClient(transport, List.copyOf(seats), network);
+  }
+
+  static Params params(int blockMs, int window) {
+    return new Params(blockMs, 300, window, 4 * window, Params.AS_MANY_AS_FIT, 1, 500);
+  }
+
+  private static Genesis.Account account(int id, Signer key) {
+    return new Genesis.Account(
+        key.publicKey(), new Profile("party-" + id, "", Hash.ZERO, null), BALANCE);
+  }
+
+  private static Endpoint newMachine(Path folder, int seat) throws IOException {
+    Identity identity = Identity.generate();
+    identity.write(folder.resolve("identity-" + seat));
+    Disks.wipe(folder.resolve("data-" + seat));
+    return new Endpoint(Address.loopback(freePort()), identity.fingerprint());
+  }
+
+  private static int freePort() {
+    try (var free =
+        new ServerSocket(PORTS.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+      return free.getLocalPort();
+    } catch (IOException taken) {
+      return freePort();
+    }
+  }
+
+  /** Gives a seat to a machine with another key, another port and an empty disk. */
+  void replace(int seat) throws IOException {
+    seats.set(seat, newMachine(folder, seat));
+  }
+
+  Path data(int seat) {
+    return folder.resolve("data-" + seat);
+  }
+
+  ProcessConfig config(int seat) {
+    return new ProcessConfig(
+        ProcessConfig.Role.LEDGER,
+        "ledger-" + seat,
+        seats.get(seat).address(),
+        folder.resolve("identity-" + seat),
+        folder.resolve("genesis"),
+        data(seat),
+        null,
+        2,
+        seats,
+        List.of(),
+        List.of(),
+        null);
+  }
+
+  /** A client that knows of one replica only. */
+  LedgerClient clientOf(int seat) {
+    return new LedgerClient(transport, List.of(seats.get(seat)), network);
+  }
+
+  Tx tx(int sender, Item... items) {
+    return Tx.sign(network.id(), sender, keys.get(sender), 1_000_000, List.of(items));
+  }
+
+  /** Waits until every replica has caught up, and returns the leader. */
+  int settle() throws Exception {
+    var leader = new CompletableFuture<Integer>();
+    for (int seat = 0; seat < seats.size(); seat++) {
+      settle(seat);
+    }
+    Await.until(
+        "a leader",
+        () ->
+            IntStream.range(0, seats.size())
+                .filter(seat -> role(seat) == ReplicaState.Role.LEADER)
+                .anyMatch(leader::complete));
+    return leader.get();
+  }
+
+  void settle(int seat) throws Exception {
+    Await.until("replica " + seat + " catches up", () -> role(seat) != ReplicaState.Role.STARTING);
+  }
+
+  private ReplicaState.Role role(int seat) {
+    try (LedgerClient one = clientOf(seat)) {
+      return one.describe(0).join().map(ReplicaState::role).orElse(ReplicaState.Role.STARTING);
+    }
+  }
+
+  static Status.Balance balance(LedgerClient at, int account) {
+    return (Status.Balance) at.lookUp(new Subject.Account(account)).join().orElseThrow().status();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    transport.close();
+  }
+}

@@ -1,0 +1,133 @@
+package org.keelrow.ledger.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.ledger.Disks;
+
+class ReplicatedLogTest {
+  private static final int NO_SNAPSHOTS = 1_000_000;
+
+  @TempDir Path folder;
+
+  @ParameterizedTest(name = "wiped: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBadDiskAndALaggardCannotOutvoteTheOnlyCopy(boolean wiped) throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      group.write(0, "early");
+      group.stop(1);
+      Disks.backUp(group.data(1));
+      group.start(1);
+      group.settle();
+      group.cut(2);
+      group.write(0, "acknowledged");
+      group.stop(0, 1);
+      if (wiped) {
+        Disks.wipe(group.data(1));
+      } else {
+        Disks.rollBack(group.data(1));
+      }
+      group.heal();
+      group.start(1);
+
+      assertThat(group.answers(2) || group.answers(1)).isFalse();
+
+      group.start(0);
+      for (int replica : group.all()) {
+        assertThat(group.read(replica)).containsExactly("early", "acknowledged");
+      }
+    }
+  }
+
+  @Test
+  void fourOfFiveComeBackFromAFullStopWithOnlyOneGoodCopyAmongThem() throws Exception {
+    try (var group = new LogGroup(folder, 5, NO_SNAPSHOTS)) {
+      group.write(0, "early");
+      group.stop(1);
+      Disks.backUp(group.data(1));
+      group.start(1);
+      group.settle();
+      group.cut(3);
+      group.cut(4);
+      group.write(0, "acknowledged");
+      group.stop(group.all());
+      Disks.rollBack(group.data(1));
+      group.heal();
+      // Replica 2 tells its term, so that votes are allowed, and is then out of reach for a while.
+      group.start(1, 2, 3, 4);
+      Thread.sleep(RatisSettings.ELECTION_MAX_MS + 100);
+      group.cut(2);
+
+      group.answers(3);
+
+      group.heal();
+      for (int replica = 1; replica < 5; replica++) {
+        assertThat(group.read(replica)).containsExactly("early", "acknowledged");
+      }
+    }
+  }
+
+  @Test
+  void aFollowerComesBackOnAnOldDiskWithEntriesThatWereNeverCommitted() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      int old = group.settle();
+      int other = (old + 1) % 3;
+      group.cut(old);
+      assertThat(group.answers(old)).isFalse();
+      group.write(other, "first");
+      group.stop(old);
+      Disks.backUp(group.data(old));
+      group.heal();
+      group.start(old);
+      group.write(old, "second");
+
+      group.stop(old);
+      Disks.rollBack(group.data(old));
+      group.start(old);
+
+      assertThat(group.read(old)).containsExactly("first", "second");
+    }
+  }
+
+  @ParameterizedTest(name = "wiped: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplicaBehindThePurgedLogCatchesUpFromASnapshotAndVotesAgain(boolean wiped)
+      throws Exception {
+    try (var group = new LogGroup(folder, 3, 10)) {
+      group.settle();
+      group.stop(2);
+      if (wiped) {
+        Disks.wipe(group.data(2));
+      }
+      String large = "x".repeat(2_500_000);
+      for (int i = 0; i < 30; i++) {
+        group.write(0, i < 10 ? large : "word-" + i);
+      }
+      List<String> expected = group.read(0);
+      assertThat(filesOf(group.data(0)))
+          .noneMatch(name -> name.matches("log_(inprogress_)?0\\b.*"));
+
+      group.start(2);
+      assertThat(group.read(2).equals(expected)).isTrue();
+      group.stop(2);
+      group.start(2);
+      int leader = group.settle();
+      group.stop(leader == 2 ? 0 : leader);
+
+      assertThat(group.read(2).equals(expected)).isTrue();
+    }
+  }
+
+  private static List<String> filesOf(Path data) throws Exception {
+    try (Stream<Path> files = Files.walk(data)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+}
