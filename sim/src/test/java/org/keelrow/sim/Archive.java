@@ -1,0 +1,171 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Release;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Withdrawal;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.message.Message;
+
+/** Documents and signatures that have been seen, and what can be completed from them. */
+final class Archive {
+  final Map<Hash, LeaseTerms> leases = new LinkedHashMap<>();
+  final Map<Hash, ContractTerms> contracts = new LinkedHashMap<>();
+  final Set<Release> releases = new LinkedHashSet<>();
+  final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
+
+  private final Genesis genesis;
+  private final Hash network;
+  private final Set<Signature> signatures = new HashSet<>();
+  private final Map<Hash, Set<LeaseVersion>> leaseVersions = new HashMap<>();
+  private final Map<Integer, Set<ChannelVersion>> channelVersions = new HashMap<>();
+  private final Map<Hash, Set<ContractVersion>> contractVersions = new HashMap<>();
+
+  Archive(Genesis genesis, Hash network) {
+    this.genesis = genesis;
+    this.network = network;
+  }
+
+  LeaseTerms terms(Hash lease) {
+    return requireNonNull(leases.get(lease));
+  }
+
+  Set<LeaseVersion> versionsOfLease(Hash lease) {
+    return leaseVersions.computeIfAbsent(lease, _ -> new LinkedHashSet<>());
+  }
+
+  Set<ChannelVersion> versionsOfChannel(int channel) {
+    return channelVersions.computeIfAbsent(channel, _ -> new LinkedHashSet<>());
+  }
+
+  Set<ContractVersion> versionsOfContract(Hash contract) {
+    return contractVersions.computeIfAbsent(contract, _ -> new LinkedHashSet<>());
+  }
+
+  List<Integer> partiesOf(int channel) {
+    Genesis.Channel opened = genesis.channels().get(channel);
+    return List.of(opened.first(), opened.second());
+  }
+
+  boolean hasSigned(int account, Hash digest) {
+    return signatures.contains(Stamps.keyOf(account).sign(digest));
+  }
+
+  boolean hasSigned(int account, Cosigned.Document document) {
+    return hasSigned(account, document.digest(network));
+  }
+
+  boolean hasSigned(int account, Hash lease, LeaseVersion version) {
+    return hasSigned(account, version.digest(network, lease));
+  }
+
+  void note(Message message) {
+    switch (message) {
+      case ChannelMessage.Propose(_, var proposal) -> {
+        note(proposal.version(), proposal.signature());
+        proposal.changes().stream()
+            .map(Change::removal)
+            .filter(Objects::nonNull)
+            .forEach(signatures::add);
+      }
+      case ChannelMessage.Accept accept -> {
+        note(accept.version(), accept.signature());
+        signatures.addAll(accept.removals());
+      }
+      case ChannelMessage.Withdraw m -> note(m.withdrawal(), m.signature());
+      case ContractMessage.Propose(_, var p) -> note(p.version(), p.signature());
+      case ContractMessage.Accept m -> note(m.version(), m.signature());
+      case ContractMessage.Request m -> note(m.terms());
+      case LeaseMessage.Offer m -> note(note(m.terms()), new SignedLease(m.draft(), List.of()));
+      case LeaseMessage.Signatures m -> note(note(m.terms()), m.signed());
+      case LeaseMessage.Complete m -> note(note(m.terms()), m.signed());
+      case LeaseMessage.Releasing m -> note(m.release(), m.signature());
+      default -> {}
+    }
+  }
+
+  void note(Submission submission) {
+    switch (submission) {
+      case Answer.OnChannel answer -> note(answer.version());
+      case Answer.OnContract answer -> note(answer.version());
+      case Answer.OnLease answer -> note(answer.lease(), answer.version());
+      case Tx tx -> tx.items().forEach(this::note);
+    }
+  }
+
+  void note(ContractTerms terms) {
+    contracts.put(terms.address(), terms);
+  }
+
+  private void note(Item item) {
+    switch (item) {
+      case Item.ClaimChannel claim -> note(claim.version());
+      case Item.ClaimLease claim -> note(note(claim.terms()), claim.version());
+      case Item.ClaimContract claim -> {
+        note(claim.terms());
+        note(claim.version());
+      }
+      case Item.HandOff handOff -> note(note(handOff.terms()), handOff.version());
+      case Item.Withdraw withdraw -> note(withdraw.withdrawal());
+      case Item.ReleasePot release -> note(release.release());
+      default -> {}
+    }
+  }
+
+  private Hash note(LeaseTerms terms) {
+    Hash address = terms.address();
+    leases.put(address, terms);
+    return address;
+  }
+
+  private void note(Hash lease, @Nullable SignedLease signed) {
+    if (signed != null) {
+      versionsOfLease(lease).add(signed.version());
+      signatures.addAll(signed.signatures());
+    }
+  }
+
+  private void note(@Nullable Cosigned<?> signed) {
+    if (signed != null) {
+      note(signed.body(), signed.first());
+      signatures.add(signed.second());
+    }
+  }
+
+  private void note(Cosigned.Document document, Signature signature) {
+    signatures.add(signature);
+    switch (document) {
+      case ChannelVersion version -> versionsOfChannel(version.channel()).add(version);
+      case ContractVersion version -> versionsOfContract(version.contract()).add(version);
+      case Release release -> releases.add(release);
+      case Withdrawal withdrawal -> withdrawals.add(withdrawal);
+      default -> throw new IllegalArgumentException("unknown document " + document);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.keelrow.sim;
+
+import java.util.List;
+import java.util.Optional;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.rules.BalancePayment;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
+
+/** After the faults: everything must end unprompted, and then all money goes to the accounts. */
+final class CashOut {
+  private final World world;
+  private final Clients clients;
+
+  CashOut(World world, Clients clients) {
+    this.world = world;
+    this.clients = clients;
+  }
+
+  /** Two honest traders can still open and settle a contract through an honest hub. */
+  void tradeAgain() {
+    List<Host> traders = world.honest().stream().filter(h -> !world.plan.isHub(h.account)).toList();
+    List<Integer> hubs = world.plan.hubAccounts().stream().filter(world.plan::isHonest).toList();
+    if (traders.size() < 2 || hubs.isEmpty() || world.plan.tight()) {
+      return;
+    }
+    int first = traders.getFirst().account;
+    int second = traders.getLast().account;
+    int hub = hubs.getFirst();
+    Profile profile = world.genesis.accounts().get(hub).profile();
+    for (int account : List.of(first, second, hub)) {
+      await(clients.ask(account, new Command.SetPolicy(world.host(account).policy)));
+    }
+    await(clients.ask(hub, new Command.Publish(profile)));
+    world.run(2);
+    Blob params =
+        new BalanceTerms(new Amounts(100, 100), world.height() + 2L * world.window()).toBlob();
+    Route route = Route.via(List.of(hub));
+    Clients.Request open =
+        clients.ask(first, new Command.Open(second, BalanceRules.NAME, params, "", route));
+    await(open);
+    boolean pathIsOpen =
+        world.chain.channels().stream()
+            .filter(channel -> channel.joins(first, hub) || channel.joins(hub, second))
+            .allMatch(Status.Channel::isUsable);
+    Check.PROGRESS.that(open.isDone() || !pathIsOpen, "no open after the faults: %s", open);
+    clients.ask(second, new Command.Update(open.contract(), new BalancePayment(7).toBlob()));
+  }
+
+  /** Every contract matures and every lease ends, whether or not the cheats take part. */
+  void awaitTheEnd() {
+    world.runUntil(patience(), () -> world.height() % 3 == 0 && unfinished().isEmpty());
+    Optional<String> stuck = unfinished();
+    Check.PROGRESS.that(stuck.isEmpty(), "still waiting: %s", stuck.orElse(""));
+  }
+
+  void closeChannels() {
+    for (Status.Channel channel : world.chain.channels()) {
+      channel.accounts().stream()
+          .filter(account -> channel.isUsable() && world.plan.isHonest(account))
+          .findFirst()
+          .ifPresent(
+              account -> clients.ask(account, new Command.CloseChannel(channel.id(), "cash-out")));
+    }
+    boolean closed =
+        world.runUntil(patience(), () -> world.chain.channels().stream().allMatch(this::isPaid));
+    Check.PROGRESS.that(
+        closed,
+        "a channel did not close: %s",
+        world.chain.channels().stream().filter(c -> !isPaid(c)).toList());
+    world.run(2);
+    awaitTheEnd();
+  }
+
+  private boolean isPaid(Status.Channel channel) {
+    return channel.accounts().stream()
+        .filter(world.plan::isHonest)
+        .allMatch(account -> channel.closed() && channel.owed().of(channel.sideOf(account)) == 0);
+  }
+
+  private void await(Clients.Request request) {
+    Check.PROGRESS.that(world.runUntil(patience(), request::hasEnded), "no outcome: %s", request);
+  }
+
+  private long patience() {
+    return 2L * world.plan.params().lease() + 16L * world.window();
+  }
+
+  private Optional<String> unfinished() {
+    for (Host host : world.honest()) {
+      for (ContractView contract : host.contracts()) {
+        if (contract.phase() != ContractView.Phase.ENDED
+            && contract.phase() != ContractView.Phase.FAILED) {
+          return Optional.of(describe(host, contract));
+        }
+      }
+      for (LeaseView lease : host.leases()) {
+        if (lease.locked() != 0) {
+          return Optional.of(describe(host, lease));
+        }
+      }
+      if (world.chain.balance(host.account).bonded() != 0) {
+        return Optional.of(host + " has a bond out");
+      }
+    }
+    return clients.requests.stream()
+        .filter(request -> world.plan.isHonest(request.account) && !request.hasEnded())
+        .findFirst()
+        .map(Object::toString);
+  }
+
+  private static String describe(Host host, Object view) {
+    return host + " " + view;
+  }
+}

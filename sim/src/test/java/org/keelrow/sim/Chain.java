@@ -1,0 +1,117 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.FixingBook;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.StandardRules;
+
+/** The production ledger, with a block on every beat of the clock unless it has lost its quorum. */
+final class Chain {
+  final Ledger ledger;
+  final FixingBook fixings = new FixingBook();
+
+  /** Those who hear of each block at once: checks, cheats and the feeds' sources. */
+  final List<Consumer<Block>> watchers = new ArrayList<>();
+
+  /** Those who see each submission that arrives. */
+  final List<Consumer<Submission>> readers = new ArrayList<>();
+
+  /** The chance in a hundred that a party's submission is lost. A keeper's always arrives. */
+  int lossPercent;
+
+  private final World world;
+  private final Dice dice;
+  private final LedgerChecks checks;
+  private long downUntil;
+
+  Chain(World world) {
+    this.world = world;
+    dice = world.dice.fork();
+    ledger = new Ledger(world.genesis, Stamps.SCHEME, StandardRules.BOOK);
+    checks = new LedgerChecks(world, ledger);
+    world.clock.every(Clock.BLOCK, this::beat);
+  }
+
+  Status.Channel channel(int id) {
+    return requireNonNull(ledger.channel(id));
+  }
+
+  Status.Balance balance(int account) {
+    return requireNonNull(ledger.balance(account));
+  }
+
+  List<Status.Channel> channels() {
+    return IntStream.range(0, world.genesis.channels().size()).mapToObj(this::channel).toList();
+  }
+
+  /** Makes no blocks for a time. Submissions wait, as their senders would repeat them. */
+  void pause(long ticks) {
+    world.trace.log("ledger", "pauses for", ticks);
+    downUntil = world.clock.now() + ticks;
+  }
+
+  void resume() {
+    downUntil = 0;
+  }
+
+  void send(Object who, Submission submission, boolean mayBeLost) {
+    world.archive.note(submission);
+    if (mayBeLost && dice.percent(lossPercent)) {
+      world.trace.log(who, "loses submission", submission);
+    } else {
+      world.clock.after(dice.between(1, 200), () -> submitNow(who, submission));
+    }
+  }
+
+  /** Signs one item with a key that the caller controls. */
+  @Nullable Refusal submitNow(int sender, Item item) {
+    long expiry = ledger.height() + world.window();
+    Tx tx = Tx.sign(world.network.id(), sender, Stamps.keyOf(sender), expiry, List.of(item));
+    return submitNow(world.plan.nameOf(sender) + "!", tx);
+  }
+
+  @Nullable Refusal submitNow(Object who, Submission submission) {
+    byte[] bytes = submission.encode();
+    world.trace.mix(bytes);
+    world.archive.note(submission);
+    readers.forEach(reader -> reader.accept(submission));
+    Refusal refusal = ledger.submit(In.decode(bytes, Submission::read));
+    world.trace.log(who, refusal == null ? "submits" : "submits in vain, " + refusal, submission);
+    if (submission instanceof Answer answer) {
+      checks.onAnswer(answer);
+    }
+    return refusal;
+  }
+
+  private boolean beat() {
+    if (world.clock.now() >= downUntil) {
+      byte[] bytes = ledger.nextBlock().encode();
+      world.trace.mix(bytes);
+      Block block = In.decode(bytes, Block::read);
+      world.trace.log("ledger", "block", block.height());
+      for (Status status : block.statuses()) {
+        world.trace.log("ledger", "status", status);
+        if (status instanceof Status.Fixing fixing) {
+          fixings.add(fixing);
+        }
+      }
+      checks.onBlock(block);
+      watchers.forEach(watcher -> watcher.accept(block));
+    }
+    return true;
+  }
+}

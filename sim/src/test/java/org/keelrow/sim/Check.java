@@ -1,0 +1,41 @@
+package org.keelrow.sim;
+
+/** What a schedule can find broken. */
+enum Check {
+  /** Promise 1. */
+  HUB_REPAID,
+  /** Promise 2. */
+  CONTRACT_OUTLIVES_LOCKS,
+  /** Promise 3. */
+  END_PAID,
+  /** Promise 4. */
+  LEAVES_ALONE,
+  /** Promise 5. */
+  NO_BOND_LOST,
+  /** Promise 6. */
+  MONEY_CONSERVED,
+  /** Promise 7. */
+  ANSWERS_LAND,
+  /** A version that was saved in time was not shown. */
+  DEFENDED,
+  SIGNS_ONCE,
+  /** A party's own statement disagrees with the ledger. */
+  BOOKS_AGREE,
+  PROGRESS;
+
+  /** A failed check. */
+  static final class Violation extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    Violation(Check check, String detail) {
+      super(check + ": " + detail);
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // Its annotation is not on the class path.
+  void that(boolean holds, String format, Object... details) {
+    if (!holds) {
+      throw new Violation(this, Trace.shorten(String.format(format, details)));
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.Release;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Withdrawal;
+
+/** The cheats take any document that they can complete to the ledger, however stale. */
+final class Claims {
+  private final World world;
+  private final Loot loot;
+  private final Dice dice;
+
+  Claims(World world, Loot loot) {
+    this.world = world;
+    this.loot = loot;
+    dice = world.dice.fork();
+  }
+
+  void any() {
+    switch (dice.below(12)) {
+      case 0 -> claimChannel(dice.pick(world.chain.channels()).id());
+      case 1, 2 -> dice.any(loot.seen.leases.values()).ifPresent(this::claimLease);
+      case 3, 4 -> dice.any(loot.seen.contracts.values()).ifPresent(this::claimContract);
+      case 5 -> drainWithAnInventedLease();
+      case 6 -> dice.any(loot.seen.withdrawals).ifPresent(this::withdraw);
+      default -> dice.any(loot.seen.leases.values()).ifPresent(this::handOff);
+    }
+  }
+
+  void claimChannel(int channel) {
+    submit(
+        loot.seen.partiesOf(channel),
+        new Item.ClaimChannel(channel, anyOrNone(loot.ofChannel(channel))));
+  }
+
+  void claimLease(LeaseTerms terms) {
+    submit(terms.parties(), new Item.ClaimLease(terms, anyOrNone(loot.ofLease(terms))));
+  }
+
+  void claimContract(ContractTerms terms) {
+    submit(
+        List.of(terms.first(), terms.second()),
+        new Item.ClaimContract(terms, anyOrNone(loot.ofContract(terms))));
+  }
+
+  /** From any hop of a cheat; bare, with any version, and if the channel is closed with a proof. */
+  void handOff(LeaseTerms terms) {
+    List<Integer> hops =
+        IntStream.rangeClosed(0, terms.hubs())
+            .filter(hop -> !cheatsAmong(terms.parties().subList(hop, hop + 2)).isEmpty())
+            .boxed()
+            .toList();
+    dice.any(hops)
+        .ifPresent(
+            hop -> {
+              Item.Proven proxy =
+                  proxiesIn(world.chain.channel(terms.channels().get(hop))).stream()
+                      .filter(proven -> proven.proxy().lease().equals(terms.address()))
+                      .findFirst()
+                      .orElse(null);
+              // An honest ledger looks only at the channel that the terms name for the hop.
+              int named = dice.percent(5) ? dice.below(terms.hubs() + 1) : hop;
+              submit(
+                  terms.parties().subList(hop, hop + 2),
+                  new Item.HandOff(terms, named, anyOrNone(loot.ofLease(terms)), proxy));
+            });
+  }
+
+  /** Takes whatever the ledger will pay, before the honest parties do. */
+  void collect() {
+    for (Status.Channel channel : world.chain.channels()) {
+      proxiesIn(channel)
+          .forEach(proven -> submit(channel.accounts(), new Item.PayProxy(channel.id(), proven)));
+    }
+    for (LeaseTerms terms : List.copyOf(loot.seen.leases.values())) {
+      Status.Lease status = world.chain.ledger.lease(terms.address());
+      if (status != null && status.pot() != null && status.potPaid() == null) {
+        List<Integer> ends = List.of(terms.parties().getFirst(), terms.parties().getLast());
+        submit(ends, new Item.CollectPot(terms.address()));
+        List<Release> releases = new ArrayList<>(loot.seen.releases);
+        releases.add(
+            new Release(terms.address(), dice.between(0, terms.total()), world.height() + 9));
+        dice.shuffled(releases).stream()
+            .filter(release -> release.lease().equals(terms.address()))
+            .flatMap(release -> loot.cosign(release, ends.getFirst(), ends.getLast()).stream())
+            .forEach(release -> submit(ends, new Item.ReleasePot(release)));
+      }
+    }
+  }
+
+  /** Shows a version that the others may never have seen complete. */
+  void answer(Status status) {
+    List<? extends Answer> answers =
+        switch (status) {
+          case Status.Channel channel ->
+              loot.ofChannel(channel.id()).stream().map(Answer.OnChannel::new).toList();
+          case Status.Contract contract ->
+              loot.ofContract(requireNonNull(loot.seen.contracts.get(contract.address()))).stream()
+                  .map(Answer.OnContract::new)
+                  .toList();
+          case Status.Lease lease ->
+              loot.ofLease(loot.seen.terms(lease.address())).stream()
+                  .map(signed -> new Answer.OnLease(lease.address(), signed, removals(lease)))
+                  .toList();
+          default -> List.of();
+        };
+    dice.any(answers.stream().filter(answer -> answer.beats(status)).toList())
+        .ifPresent(answer -> world.chain.submitNow("cheats", answer));
+  }
+
+  private List<Signature> removals(Status.Lease lease) {
+    Hash digest = SignedLease.removalDigest(world.network.id(), lease.address());
+    return loot.signature(requireNonNull(lease.window()).sender(), digest).stream().toList();
+  }
+
+  /** A bare hand-off needs no signature, so it can empty any channel of a cheat for a window. */
+  private void drainWithAnInventedLease() {
+    Status.Channel channel = dice.pick(world.chain.channels());
+    if (channel.holds() > 0) {
+      LeaseTerms terms =
+          new LeaseTerms(
+              Hash.ZERO,
+              List.of(channel.first(), channel.second(), world.plan.outsider()),
+              List.of(channel.id(), channel.id()),
+              new Amounts(dice.between(channel.holds() * 9 / 10 + 1, channel.holds()), 0),
+              0,
+              world.clock.now());
+      submit(channel.accounts(), new Item.HandOff(terms, 0, null, null));
+    }
+  }
+
+  private void withdraw(Withdrawal withdrawal) {
+    List<Integer> parties = loot.seen.partiesOf(withdrawal.channel());
+    loot.cosign(withdrawal, parties.getFirst(), parties.getLast())
+        .ifPresent(signed -> submit(parties, new Item.Withdraw(signed)));
+  }
+
+  private List<Item.Proven> proxiesIn(Status.Channel channel) {
+    Cosigned<ChannelVersion> stood = world.chain.ledger.signedChannel(channel.id());
+    if (!channel.closed() || stood == null) {
+      return List.of();
+    }
+    Hash root = stood.body().root();
+    return loot.proxies(root).keySet().stream().map(slot -> loot.prove(root, slot)).toList();
+  }
+
+  private <T> @Nullable T anyOrNone(List<T> versions) {
+    if (versions.isEmpty() || dice.percent(20)) {
+      return null;
+    }
+    return dice.percent(40) ? versions.get(Math.max(0, versions.size() - 2)) : dice.pick(versions);
+  }
+
+  private List<Integer> cheatsAmong(List<Integer> accounts) {
+    return accounts.stream().filter(world.plan.cheats()::contains).toList();
+  }
+
+  private void submit(List<Integer> entitled, Item item) {
+    dice.any(cheatsAmong(entitled)).ifPresent(sender -> world.chain.submitNow(sender, item));
+  }
+}

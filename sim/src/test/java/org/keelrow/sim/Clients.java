@@ -1,0 +1,100 @@
+package org.keelrow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refusal;
+
+/** The parties' owners. Each repeats a command, under the same id, until it hears how it ended. */
+final class Clients {
+  /** A command and, once known, its outcome. */
+  static final class Request {
+    final int account;
+    final String id;
+    final Command command;
+    @Nullable Reply outcome;
+
+    Request(int account, String id, Command command) {
+      this.account = account;
+      this.id = id;
+      this.command = command;
+    }
+
+    boolean isDone() {
+      return outcome instanceof Reply.Done;
+    }
+
+    boolean hasEnded() {
+      return outcome != null;
+    }
+
+    /** The address of the contract that an open makes. */
+    Hash contract() {
+      return ((Command.Open) command).terms(account, id).address();
+    }
+
+    @Override
+    public String toString() {
+      return id + " of " + account + " " + command + " => " + outcome;
+    }
+  }
+
+  private static final long PATIENCE = 4 * Clock.BLOCK;
+
+  final List<Request> requests = new ArrayList<>();
+
+  private final World world;
+  private final List<Request> byTicket = new ArrayList<>();
+
+  Clients(World world) {
+    this.world = world;
+    world.hosts.forEach(host -> host.onReply = this::onReply);
+  }
+
+  Request ask(int account, Command command) {
+    Request request = new Request(account, "r" + requests.size(), command);
+    requests.add(request);
+    if (command instanceof Command.Open open) {
+      world.archive.note(open.terms(account, request.id));
+    }
+    world.trace.log(world.host(account), "is asked", request);
+    send(request);
+    world.clock.every(PATIENCE, () -> send(request));
+    return request;
+  }
+
+  /** The highest version of a contract that was confirmed to one of its ends. */
+  long confirmed(int account, Hash contract) {
+    long highest = 0;
+    for (Request request : requests) {
+      if (request.account == account
+          && request.outcome instanceof Reply.Done done
+          && done.version() != null
+          && done.version().contract().equals(contract)) {
+        highest = Math.max(highest, done.version().number());
+      }
+    }
+    return highest;
+  }
+
+  private boolean send(Request request) {
+    if (!request.hasEnded()) {
+      byTicket.add(request);
+      world.host(request.account).command(byTicket.size(), request.id, request.command);
+    }
+    return !request.hasEnded();
+  }
+
+  private void onReply(long ticket, Reply reply) {
+    Request request = byTicket.get((int) ticket - 1);
+    world.trace.log(world.host(request.account), "replies to " + request.id, reply);
+    boolean retry = reply instanceof Reply.Failed failed && failed.code() == Refusal.OVERLOADED;
+    // "Failed" holds only until the command is asked for again, which a repeat may have done.
+    if (!(reply instanceof Reply.Pending) && !retry && !request.isDone()) {
+      request.outcome = reply;
+    }
+  }
+}

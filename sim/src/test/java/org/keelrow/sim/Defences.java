@@ -1,0 +1,72 @@
+package org.keelrow.sim;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Verdict;
+
+/**
+ * What each honest party saved while the ledger showed no dispute about it. No lower version may
+ * stand afterwards, however long that party is away.
+ */
+final class Defences {
+  private record Holding(int account, Object subject) {}
+
+  private final World world;
+  private final Map<Holding, NavigableMap<Long, Answer>> held = new HashMap<>();
+
+  Defences(World world) {
+    this.world = world;
+    world.chain.watchers.add(block -> block.statuses().forEach(this::check));
+  }
+
+  void onSaved(int account, Answer answer) {
+    world.archive.note(answer);
+    Subject.Dispute dispute = Subject.dispute(Subject.status(world.chain.ledger, answer));
+    if (dispute == null || (dispute.window() == null && !dispute.decided())) {
+      of(account, Subject.of(answer)).put(Subject.rank(answer), answer);
+    }
+  }
+
+  /** By rank. */
+  NavigableMap<Long, Answer> of(int account, Object subject) {
+    return held.computeIfAbsent(new Holding(account, subject), _ -> new TreeMap<>());
+  }
+
+  long highest(int account, Object subject) {
+    NavigableMap<Long, Answer> answers = of(account, subject);
+    return answers.isEmpty() ? 0 : answers.lastKey();
+  }
+
+  /** Promise 2: a lease that backs an honest end's contract is not void. */
+  private void check(Status status) {
+    if (status instanceof Status.Lease lease && lease.verdict() instanceof Verdict.Voided) {
+      LeaseTerms terms = world.archive.terms(lease.address());
+      for (int end : List.of(terms.parties().getFirst(), terms.parties().getLast())) {
+        var latest = of(end, terms.contract()).lastEntry();
+        boolean backs =
+            latest != null
+                && latest.getValue() instanceof Answer.OnContract(var signed)
+                && signed.body().lease().equals(lease.address())
+                && !signed.body().settled();
+        Check.CONTRACT_OUTLIVES_LOCKS.that(
+            !backs || !world.plan.isHonest(end) || isClosedBy(end, lease.address()),
+            "the lease that backs a live contract is void: %s",
+            lease);
+      }
+    }
+  }
+
+  private boolean isClosedBy(int account, Hash lease) {
+    return world.archive.versionsOfLease(lease).stream()
+        .anyMatch(
+            v -> v instanceof LeaseVersion.Closed && world.archive.hasSigned(account, lease, v));
+  }
+}

@@ -1,0 +1,50 @@
+package org.keelrow.sim;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
+
+/** Records in memory. */
+final class Disk implements Store {
+  private final NavigableMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
+
+  Disk copy() {
+    Disk copy = new Disk();
+    copy.records.putAll(records);
+    return copy;
+  }
+
+  void apply(List<Write> writes) {
+    for (Write write : writes) {
+      if (write.value() == null) {
+        records.remove(write.key());
+      } else {
+        records.put(write.key(), write.value());
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return records.get(key);
+  }
+
+  @Override
+  public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+    byte[] start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
+    for (Map.Entry<byte[], byte[]> record : records.tailMap(start, true).entrySet()) {
+      byte[] key = record.getKey();
+      if (key.length < prefix.length
+          || !Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)
+          || !visitor.test(key, record.getValue())) {
+        return;
+      }
+    }
+  }
+}

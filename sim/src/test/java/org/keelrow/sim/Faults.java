@@ -1,0 +1,123 @@
+package org.keelrow.sim;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
+
+/** Bad luck, by the plan's weather. It keeps within what the promises assume of the keepers. */
+final class Faults {
+  private final World world;
+  private final Dice dice;
+  private final Map<List<Integer>, Long> cutUntil = new HashMap<>();
+  private final boolean stormy;
+  private boolean healed;
+
+  Faults(World world) {
+    this.world = world;
+    dice = world.dice.fork();
+    stormy = world.plan.weather() == Plan.Weather.STORMY;
+    world.wires.gates.add(this::passes);
+  }
+
+  void schedule() {
+    if (world.plan.weather() == Plan.Weather.CALM) {
+      return;
+    }
+    world.wires.lossPercent = stormy ? dice.oneOf(0, 5, 25) : dice.oneOf(0, 1, 4);
+    world.wires.repeatPercent = dice.oneOf(0, 5, 25);
+    world.wires.latePercent = stormy ? dice.oneOf(0, 5, 25) : dice.oneOf(0, 1, 4);
+    world.chain.lossPercent = stormy ? dice.oneOf(0, 20) : 0;
+    for (Host host : world.hosts) {
+      host.saveTicks = stormy ? dice.oneOf(5, 50, 400) : dice.oneOf(5, 30);
+      host.feedTicks = stormy ? dice.oneOf(50, 900, 2500) : dice.oneOf(50, 900);
+      host.keepers.late = dice.percent(50);
+    }
+    for (int i = dice.oneOf(1, 3, 8); i > 0; i--) {
+      long at = dice.percent(25) ? 0 : dice.between(0, world.plan.blocks() * Clock.BLOCK - 1);
+      world.clock.at(at, () -> strike(dice.pick(world.hosts)));
+    }
+  }
+
+  void heal() {
+    world.trace.log("faults", "stop", "");
+    healed = true;
+    world.wires.lossPercent = 0;
+    world.wires.repeatPercent = 0;
+    world.wires.latePercent = 0;
+    world.chain.lossPercent = 0;
+    world.chain.resume();
+    for (Host host : world.honest()) {
+      host.saveTicks = 5;
+      host.feedTicks = 50;
+      host.spare();
+      host.stopTwin();
+      host.start();
+    }
+  }
+
+  private void strike(Host host) {
+    long now = world.clock.now();
+    long left = world.plan.blocks() * Clock.BLOCK - now;
+    long most = stormy ? dice.oneOf(1, world.window(), world.plan.params().lease()) : 1;
+    long ticks = Math.min(left, dice.between(1, most * Clock.BLOCK));
+    switch (dice.below(stormy ? 10 : 4)) {
+      case 0, 1, 2 -> host.crashAfter(dice.below(dice.oneOf(3, 30)), ticks);
+      case 3 -> {
+        host.startTwin();
+        world.clock.after(ticks, host::stopTwin);
+      }
+      case 4 -> {
+        world.trace.log(host, "has its feed frozen for", ticks);
+        host.feedFrozenUntil = now + ticks;
+      }
+      case 5 -> {
+        world.trace.log(host, "has its saves stalled for", ticks);
+        host.savesStalledUntil = now + ticks;
+      }
+      case 6 -> cut(host, now + ticks);
+      case 7 -> world.chain.pause(ticks);
+      case 8 -> world.hosts.forEach(each -> each.crashAfter(0, ticks));
+      default -> world.clock.every(Clock.BLOCK, () -> flood(now + ticks));
+    }
+  }
+
+  /** Cuts a host off from some of the others, in one direction or both. */
+  private void cut(Host host, long until) {
+    for (Host other : world.hosts) {
+      for (List<Integer> way :
+          List.of(List.of(host.account, other.account), List.of(other.account, host.account))) {
+        if (dice.percent(70)) {
+          cutUntil.put(way, until);
+        }
+      }
+    }
+  }
+
+  private boolean passes(Wires.Letter letter) {
+    return healed
+        || cutUntil.getOrDefault(List.of(letter.from(), letter.to()), 0L) <= world.clock.now();
+  }
+
+  /** Fills the ledger with windows about leases that the outsider makes up. */
+  private boolean flood(long until) {
+    int outsider = world.plan.outsider();
+    for (int i = Math.min(8, world.plan.params().blockCap()); i > 0 && !healed; i--) {
+      Hash nonce = new Hash(dice.between(1, Long.MAX_VALUE - 1), 0, 0, 0);
+      Blob params = new BalanceTerms(new Amounts(1, 1), 1).toBlob();
+      ContractTerms terms = new ContractTerms(outsider, 0, BalanceRules.NAME, params, nonce);
+      world.chain.submitNow(
+          outsider,
+          dice.percent(50)
+              ? new Item.ClaimContract(terms, null)
+              : new Item.PostFixing("noise", i, world.clock.now(), 1));
+    }
+    return world.clock.now() < until;
+  }
+}

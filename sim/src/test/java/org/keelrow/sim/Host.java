@@ -1,0 +1,163 @@
+package org.keelrow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.Views;
+
+/** One party's machine: it starts and kills the party's process, and holds its fault dials. */
+final class Host {
+  final int account;
+  final Keepers keepers;
+
+  Policy policy;
+
+  /** The most ticks that a save takes to reach each keeper. */
+  long saveTicks = 5;
+
+  /** The most ticks that a block takes to arrive. */
+  long feedTicks = 50;
+
+  long savesStalledUntil;
+  long feedFrozenUntil;
+
+  /** What a cheat lets its own party see of a block. */
+  UnaryOperator<Block> blinkers = UnaryOperator.identity();
+
+  BiConsumer<Long, Reply> onReply = (_, _) -> {};
+
+  private final World world;
+  private @Nullable PartyProcess current;
+
+  /** A fenced copy that has not noticed yet. */
+  private @Nullable PartyProcess older;
+
+  private int effectsToLive = -1;
+  private long downTicks;
+  private boolean retired;
+
+  Host(World world, int account) {
+    this.world = world;
+    this.account = account;
+    keepers = new Keepers(world, account);
+    policy =
+        new Policy(
+            new Policy.Trading(true, List.of(), 100_000, 250_000, true),
+            Policy.DEFAULT.lending(),
+            Policy.DEFAULT.rebalancing());
+    world.chain.watchers.add(block -> each(process -> process.feed(block)));
+  }
+
+  boolean isUp() {
+    return current != null;
+  }
+
+  void start() {
+    if (current == null && !retired) {
+      world.trace.log(this, "starts", "");
+      keepers.fence();
+      current = new PartyProcess(world, this);
+    }
+  }
+
+  /** Starts a second copy. The first runs on, but can save nothing more. */
+  void startTwin() {
+    if (current != null && older == null) {
+      world.trace.log(this, "is started twice", "");
+      older = current;
+      older.fence();
+      current = null;
+      start();
+    }
+  }
+
+  void stopTwin() {
+    if (older != null) {
+      older.kill();
+      older = null;
+    }
+  }
+
+  void kill() {
+    world.trace.log(this, "is killed", "");
+    each(PartyProcess::kill);
+    current = null;
+    older = null;
+    effectsToLive = -1;
+  }
+
+  void retire() {
+    retired = true;
+    kill();
+  }
+
+  /** Kills the process just before a later effect, and starts it again after a time. */
+  void crashAfter(int effects, long ticks) {
+    effectsToLive = effects;
+    downTicks = ticks;
+  }
+
+  void spare() {
+    effectsToLive = -1;
+  }
+
+  /** Called before each effect, which may be the one that the process does not live to see. */
+  void beforeEffect() {
+    if (effectsToLive >= 0 && effectsToLive-- == 0) {
+      kill();
+      world.clock.after(downTicks, this::start);
+    }
+  }
+
+  void receive(int from, Message message) {
+    each(process -> process.give(party -> party.onMessage(from, message)));
+  }
+
+  void command(long ticket, String requestId, Command command) {
+    each(process -> process.give(party -> party.onCommand(ticket, requestId, command)));
+  }
+
+  /** The party's saved records, read against the ledger as it is now. */
+  Views views() {
+    Directory directory = current != null ? current.directory : new Directory(Stamps.SCHEME);
+    if (current == null) {
+      directory.apply(world.chain.ledger.snapshot(List.of(account)));
+    }
+    return new Views(account, world.network, directory, keepers.disk);
+  }
+
+  List<ContractView> contracts() {
+    List<ContractView> all = new ArrayList<>();
+    views().contracts(Hash.ZERO, all::add);
+    return all;
+  }
+
+  List<LeaseView> leases() {
+    List<LeaseView> all = new ArrayList<>();
+    views().leases(Hash.ZERO, all::add);
+    return all;
+  }
+
+  @Override
+  public String toString() {
+    return world.plan.nameOf(account);
+  }
+
+  private void each(Consumer<PartyProcess> action) {
+    Stream.of(current, older).filter(Objects::nonNull).toList().forEach(action);
+  }
+}

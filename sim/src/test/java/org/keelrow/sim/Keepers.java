@@ -1,0 +1,96 @@
+package org.keelrow.sim;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+import org.keelrow.protocol.watch.Watchtower;
+
+/**
+ * A party's keepers, seen as one: the records that two of them hold, the batches that so far only
+ * one holds, and the production watchtower over both.
+ */
+final class Keepers {
+  /** What is saved. */
+  Disk disk = new Disk();
+
+  /** Whether they answer disputes. A cheat's may not. */
+  boolean watching = true;
+
+  /** Whether they read the ledger as late in a window as the promises allow. */
+  boolean late;
+
+  private final World world;
+  private final int account;
+  private final String name;
+  private final Dice dice;
+  private final Watchtower tower;
+  private final Deque<List<Write>> onOne = new ArrayDeque<>();
+  private long readUntil;
+
+  Keepers(World world, int account) {
+    this.world = world;
+    this.account = account;
+    name = "keeper" + account;
+    dice = world.dice.fork();
+    tower = new Watchtower(world.plan.params());
+    world.chain.watchers.add(this::onBlock);
+  }
+
+  /** The next batch reaches its first keeper. */
+  void receive(List<Write> writes) {
+    onOne.add(writes);
+    writes.forEach(write -> submit(tower.onSave(write)));
+  }
+
+  /** The oldest batch that only one keeper holds reaches a second. */
+  void saveOldest() {
+    List<Write> writes = onOne.remove();
+    disk.apply(writes);
+    for (Write write : writes) {
+      Answer answer = write.value() == null ? null : Records.answer(write.value());
+      if (answer != null) {
+        world.defences.onSaved(account, answer);
+      }
+    }
+  }
+
+  /** A new start fences the old one. Batches on one keeper survive only if it takes part. */
+  void fence() {
+    for (int kept = dice.below(onOne.size() + 1); kept > 0; kept--) {
+      saveOldest();
+    }
+    onOne.clear();
+  }
+
+  private void onBlock(Block block) {
+    long most = late ? (world.window() / 3L) * Clock.BLOCK : 100;
+    readUntil = Math.max(readUntil, world.clock.now() + dice.between(1, most));
+    world.clock.at(readUntil, () -> submit(tower.onBlock(block, this::values)));
+  }
+
+  private List<byte[]> values(byte[] key) {
+    List<byte[]> values = new ArrayList<>();
+    Optional.ofNullable(disk.get(key)).ifPresent(values::add);
+    for (List<Write> batch : onOne) {
+      for (Write write : batch) {
+        if (write.value() != null && Arrays.equals(write.key(), key)) {
+          values.add(write.value());
+        }
+      }
+    }
+    return values;
+  }
+
+  private void submit(List<Answer> answers) {
+    if (watching) {
+      answers.forEach(answer -> world.chain.send(name, answer, false));
+    }
+  }
+}

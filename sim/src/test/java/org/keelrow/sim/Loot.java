@@ -1,0 +1,142 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.MerkleTree;
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.Message;
+
+/** What the cheats can sign: anything with their own keys, and what they have seen of others. */
+final class Loot {
+  final Archive seen;
+
+  private final World world;
+  private final Hash network;
+
+  /** The proxies under each Merkle root, by slot. */
+  private final Map<Hash, NavigableMap<Integer, Proxy>> trees = new HashMap<>();
+
+  Loot(World world) {
+    this.world = world;
+    network = world.network.id();
+    seen = new Archive(world.genesis, network);
+    trees.put(Hash.ZERO, new TreeMap<>());
+  }
+
+  void note(Message message) {
+    seen.note(message);
+    if (message instanceof ChannelMessage.Propose(_, var proposal)) {
+      ChannelVersion next = proposal.version();
+      List<Hash> parents = new ArrayList<>(List.of(Hash.ZERO));
+      seen.versionsOfChannel(next.channel()).stream()
+          .filter(version -> version.number() == next.base())
+          .forEach(version -> parents.add(version.root()));
+      for (Hash parent : parents) {
+        NavigableMap<Integer, Proxy> slots = after(parent, proposal.changes());
+        trees.putIfAbsent(tree(slots).root(), slots);
+      }
+    }
+  }
+
+  NavigableMap<Integer, Proxy> proxies(Hash root) {
+    return trees.getOrDefault(root, Collections.emptyNavigableMap());
+  }
+
+  Hash rootAfter(Hash root, List<Change> changes) {
+    return tree(after(root, changes)).root();
+  }
+
+  Item.Proven prove(Hash root, int slot) {
+    return new Item.Proven(
+        requireNonNull(proxies(root).get(slot)), tree(proxies(root)).proof(slot));
+  }
+
+  Optional<Signature> signature(int account, Hash digest) {
+    return world.plan.cheats().contains(account) || seen.hasSigned(account, digest)
+        ? Optional.of(Stamps.keyOf(account).sign(digest))
+        : Optional.empty();
+  }
+
+  <D extends Cosigned.Document> Optional<Cosigned<D>> cosign(D body, int first, int second) {
+    Hash digest = body.digest(network);
+    return signature(first, digest)
+        .flatMap(one -> signature(second, digest).map(other -> new Cosigned<>(body, one, other)));
+  }
+
+  /** The signatures of the path from a position on, if all can be had. */
+  Optional<SignedLease> sign(LeaseTerms terms, LeaseVersion version, int from) {
+    Hash digest = version.digest(network, terms.address());
+    List<Integer> signers = terms.parties().subList(from, terms.parties().size());
+    List<Signature> all =
+        signers.stream().flatMap(party -> signature(party, digest).stream()).toList();
+    return all.size() == signers.size()
+        ? Optional.of(new SignedLease(version, all))
+        : Optional.empty();
+  }
+
+  /** These lists hold every version that can be completed, lowest first. */
+  List<Cosigned<ChannelVersion>> ofChannel(int channel) {
+    List<Integer> parties = seen.partiesOf(channel);
+    return complete(seen.versionsOfChannel(channel), parties.getFirst(), parties.getLast());
+  }
+
+  List<Cosigned<ContractVersion>> ofContract(ContractTerms terms) {
+    return complete(seen.versionsOfContract(terms.address()), terms.first(), terms.second());
+  }
+
+  List<SignedLease> ofLease(LeaseTerms terms) {
+    return seen.versionsOfLease(terms.address()).stream()
+        .sorted(Comparator.comparingLong(LeaseVersion::rank))
+        .flatMap(version -> sign(terms, version, 0).stream())
+        .toList();
+  }
+
+  private <V extends Cosigned.Version> List<Cosigned<V>> complete(
+      Set<V> all, int first, int second) {
+    return all.stream()
+        .sorted(Comparator.comparingLong(Cosigned.Version::number))
+        .flatMap(version -> cosign(version, first, second).stream())
+        .toList();
+  }
+
+  private NavigableMap<Integer, Proxy> after(Hash root, List<Change> changes) {
+    NavigableMap<Integer, Proxy> slots = new TreeMap<>(proxies(root));
+    for (Change change : changes) {
+      if (change.pays() == null) {
+        slots.put(change.slot(), change.proxy());
+      } else {
+        slots.remove(change.slot());
+      }
+    }
+    return slots;
+  }
+
+  private static MerkleTree tree(NavigableMap<Integer, Proxy> slots) {
+    MerkleTree tree = new MerkleTree();
+    slots.forEach((slot, proxy) -> tree.load(slot, proxy.leaf()));
+    tree.rehash();
+    return tree;
+  }
+}

@@ -1,0 +1,122 @@
+package org.keelrow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+
+/**
+ * The dials of one schedule. Traders have the first accounts, then come the hubs, then an outsider
+ * that publishes the index and floods the ledger.
+ *
+ * @param tight whether channels are so small that leases compete for them
+ * @param blocks for how long clients, faults and cheats are active
+ * @param commands how many the clients give in that time
+ * @param cheats the dishonest parties, which share all that they know
+ */
+record Plan(
+    long seed,
+    Weather weather,
+    Params params,
+    int traders,
+    int hubs,
+    boolean tight,
+    int blocks,
+    int commands,
+    List<Integer> cheats) {
+
+  /** How bad the faults are. */
+  enum Weather {
+    /** None. */
+    CALM,
+    /** Lost and late messages and quick restarts, which must close no channel. */
+    CHOPPY,
+    /** Also long outages, cuts, frozen feeds, stalled keepers and a flooded ledger. */
+    STORMY
+  }
+
+  /** Blocks are long so that a few of them earn interest. */
+  static final int BLOCK_MS = 600_000;
+
+  static Plan of(long seed) {
+    Dice dice = new Dice(seed);
+    int kind = (int) Math.floorMod(seed, 10L);
+    Weather weather =
+        switch (kind) {
+          case 0, 5, 6 -> Weather.CALM;
+          case 1, 2, 7, 8 -> Weather.CHOPPY;
+          default -> Weather.STORMY;
+        };
+    int window = dice.oneOf(6, 6, 9);
+    int itemsPerTx = dice.oneOf(1, 3, Params.AS_MANY_AS_FIT);
+    int cap = weather == Weather.STORMY ? dice.oneOf(3, 6, 40) : 40;
+    Params params =
+        new Params(BLOCK_MS, cap, window, window * dice.oneOf(6, 8, 10), itemsPerTx, 1, 500);
+    int traders = dice.oneOf(2, 2, 3);
+    int hubs = dice.oneOf(1, 2, 2, 3);
+    int parties = traders + hubs;
+    int cheats = kind < 5 ? 0 : dice.oneOf(1, 1, 2, parties - 2, parties - 1, parties - 1);
+    List<Integer> everyone = IntStream.range(0, parties).boxed().toList();
+    return new Plan(
+        seed,
+        weather,
+        params,
+        traders,
+        hubs,
+        dice.percent(20),
+        (int) dice.between(params.lease() / 2, params.lease() * 3L / 2),
+        (int) dice.between(4, 30),
+        dice.shuffled(everyone).stream().limit(cheats).sorted().toList());
+  }
+
+  int parties() {
+    return traders + hubs;
+  }
+
+  int outsider() {
+    return parties();
+  }
+
+  boolean isHub(int account) {
+    return account >= traders && account < parties();
+  }
+
+  boolean isHonest(int account) {
+    return account < parties() && !cheats.contains(account);
+  }
+
+  List<Integer> hubAccounts() {
+    return IntStream.range(traders, parties()).boxed().toList();
+  }
+
+  String nameOf(int account) {
+    return (account < traders ? "trader" : isHub(account) ? "hub" : "outsider") + account;
+  }
+
+  /** Every hub has a channel with every other party. */
+  Genesis genesis() {
+    Dice dice = new Dice(seed + 1);
+    List<Genesis.Account> accounts = new ArrayList<>();
+    List<Genesis.Channel> channels = new ArrayList<>();
+    long most = tight ? 150_000_00L : 5_000_000_00L;
+    for (int account = 0; account <= outsider(); account++) {
+      Profile.Offer offer =
+          isHub(account) ? new Profile.Offer(dice.between(10_000, 120_000), 1, In.MAX_CENTS) : null;
+      Profile profile = new Profile(nameOf(account), "simulated:1", Hash.ZERO, offer);
+      accounts.add(new Genesis.Account(Stamps.keyOf(account).publicKey(), profile, 1_000_000_00L));
+      for (int peer = 0; offer != null && peer < account; peer++) {
+        Amounts deposits = new Amounts(dice.between(most / 2, most), dice.between(most / 2, most));
+        channels.add(
+            dice.percent(50)
+                ? new Genesis.Channel(account, peer, deposits)
+                : new Genesis.Channel(peer, account, deposits));
+      }
+    }
+    return new Genesis(Hash.ZERO, params, accounts, channels);
+  }
+}

@@ -1,0 +1,36 @@
+package org.keelrow.sim;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run from a seed: trade under faults and cheating, stop the faults, cash out and audit. */
+final class Schedule {
+  final World world;
+  final Clients clients;
+
+  Schedule(Plan plan, @Nullable Consumer<String> lines) {
+    world = new World(plan, lines);
+    clients = new Clients(world);
+  }
+
+  /** Throws if a check fails, and otherwise returns the run's fingerprint. */
+  long run() {
+    Faults faults = new Faults(world);
+    faults.schedule();
+    new Cheats(world).schedule();
+    new Workload(world, clients).schedule();
+    world.run(world.plan.blocks());
+    faults.heal();
+    new CashOut(world, clients).tradeAgain();
+    finish();
+    return world.trace.fingerprint();
+  }
+
+  /** Waits for every contract to end, then closes every channel and audits the accounts. */
+  void finish() {
+    CashOut cashOut = new CashOut(world, clients);
+    cashOut.awaitTheEnd();
+    cashOut.closeChannels();
+    new Audit(world, clients).run();
+  }
+}

@@ -1,0 +1,82 @@
+package org.keelrow.sim;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Runs seeds from the command line; see {@code sim/run}. */
+@CommandLine.Command(name = "sim/run", mixinStandardHelpOptions = true)
+final class Simulate implements Callable<Integer> {
+  @Option(names = "--trace", description = "Tell the whole story of this one seed.")
+  private @Nullable Long traced;
+
+  @Option(names = "--from", description = "The first seed.")
+  private long from;
+
+  @Option(names = "--count", description = "How many seeds; default ${DEFAULT-VALUE}.")
+  private long count = 1000;
+
+  @Option(names = "--kinds", description = "Only seeds that end in one of these digits.")
+  private String kinds = "0123456789";
+
+  @Option(names = "--threads", description = "Default ${DEFAULT-VALUE}.")
+  private int threads = 4;
+
+  @Option(names = "--stop-after", description = "Failures; default ${DEFAULT-VALUE}.")
+  private long stopAfter = 20;
+
+  private final AtomicLong next = new AtomicLong();
+  private final AtomicLong run = new AtomicLong();
+  private final AtomicLong failed = new AtomicLong();
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Simulate()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (traced != null) {
+      System.out.println("fingerprint " + new Schedule(Plan.of(traced), System.out::println).run());
+      return 0;
+    }
+    long started = System.nanoTime();
+    List<Thread> workers =
+        Stream.generate(() -> Thread.ofPlatform().start(this::work)).limit(threads).toList();
+    for (Thread worker : workers) {
+      worker.join();
+    }
+    System.out.printf(
+        "%d schedules, %d failed, %.1f s%n",
+        run.get(), failed.get(), (System.nanoTime() - started) / 1e9);
+    return failed.get() == 0 ? 0 : 1;
+  }
+
+  private void work() {
+    for (long i = next.getAndIncrement();
+        i < count && failed.get() < stopAfter;
+        i = next.getAndIncrement()) {
+      long seed = from + i;
+      if (kinds.contains(Long.toString(seed % 10))) {
+        run.incrementAndGet();
+        try {
+          new Schedule(Plan.of(seed), null).run();
+        } catch (Check.Violation violation) {
+          report(seed, violation.getMessage());
+        } catch (RuntimeException | AssertionError crash) {
+          report(
+              seed,
+              "CRASH: " + crash + " at " + Stream.of(crash.getStackTrace()).limit(4).toList());
+        }
+      }
+    }
+  }
+
+  private void report(long seed, @Nullable String what) {
+    failed.incrementAndGet();
+    System.out.println("seed " + seed + " " + what);
+  }
+}

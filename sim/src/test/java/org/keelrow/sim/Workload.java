@@ -1,0 +1,204 @@
+package org.keelrow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.rules.BalancePayment;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PricingDates;
+
+/** Random commands from the parties' owners, and index values from the outsider. */
+final class Workload {
+  static final String INDEX = "made-up";
+
+  private static final long PRICE = 2_000_00;
+  private static final PricingDates DATES = PricingDates.of(List.of(100, 101, 103));
+
+  private final World world;
+  private final Clients clients;
+  private final Dice dice;
+  private final List<ContractTerms> contracts = new ArrayList<>();
+  private long revision;
+
+  Workload(World world, Clients clients) {
+    this.world = world;
+    this.clients = clients;
+    dice = world.dice.fork();
+  }
+
+  /** Commands come in bursts, so that proposals cross and share versions. */
+  void schedule() {
+    long end = world.plan.blocks() * Clock.BLOCK;
+    for (int i = dice.oneOf(1, 2, 2, 3, 6); i > 0; i--) {
+      world.clock.at(dice.between(0, 2 * Clock.BLOCK), this::open);
+    }
+    long at = end / 2;
+    for (int i = 0; i < world.plan.commands(); i++) {
+      at = dice.percent(50) ? at + dice.below(20) : dice.between(2 * Clock.BLOCK, end - 1000);
+      world.clock.at(at, this::command);
+    }
+    for (int i = dice.below(5); i > 0; i--) {
+      world.clock.at(dice.between(0, end), this::publishFixing);
+    }
+    for (int trader = 0; trader < world.plan.traders(); trader++) {
+      if (world.plan.isHonest(trader) && dice.percent(30)) {
+        approveByHand(world.host(trader));
+      }
+    }
+  }
+
+  private void command() {
+    if (dice.percent(12)) {
+      open();
+    } else if (dice.percent(80)) {
+      onContract(dice.pick(contracts));
+    } else if (dice.percent(50)) {
+      onChannel(dice.pick(world.chain.channels()));
+    } else {
+      onHub(dice.pick(world.plan.hubAccounts()));
+    }
+  }
+
+  private void open() {
+    int first = dice.below(world.plan.traders());
+    int second = (first + 1 + dice.below(world.plan.traders() - 1)) % world.plan.traders();
+    long maturity = dice.between(world.height() + 8, world.plan.blocks() + 3L * world.window());
+    long own = dice.percent(10) ? 0 : dice.between(1_000_00, 60_000_00);
+    long other = dice.between(1_000_00, 60_000_00);
+    boolean forward = dice.percent(50);
+    Blob params =
+        forward
+            ? new ForwardTerms(
+                    dice.pick(List.of(Side.values())),
+                    INDEX,
+                    world.plan.outsider(),
+                    DATES,
+                    maturity,
+                    dice.between(10, 100),
+                    LotUnit.DAY,
+                    PRICE,
+                    1,
+                    own,
+                    other)
+                .toBlob()
+            : new BalanceTerms(new Amounts(own, other), maturity).toBlob();
+    Command.Open open =
+        new Command.Open(
+            second, forward ? ForwardRules.NAME : BalanceRules.NAME, params, "", route());
+    contracts.add(open.terms(first, clients.ask(first, open).id));
+  }
+
+  private Route route() {
+    List<Integer> hubs = dice.shuffled(world.plan.hubAccounts());
+    List<Integer> via = dice.percent(25) ? List.of() : hubs.subList(0, 1 + dice.below(hubs.size()));
+    return new Route(via, 0, 0, dice.percent(40));
+  }
+
+  private void onContract(ContractTerms terms) {
+    Hash contract = terms.address();
+    int end = dice.oneOf(terms.first(), terms.second());
+    Command command =
+        switch (dice.below(20)) {
+          case 0 -> new Command.Settle(contract, dice.percent(50) ? null : dice.between(0, 900_00));
+          case 1, 2 -> new Command.Reroute(contract, route());
+          case 3, 4 -> new Command.HandOff(contract);
+          case 5 -> new Command.Freeze(contract);
+          default -> new Command.Update(contract, operation(terms));
+        };
+    clients.ask(end, command);
+  }
+
+  private Blob operation(ContractTerms terms) {
+    if (terms.rules().equals(BalanceRules.NAME)) {
+      return new BalancePayment(dice.between(100_00, 8_000_00)).toBlob();
+    }
+    ForwardOperation operation =
+        switch (dice.below(6)) {
+          case 0 -> new ForwardOperation.Unwind(dice.between(1, 9), price());
+          case 1 ->
+              new ForwardOperation.Collateral(
+                  dice.between(1, 70_000_00), dice.between(1, 70_000_00));
+          default -> new ForwardOperation.Mark(price());
+        };
+    return operation.toBlob();
+  }
+
+  private void onChannel(Status.Channel channel) {
+    long amount = dice.between(1, channel.holds() / 2);
+    Command command =
+        switch (dice.below(5)) {
+          case 0 -> new Command.CloseChannel(channel.id(), "its owner asked");
+          case 1 -> new Command.Deposit(channel.id(), dice.between(1, 50_000_00));
+          default -> new Command.Withdraw(channel.id(), amount);
+        };
+    clients.ask(dice.oneOf(channel.first(), channel.second()), command);
+  }
+
+  private void onHub(int hub) {
+    Host host = world.host(hub);
+    int choice = dice.below(5);
+    if (choice == 0) {
+      Profile.Offer repriced = new Profile.Offer(dice.between(0, 300_000), 1, In.MAX_CENTS);
+      Profile profile = new Profile(host.toString(), "simulated:1", Hash.ZERO, repriced);
+      clients.ask(hub, new Command.Publish(profile));
+    } else if (choice == 1) {
+      Policy.Lending leaving =
+          new Policy.Lending(false, dice.percent(50), In.MAX_CENTS, In.MAX_CENTS, List.of(), 100);
+      Policy policy = new Policy(host.policy.trading(), leaving, host.policy.rebalancing());
+      clients.ask(hub, new Command.SetPolicy(policy));
+    } else {
+      dice.any(host.leases())
+          .map(LeaseView::address)
+          .map(
+              lease -> choice == 2 ? new Command.HandOff(lease) : new Command.DeclineRenewal(lease))
+          .ifPresent(command -> clients.ask(hub, command));
+    }
+  }
+
+  /** An owner that trusts nobody, and mostly approves what it is asked, a little later. */
+  private void approveByHand(Host host) {
+    clients.ask(host.account, new Command.SetPolicy(Policy.DEFAULT));
+    world.clock.every(
+        2 * Clock.BLOCK,
+        () -> {
+          for (ContractView contract : host.contracts()) {
+            for (Ask ask : contract.asks()) {
+              if (ask.stage() == Ask.Stage.WAITING && ask.step().by() != contract.side()) {
+                long id = ask.step().id();
+                clients.ask(
+                    host.account, new Command.Decide(contract.address(), id, dice.percent(85)));
+              }
+            }
+          }
+          return world.clock.now() < world.plan.blocks() * Clock.BLOCK;
+        });
+  }
+
+  private void publishFixing() {
+    Item fixing = new Item.PostFixing(INDEX, dice.pick(DATES.all()), ++revision, price());
+    world.chain.submitNow(world.plan.outsider(), fixing);
+  }
+
+  private long price() {
+    return dice.between(PRICE * 94 / 100, PRICE * 106 / 100);
+  }
+}
