@@ -16,7 +16,6 @@ import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -42,7 +41,6 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
   }
 
   private final Path folder;
-  private final LRUCache blockCache = new LRUCache(16 << 20);
   private final BloomFilter filter = new BloomFilter(10);
   private final WriteOptions unsynced = new WriteOptions();
   private final Options options;
@@ -64,8 +62,9 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
             .setKeepLogFileNum(2)
+            // A hot record is in the write-behind buffer, and its neighbours are not hot.
             .setTableFormatConfig(
-                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
+                new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
     this.db = open();
   }
 
@@ -79,8 +78,7 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
     use(
         db -> {
           try (Slice end = new Slice(after(prefix));
-              ReadOptions bounded =
-                  new ReadOptions().setIterateUpperBound(end).setFillCache(false);
+              ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
               RocksIterator records = db.newIterator(bounded)) {
             records.seek(Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix);
             while (records.isValid() && visitor.test(records.key(), records.value())) {
@@ -139,7 +137,7 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
       if (db != null) {
         db.close();
         db = null;
-        List.of(options, unsynced, filter, blockCache).forEach(resource -> resource.close());
+        List.of(options, unsynced, filter).forEach(resource -> resource.close());
       }
     } finally {
       lock.writeLock().unlock();

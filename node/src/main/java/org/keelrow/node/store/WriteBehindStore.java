@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -177,6 +178,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     }
     List<Write> writes = new ArrayList<>();
     older.writes.values().forEach(ofAccount -> writes.addAll(ofAccount.values()));
+    writes.sort(Comparator.comparing(Write::key, Arrays::compareUnsigned)); // Cheaper to insert.
     disk.apply(writes, older.watermark);
     synchronized (this) {
       layers = new Layers(layers.newer, new Layer());
