@@ -12,8 +12,8 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -146,11 +146,17 @@ public final class Layout {
   }
 
   static void writeNode(
-      Site site, Node node, List<Endpoint> ledger, List<Endpoint> keepers, SequencedMap<String, byte[]> keys) {
+      Site site,
+      Node node,
+      List<Endpoint> ledger,
+      List<Endpoint> keepers,
+      SequencedMap<String, byte[]> keys) {
     Home home = site.home(node.server().name());
     PrivateFiles.write(
         home.keysFile(),
-        keys.values().stream().map(seed -> HexFormat.of().formatHex(seed) + "\n").collect(joining()));
+        keys.values().stream()
+            .map(seed -> HexFormat.of().formatHex(seed) + "\n")
+            .collect(joining()));
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");

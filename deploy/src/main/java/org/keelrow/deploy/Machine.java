@@ -13,7 +13,8 @@ public record Machine(String name, Address first, int cores, int memoryMb) {
 
   /** Reads {@code HOST[:FIRST_PORT] [CORES GIB]}. */
   public static Machine parse(String line, int usualCores, int usualGib) {
-    if (!line.matches("[A-Za-z0-9][A-Za-z0-9.-]*(:\\d{1,5})?(\\s+[1-9]\\d{0,2}\\s+[1-9]\\d{0,4})?")) {
+    if (!line.matches(
+        "[A-Za-z0-9][A-Za-z0-9.-]*(:\\d{1,5})?(\\s+[1-9]\\d{0,2}\\s+[1-9]\\d{0,4})?")) {
       throw new IllegalArgumentException("'" + line + "' is not HOST[:FIRST_PORT] [CORES GIB]");
     }
     String[] words = line.split("\\s+");

@@ -95,7 +95,9 @@ public final class Placement {
     for (int i = 0; i < nodes.size(); i++) {
       Server server = server(nodes.get(i));
       List<String> own =
-          IntStream.rangeClosed(i + 1, i + 3).mapToObj(k -> keepers.get(k % keepers.size())).toList();
+          IntStream.rangeClosed(i + 1, i + 3)
+              .mapToObj(k -> keepers.get(k % keepers.size()))
+              .toList();
       placed.add(new Node(server, Address.loopback(server.address().port() + 1), own, policy));
     }
     return placed;

@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.protocol.chain.Genesis;
-import org.keelrow.protocol.codec.In;
 
 /** One machine's share of a network: a folder with the genesis and a {@link Home} a process. */
 public record Site(Path folder) {
@@ -24,11 +24,7 @@ public record Site(Path folder) {
   }
 
   public Genesis genesis() {
-    try {
-      return In.decode(Files.readAllBytes(genesisFile()), Genesis::read);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + genesisFile(), e);
-    }
+    return GenesisFile.read(genesisFile());
   }
 
   public Home home(String process) {

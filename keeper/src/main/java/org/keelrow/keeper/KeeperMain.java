@@ -10,15 +10,13 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.net.Transport;
-import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Malformed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +34,7 @@ public final class KeeperMain implements AutoCloseable {
   /** Starts a keeper with the config that was read from this file. */
   public KeeperMain(Path configFile, ProcessConfig config) throws IOException {
     this.configFile = configFile;
-    Network network = readNetwork(config.genesis());
+    Network network = GenesisFile.read(config.genesis()).network();
     Transport transport = Transport.of(config);
     try {
       server =
@@ -63,14 +61,6 @@ public final class KeeperMain implements AutoCloseable {
     watch.close();
     ledger.close();
     server.close();
-  }
-
-  private static Network readNetwork(Path genesis) {
-    try {
-      return In.decode(Files.readAllBytes(genesis), Genesis::read).network();
-    } catch (IOException | Malformed e) {
-      throw new ConfigException(genesis, "is not a readable genesis: " + e.getMessage());
-    }
   }
 
   /** Nodes and their keepers come and go without a restart, which would cost a catch-up. */

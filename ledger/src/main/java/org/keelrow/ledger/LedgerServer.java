@@ -2,22 +2,18 @@ package org.keelrow.ledger;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.raft.ReplicatedLog;
-import org.keelrow.net.ConfigException;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +47,7 @@ public final class LedgerServer implements AutoCloseable {
   }
 
   LedgerServer(ProcessConfig config, int entriesPerSnapshot) {
-    Genesis genesis = readGenesis(config.genesis());
+    Genesis genesis = GenesisFile.read(config.genesis());
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
     this.links = new ReplicaLinks(transport, network, config.ledgerEndpoints());
@@ -71,14 +67,6 @@ public final class LedgerServer implements AutoCloseable {
     repeat("batches", batcher::appendNext);
     repeat("blocks", this::tick);
     repeat("health", this::checkHealth);
-  }
-
-  private static Genesis readGenesis(Path file) {
-    try {
-      return In.decode(Files.readAllBytes(file), Genesis::read);
-    } catch (IOException | Malformed e) {
-      throw new ConfigException(file, "cannot be read as a genesis: " + e);
-    }
   }
 
   private void tick() throws InterruptedException {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
@@ -66,7 +67,7 @@ public final class Node implements Host, AutoCloseable {
   /** Reads the node's files and opens its disk. It answers {@code OVERLOADED} until started. */
   public Node(ProcessConfig config) {
     this.config = config;
-    this.genesis = NodeFiles.genesis(config.genesis());
+    this.genesis = GenesisFile.read(config.genesis());
     this.network = genesis.network();
     this.staleAfter = Duration.ofMillis(network.params().staleAfterMs());
     Policy policy = NodeFiles.policy(config.nodeSettings().policy());

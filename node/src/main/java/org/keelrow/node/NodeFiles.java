@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -15,7 +14,6 @@ import java.util.Map;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.TomlFiles;
-import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -75,13 +73,5 @@ public final class NodeFiles {
       signers.put(signer.publicKey(), signer);
     }
     return signers;
-  }
-
-  static Genesis genesis(Path file) {
-    try {
-      return In.decode(Files.readAllBytes(file), Genesis::read);
-    } catch (IOException | Malformed e) {
-      throw new ConfigException(file, "cannot be read as a genesis: " + e);
-    }
   }
 }
