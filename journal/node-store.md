@@ -1,0 +1,29 @@
+# The node's own disk
+
+**Problem.** A node reads a contract's record for each update and writes it once or twice. The budget for an
+update is 300 µs of CPU in all processes, and 1.5 million contracts do not fit the heaps.
+
+**Choice.** "Saved" already means synced at two keepers, so the node's RocksDB is only a cache and is never synced.
+It stores a watermark in the same atomic batch as the records, and the keepers send what follows it. Saved writes
+wait on the heap for up to a second, so a record that is rewritten in that time costs RocksDB one put.
+
+We kept RocksDB's write-ahead log. Without it a killed node falls back to its last flushed memtable, which on a
+quiet node can be older than what the keepers can replay, and that means a full copy. This was argued, not measured.
+
+**Settings.** One process loaded 300,000 records of 350 bytes and 300,000 of 700, then read and rewrote the small
+ones at random 1.5 million times, in batches of 5,000. Process CPU for a read and rewrite, compaction included; one
+run each, side by side on a busy machine:
+
+| setting | all, µs | the read | the put | files, MB |
+|---|---|---|---|---|
+| 16 MB block cache | 22.9 | 13.1 | 4.7 | 468 |
+| reads do not fill the cache | 19.5 | 10.1 | 4.3 | 468 |
+| and batches sorted | 18.7 | 10.3 | 3.7 | 468 |
+| and compaction at 8 level-0 files, not 4 | 17.0 | 10.1 | 3.6 | 563 |
+| or universal compaction | 17.9 | 10.1 | 3.8 | 486 |
+
+In a later pair, no block cache at all took 14.7 µs against 15.6 for one that is not filled. We took no cache and
+sorted batches. The lazier compactions save under 2 µs and cost disk, of which there is little to spare.
+
+**Wrong guess.** We expected compaction to be the main cost. It is a quarter or less; the read is over half. Keys
+are hashes, so a cached block holds nothing else that is hot, and filling the cache only costs time.
