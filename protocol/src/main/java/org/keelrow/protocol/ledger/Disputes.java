@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -32,7 +32,7 @@ final class Disputes {
   private final Map<Hash, Dispute> open = new ConcurrentHashMap<>();
 
   /** May still list a window that has ended early or been replaced. */
-  private final Map<Long, List<Hash>> byEnd = new HashMap<>();
+  private final Map<Long, List<Hash>> byEnd = new TreeMap<>();
 
   private final Map<Dispute.Line, NavigableSet<Dispute>> lines = new EnumMap<>(Dispute.Line.class);
 
@@ -109,19 +109,33 @@ final class Disputes {
   List<Dispute> endingAt(long height) {
     NavigableSet<Dispute> ending = new TreeSet<>(ENDING_FIRST);
     for (Hash key : byEnd.getOrDefault(height, List.of())) {
-      Dispute dispute = find(key);
-      if (dispute != null && dispute.window().end() == height) {
-        ending.add(dispute);
+      if (endsAt(key, height)) {
+        ending.add(find(key));
       }
     }
     byEnd.remove(height);
     return List.copyOf(ending);
   }
 
+  /** The windows that end soonest. */
+  List<Dispute> endingFirst(int most) {
+    return byEnd.entrySet().stream()
+        .flatMap(end -> end.getValue().stream().filter(key -> endsAt(key, end.getKey())))
+        .distinct()
+        .limit(most)
+        .map(open::get)
+        .toList();
+  }
+
   void restore(Dispute dispute) {
     update(dispute);
     byEnd.computeIfAbsent(dispute.window().end(), _ -> new ArrayList<>()).add(dispute.key());
     budget.book(dispute.window().end(), dispute.answerBytes());
+  }
+
+  private boolean endsAt(Hash key, long height) {
+    Dispute dispute = find(key);
+    return dispute != null && dispute.window().end() == height;
   }
 
   private void leaveLine(Dispute dispute) {

@@ -141,6 +141,11 @@ public final class Ledger {
     return state.disputes.all().size();
   }
 
+  /** The statuses of the objects whose windows end soonest. */
+  public List<Status> endingFirst(int most) {
+    return state.disputes.endingFirst(most).stream().map(state::statusOf).toList();
+  }
+
   /** Accounts are numbered from 0 up to this, without gaps. */
   public int accounts() {
     return state.accounts.directory().accounts();

@@ -95,6 +95,14 @@ final class State {
     }
   }
 
+  Status statusOf(Dispute dispute) {
+    return switch (dispute.kind()) {
+      case CHANNEL -> channels.get(Dispute.channelOf(dispute.key())).status();
+      case CONTRACT -> contracts.get(dispute.key()).status();
+      case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF -> leases.get(dispute.key()).status();
+    };
+  }
+
   List<Status> statuses(Collection<Integer> wanted) {
     List<Status> statuses = new ArrayList<>(accounts.listings());
     channels.all().forEach(held -> statuses.add(held.status()));

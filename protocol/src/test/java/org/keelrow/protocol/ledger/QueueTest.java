@@ -202,6 +202,16 @@ class QueueTest {
   }
 
   @Test
+  void listsOpenWindowsByTheirEnd() {
+    Market m = new Market();
+    m.run(B, new Item.ClaimLease(tiny(0), m.active(tiny(0), 1, 99)));
+    m.run(A, new Item.ClaimChannel(0, null));
+    m.run(A, timely(m, 0, 99));
+    assertThat(m.ledger.endingFirst(9)).containsExactly(m.channel(0), m.status(tiny(0)));
+    assertThat(m.ledger.endingFirst(1)).containsExactly(m.channel(0));
+  }
+
+  @Test
   void anImageIsUnmovedByLaterBlocksAndRefusedIfDamagedOrForeign() {
     Market m = new Market();
     m.queue(A, timely(m, 0, 99));
