@@ -51,11 +51,12 @@ public record Blueprint(
   /**
    * An account at genesis.
    *
-   * @param node the name of the process that hosts it
+   * @param node the name of the process that hosts it; null if none does
    * @param balance cents in its ledger account, on top of its channels' deposits
    * @param offer present for a hub
    */
-  public record Party(String name, String node, long balance, Profile.@Nullable Offer offer) {}
+  public record Party(
+      String name, @Nullable String node, long balance, Profile.@Nullable Offer offer) {}
 
   public Blueprint {
     require(replicas.size() == 3 || replicas.size() == 5, "a ledger has three or five replicas");
@@ -68,7 +69,9 @@ public record Blueprint(
     Set<String> nodeNames = nodes.stream().map(node -> node.server.name).collect(toSet());
     Set<String> names = new HashSet<>();
     for (Party party : parties) {
-      require(nodeNames.contains(party.node), party.name + " names no node that exists");
+      require(
+          party.node == null || nodeNames.contains(party.node),
+          party.name + " names no node that exists");
       require(names.add(party.name), "two parties are called " + party.name);
     }
     names.clear();

@@ -104,7 +104,9 @@ public final class Layout {
     Party party = blueprint.parties().get(id);
     return new Genesis.Account(
         Ed25519.SCHEME.signer(seeds.get(id)).publicKey(),
-        profile(party.name(), endpoint(party.node()), party.offer()),
+        party.node() == null
+            ? new Profile(party.name(), "", Hash.ZERO, party.offer())
+            : profile(party.name(), endpoint(party.node()), party.offer()),
         party.balance());
   }
 
@@ -118,7 +120,10 @@ public final class Layout {
           siteOf.apply(keeper), Role.KEEPER, keeper, ledger, List.of(), servedBy(keeper), null);
     }
     Map<String, List<Integer>> hosted =
-        accounts().boxed().collect(groupingBy(id -> blueprint.parties().get(id).node()));
+        accounts()
+            .filter(id -> blueprint.parties().get(id).node() != null)
+            .boxed()
+            .collect(groupingBy(id -> blueprint.parties().get(id).node()));
     blueprint.nodes().parallelStream()
         .forEach(
             node -> {
