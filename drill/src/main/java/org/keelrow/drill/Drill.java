@@ -1,0 +1,138 @@
+package org.keelrow.drill;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.keelrow.drill.load.CashOut;
+import org.keelrow.drill.load.Opening;
+import org.keelrow.drill.load.Publisher;
+import org.keelrow.drill.load.Traffic;
+import org.keelrow.drill.local.Faults;
+import org.keelrow.drill.local.LocalNetwork;
+import org.keelrow.drill.market.Market;
+import org.keelrow.drill.run.Hooks;
+import org.keelrow.drill.run.Run;
+import org.keelrow.drill.run.Share;
+import org.keelrow.drill.run.Threads;
+import org.keelrow.drill.scenario.Act;
+import org.keelrow.drill.scenario.Scenario;
+
+/** One scenario from start to report, on a network of its own on this machine. */
+public final class Drill {
+  private static final int REPORT_FORMAT = 1;
+
+  private final Scenario scenario;
+  private final LocalNetwork network;
+  private final Run run;
+  private final Faults faults;
+  private final List<Hooks> hooks;
+  private final ObjectNode report = JsonNodeFactory.instance.objectNode();
+
+  private Drill(Market market, LocalNetwork network, Threads threads, Consumer<String> log) {
+    this.scenario = market.scenario();
+    this.network = network;
+    this.run = new Run(market, Share.ALL, network.access(), threads, log);
+    this.faults = new Faults(run, network);
+    this.hooks = List.of(faults);
+  }
+
+  /**
+   * Runs a scenario and returns its report. Only logs and settings are left in the folder.
+   *
+   * @param cores what the processes are sized for
+   * @throws DrillException if it could not be run to its end
+   */
+  public static ObjectNode run(Scenario scenario, Path folder, int cores, Consumer<String> log) {
+    Market market = new Market(scenario);
+    try (LocalNetwork network = new LocalNetwork(market, folder, cores);
+        Threads threads = new Threads()) {
+      log.accept("starting " + network.children().size() + " processes in " + folder);
+      network.awaitReady();
+      threads.start("crashes", network::watchForCrashes);
+      return threads.supervise(() -> new Drill(market, network, threads, log).perform(cores));
+    }
+  }
+
+  /** Whether the audit ran, and found nothing wrong. */
+  public static boolean isClean(ObjectNode report) {
+    return report.path("audit").path("violations").asLong(-1) == 0;
+  }
+
+  private ObjectNode perform(int cores) {
+    report
+        .put("format", REPORT_FORMAT)
+        .put("scenario", scenario.name())
+        .put("scale", scenario.scale());
+    report.put("cores", cores).put("processes", network.children().size());
+    run.start();
+    run.driver().submit(() -> run.driver().add(new Publisher(run)));
+    Opening opening = new Opening(run);
+    opening.open();
+    opening.report(report.putObject("book"));
+    report.withObjectProperty("book").put("disk_mb", network.diskBytes() >> 20);
+    hooks.forEach(Hooks::beforeTimeZero);
+    opening.awaitFirstHeight();
+    runPhases();
+    hooks.forEach(Hooks::afterPhases);
+    if (scenario.cashOut()) {
+      new CashOut(run).perform();
+      run.flushRecord();
+      hooks.forEach(Hooks::afterCashOut);
+    }
+    hooks.forEach(hook -> hook.report(report));
+    return report;
+  }
+
+  private void runPhases() {
+    List<Traffic> phases = Traffic.of(run);
+    Usage usage = new Usage(run, network.children());
+    usage.take();
+    run.threads().start("usage", usage::sampleForever);
+    run.startClock();
+    run.driver().submit(() -> phases.forEach(run.driver()::add));
+    hooks.forEach(Hooks::atTimeZero);
+    List<Thread> acts = scenario.acts().stream().map(this::schedule).toList();
+
+    ArrayNode entries = report.putArray("phases");
+    for (Traffic traffic : phases) {
+      run.log("phase " + traffic.phase().name());
+      ObjectNode entry =
+          entries
+              .addObject()
+              .put("name", traffic.phase().name())
+              .put("seconds", traffic.phase().seconds());
+      Threads.sleepUntil(run.nanosAt(traffic.endsAtS()));
+      entry.setAll(usage.take());
+      entry.put("live_contracts", run.driver().call(() -> run.contracts().live().size()));
+      run.log(Summaries.phase(entry.setAll(run.driver().call(traffic::report))));
+    }
+
+    network.endWithholding();
+    faults.awaitRecovery();
+    acts.forEach(Threads::join);
+    run.awaitNone("waiting for replies", run.driver()::unanswered);
+    run.flushRecord();
+    for (int i = 0; i < phases.size(); i++) {
+      ((ObjectNode) entries.get(i)).setAll(run.driver().call(phases.get(i)::report));
+    }
+  }
+
+  private Thread schedule(Act act) {
+    return run.threads()
+        .start(
+            "act",
+            () -> {
+              Threads.sleepUntil(run.nanosAt(act.atS()));
+              run.log("act " + act.kind() + (act.hub() == null ? "" : " on hub " + act.hub()));
+              if (act.kind() == Act.Kind.WITHHOLD) {
+                network.withhold(requireNonNull(act.hub()));
+              }
+              hooks.forEach(hook -> hook.perform(act));
+            });
+  }
+}

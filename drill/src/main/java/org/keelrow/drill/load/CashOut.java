@@ -1,0 +1,109 @@
+package org.keelrow.drill.load;
+
+import io.grpc.StatusRuntimeException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.drill.market.Deal;
+import org.keelrow.drill.run.Contract;
+import org.keelrow.drill.run.Requests;
+import org.keelrow.drill.run.Run;
+import org.keelrow.protocol.chain.Genesis;
+
+/**
+ * Settles every contract and then closes every channel, so that all money is in ledger accounts.
+ */
+public final class CashOut {
+  private final Run run;
+  private final Complaints complaints;
+
+  public CashOut(Run run) {
+    this.run = run;
+    this.complaints = new Complaints(run);
+  }
+
+  /** Whatever does not end in time is left for the audit to find. */
+  public void perform() {
+    List<Contract> open =
+        run.driver()
+            .call(
+                () -> run.contracts().all().stream().filter(contract -> !contract.closed).toList());
+    run.log("cashing out");
+    SplittableRandom prices = run.scenario().random("cash out");
+    run.forAll("settling contracts", open, (contract, done) -> settle(contract, prices, done));
+    awaitCollected();
+    List<Integer> channels = IntStream.range(0, run.genesis().channels().size()).boxed().toList();
+    if (run.share().leads()) {
+      channels.forEach(channel -> run.driver().submit(() -> close(channel)));
+    }
+    run.awaitNone(
+        "closing channels",
+        () -> (int) channels.stream().filter(channel -> !run.chain().isClosed(channel)).count());
+    awaitCollected();
+  }
+
+  private void settle(Contract contract, SplittableRandom prices, Runnable done) {
+    Deal deal = contract.deal();
+    run.contracts().retire(contract);
+    if (run.contracts().isMature(contract)) {
+      done.run();
+      return;
+    }
+    long gain = deal.gainAt(run.market().indexes().price(deal.index(), prices));
+    run.driver()
+        .send(
+            deal.first(),
+            Requests.settle(contract.id(), gain),
+            deal,
+            (result, _) -> {
+              if (result.getCode() != ErrorCode.CONTRACT_ENDED) {
+                complaints.note("settling a contract", result);
+              }
+              done.run();
+            });
+  }
+
+  private void close(int id) {
+    Genesis.Channel channel = run.genesis().channels().get(id);
+    if (!run.chain().isClaimed(channel.first(), channel.second())) {
+      run.driver()
+          .send(
+              channel.second(),
+              Requests.closeChannel(id, "cashing out"),
+              null,
+              (result, _) -> complaints.note("closing a channel", result));
+    }
+  }
+
+  private void awaitCollected() {
+    Map<Integer, Integer> held = new HashMap<>();
+    IntStream.range(0, run.market().roster().parties()).forEach(party -> held.put(party, 1));
+    run.awaitNone(
+        "collecting leases",
+        () -> {
+          held.replaceAll(this::stillHeld);
+          held.values().removeIf(count -> count == 0);
+          return held.values().stream().mapToInt(Integer::intValue).sum();
+        });
+  }
+
+  private int stillHeld(int party, int before) {
+    try {
+      PartySummary summary =
+          run.client(party)
+              .calls()
+              .getSummary(PartyQuery.newBuilder().setParty(Integer.toString(party)).build());
+      return summary.getLeases()
+          + summary.getInstallingLeases()
+          + summary.getRecoveringLeases()
+          + summary.getLiveContracts();
+    } catch (StatusRuntimeException away) {
+      return before;
+    }
+  }
+}

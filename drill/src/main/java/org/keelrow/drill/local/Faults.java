@@ -1,0 +1,190 @@
+package org.keelrow.drill.local;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.TextFiles;
+import org.keelrow.drill.run.DrillException;
+import org.keelrow.drill.run.Hooks;
+import org.keelrow.drill.run.Run;
+import org.keelrow.drill.run.Threads;
+import org.keelrow.drill.scenario.Fault;
+import org.keelrow.drill.scenario.Target;
+import org.keelrow.ledger.client.ReplicaState;
+
+/** Does a scenario's faults to a local network, and times each recovery. */
+public final class Faults implements Hooks {
+  private static final Duration LEADER_PATIENCE = Duration.ofSeconds(10);
+
+  /** What became of one of the file's faults, over all the times that it struck. */
+  private static final class Tally {
+    final List<String> hit = new CopyOnWriteArrayList<>();
+    final List<Double> recoveries = new CopyOnWriteArrayList<>();
+  }
+
+  private final Run run;
+  private final LocalNetwork network;
+  private final List<Fault> faults;
+  private final List<Tally> tallies;
+  private final Queue<Thread> strikes = new ConcurrentLinkedQueue<>();
+  private final Queue<Thread> recoveries = new ConcurrentLinkedQueue<>();
+
+  public Faults(Run run, LocalNetwork network) {
+    this.run = run;
+    this.network = network;
+    this.faults = run.scenario().faults();
+    this.tallies = faults.stream().map(_ -> new Tally()).toList();
+  }
+
+  @Override
+  public void beforeTimeZero() {
+    faults.stream()
+        .filter(fault -> fault.kind() == Fault.Kind.ROLLBACK)
+        .flatMap(fault -> candidates(fault.target()).stream())
+        .distinct()
+        .forEach(Member::saveDisk);
+  }
+
+  @Override
+  public void atTimeZero() {
+    for (int i = 0; i < faults.size(); i++) {
+      int number = i;
+      strikes.add(run.threads().start("fault", () -> repeat(number)));
+    }
+  }
+
+  /** Returns once every fault has ended and every process serves. */
+  public void awaitRecovery() {
+    // A thread adds to these queues only before it ends.
+    Stream.of(strikes, recoveries)
+        .forEach(
+            threads -> {
+              while (!threads.isEmpty()) {
+                Threads.join(threads.remove());
+              }
+            });
+    network.awaitReady();
+  }
+
+  @Override
+  public void report(ObjectNode report) {
+    ArrayNode entries = report.putArray("faults");
+    for (int i = 0; i < faults.size(); i++) {
+      Tally tally = tallies.get(i);
+      ObjectNode entry = entries.addObject();
+      entry
+          .put("do", faults.get(i).kind().toString())
+          .put("target", faults.get(i).target().toString());
+      entry.put("serving_again_s", Math.round(Collections.max(tally.recoveries) * 100) / 100.0);
+      tally.hit.forEach(entry.putArray("processes")::add);
+    }
+  }
+
+  private void repeat(int number) {
+    Fault fault = faults.get(number);
+    SplittableRandom random = run.scenario().random("fault " + number);
+    double last = run.scenario().seconds();
+    for (double at = fault.atS();
+        at < last;
+        at += Objects.requireNonNullElse(fault.everyS(), last)) {
+      Threads.sleepUntil(run.nanosAt(at));
+      List<Member> victims = victims(fault.target(), random);
+      double until = Math.min(last, at + Objects.requireNonNullElse(fault.forS(), last));
+      strikes.add(
+          run.threads().start("strike", () -> strike(fault, victims, until, tallies.get(number))));
+    }
+  }
+
+  private void strike(Fault fault, List<Member> victims, double until, Tally tally) {
+    List<String> names = victims.stream().map(victim -> victim.child().name()).toList();
+    tally.hit.addAll(names);
+    run.log(fault.kind() + " " + String.join(", ", names));
+    atOnce(victims, victim -> victim.begin(fault.kind()));
+    Threads.sleepUntil(run.nanosAt(until));
+    long ended = System.nanoTime();
+    atOnce(victims, victim -> victim.end(fault.kind()));
+    recoveries.add(
+        run.threads().start("recovery", () -> timeRecovery(fault, victims, ended, tally)));
+  }
+
+  private void atOnce(List<Member> victims, Consumer<Member> action) {
+    victims.stream()
+        .map(victim -> run.threads().start("fault", () -> action.accept(victim)))
+        .toList()
+        .forEach(Threads::join);
+  }
+
+  private void timeRecovery(Fault fault, List<Member> victims, long ended, Tally tally) {
+    // Other faults may keep it from serving until the last phase ends.
+    Duration patience = run.patience().plusNanos(run.nanosAt(run.scenario().seconds()) - ended);
+    for (Member victim : victims) {
+      if (!Threads.await(patience, () -> network.serves(victim))) {
+        Home home = victim.child().home();
+        throw new DrillException(
+            "%s never served again. The end of %s:%n%s"
+                .formatted(home.name(), home.log(), TextFiles.tail(home.log())));
+      }
+    }
+    double seconds = (System.nanoTime() - ended) / 1e9;
+    tally.recoveries.add(seconds);
+    run.log(
+        "%s serves again, %.1f s after the end of its %s"
+            .formatted(fault.target(), seconds, fault.kind()));
+  }
+
+  private List<Member> victims(Target target, SplittableRandom random) {
+    List<Member> candidates = candidates(target);
+    return switch (target.kind()) {
+      case ANY -> List.of(candidates.get(random.nextInt(candidates.size())));
+      case LEDGER_LEADER -> {
+        Threads.await(LEADER_PATIENCE, () -> leader().isPresent());
+        // While other faults leave the ledger without a leader, any replica is as good a target.
+        yield List.of(candidates.get(leader().orElse(0)));
+      }
+      case HUB, TRADER, KEEPER, LEDGER, LEDGER_ALL, ALL -> candidates;
+    };
+  }
+
+  private List<Member> candidates(Target target) {
+    int number = target.number();
+    return switch (target.kind()) {
+      case HUB -> List.of(network.member(run.nodeOf(number).name()));
+      case TRADER ->
+          List.of(network.member(run.nodeOf(run.market().roster().trader(number)).name()));
+      case KEEPER -> List.of(network.member(Blueprints.keeper(number)));
+      case LEDGER -> List.of(network.member(Blueprints.replica(number)));
+      case LEDGER_LEADER, LEDGER_ALL ->
+          replicas().mapToObj(i -> network.member(Blueprints.replica(i))).toList();
+      case ANY, ALL -> network.members();
+    };
+  }
+
+  private OptionalInt leader() {
+    var states = replicas().mapToObj(run.ledger()::describe).toList();
+    return replicas()
+        .filter(
+            i ->
+                states
+                    .get(i)
+                    .join()
+                    .filter(state -> state.role() == ReplicaState.Role.LEADER)
+                    .isPresent())
+        .findFirst();
+  }
+
+  private IntStream replicas() {
+    return IntStream.range(0, run.scenario().replicas());
+  }
+}

@@ -1,0 +1,108 @@
+package org.keelrow.drill.local;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.keelrow.deploy.Resources;
+import org.keelrow.drill.market.Market;
+import org.keelrow.drill.scenario.Scenario;
+
+/**
+ * Which process hosts which party, and what each process may use. A hub that a fault or an act
+ * names has a process to itself, and the other hubs are spread by load. Traders are dealt out over
+ * an even number of processes, which keeps the two ends of every contract apart.
+ */
+final class Hosting {
+  private static final int MOST_TRADER_PROCESSES = 8;
+  private static final int MOST_SHARED_HUB_PROCESSES = 6;
+
+  /** An open, close or re-route costs about as much as this many updates. */
+  private static final int UPDATES_AN_OPEN = 10;
+
+  private static final int UPDATES_A_PROCESS = 2_500;
+  private static final int CONTRACTS_A_PROCESS = 40_000;
+
+  /** Below this size, the optimising compiler costs more than it saves. */
+  private static final double LIGHT = 0.3;
+
+  private final Market market;
+  private final int cores;
+
+  /** How many processes the scenario can keep busy. */
+  private final double size;
+
+  private final List<String> hosts = new ArrayList<>();
+  private final Map<String, Long> contracts = new LinkedHashMap<>();
+
+  Hosting(Market market, int cores) {
+    this.market = market;
+    this.cores = cores;
+    double busiest = market.scenario().phases().stream().mapToDouble(Hosting::work).max().orElse(0);
+    this.size =
+        Math.max(busiest / UPDATES_A_PROCESS, (double) market.deals().size() / CONTRACTS_A_PROCESS);
+    placeHubs();
+    placeTraders();
+  }
+
+  /** The names of the hub and trader processes. */
+  List<String> nodes() {
+    return List.copyOf(contracts.keySet());
+  }
+
+  /** By account, the process of each hub, each trader and the publisher. */
+  List<String> hosts() {
+    return hosts;
+  }
+
+  Resources replica() {
+    return resources(Math.min(cores, 8), 512 + market.deals().size() / 1500);
+  }
+
+  Resources keeper() {
+    return resources(Math.min(cores, 4), 768);
+  }
+
+  Resources node(String name) {
+    long held = contracts.getOrDefault(name, 0L);
+    return resources(Math.clamp(Math.min(cores / 8, (int) size), 1, 4), 640 + (int) (held / 1500));
+  }
+
+  private Resources resources(int threads, int heapMb) {
+    return size < LIGHT ? Resources.LIGHT : Resources.of(threads, heapMb);
+  }
+
+  private static double work(Scenario.Phase phase) {
+    return phase.updates()
+        + UPDATES_AN_OPEN * (phase.opens() + phase.closes() + phase.handOffs() + phase.reroutes());
+  }
+
+  private void placeHubs() {
+    Set<Integer> named = market.scenario().namedHubs();
+    int wanted =
+        Math.clamp(Math.min(cores / 4, 2 + (int) (size / 2)), 1, MOST_SHARED_HUB_PROCESSES);
+    List<String> shared = IntStream.range(0, wanted).mapToObj(i -> "hubs-" + i).toList();
+    // The busiest hubs come first, so each going to the least loaded process evens them out.
+    Comparator<String> byLoad = Comparator.comparingLong(name -> contracts.getOrDefault(name, -1L));
+    for (int hub = 0; hub < market.roster().hubs(); hub++) {
+      host(named.contains(hub) ? "hub-" + hub : Collections.min(shared, byLoad));
+    }
+  }
+
+  private void placeTraders() {
+    int pairs = Math.clamp(Math.min(cores / 8, 1 + (int) (size / 2)), 1, MOST_TRADER_PROCESSES / 2);
+    for (int trader = 0; trader < market.roster().traders(); trader++) {
+      host("traders-" + trader % (2 * pairs));
+    }
+    hosts.add(hosts.getLast());
+  }
+
+  private void host(String process) {
+    contracts.merge(process, market.funding().contractsOf(hosts.size()), Long::sum);
+    hosts.add(process);
+  }
+}

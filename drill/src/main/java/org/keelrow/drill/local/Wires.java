@@ -1,0 +1,84 @@
+package org.keelrow.drill.local;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.drill.scenario.Act;
+import org.keelrow.drill.scenario.Fault;
+import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.net.Address;
+
+/**
+ * The network between the processes. If the scenario cuts or delays traffic, each process makes its
+ * connections through a proxy of its own, so the drill knows both ends of every one.
+ */
+public final class Wires implements AutoCloseable {
+  private final boolean needed;
+  private final Duration oneWay;
+  private final Map<Address, String> listeners = new ConcurrentHashMap<>();
+  private final List<SocksProxy> proxies = new CopyOnWriteArrayList<>();
+  private final Set<String> isolated = ConcurrentHashMap.newKeySet();
+  private final Map<String, Set<String>> muted = new ConcurrentHashMap<>();
+
+  Wires(Duration roundTrip, boolean cuts) {
+    this.oneWay = roundTrip.dividedBy(2);
+    this.needed = cuts || roundTrip.isPositive();
+  }
+
+  static Wires of(Scenario scenario) {
+    return new Wires(
+        Duration.ofNanos(Math.round(scenario.network().roundTripMs() * 1e6)),
+        scenario.has(Fault.Kind.ISOLATE) || scenario.has(Act.Kind.WITHHOLD));
+  }
+
+  /** Notes where a process listens, and returns the proxy that it must use, if any. */
+  @Nullable Address proxyFor(String process, Address listen) {
+    if (!needed) {
+      return null;
+    }
+    listeners.put(listen, process);
+    SocksProxy proxy = new SocksProxy(oneWay, destination -> gate(process, destination));
+    proxies.add(proxy);
+    return proxy.address();
+  }
+
+  /** Nothing gets in or out. As in a real partition, connections hang and do not close. */
+  void setIsolated(String process, boolean cut) {
+    if (cut) {
+      isolated.add(process);
+    } else {
+      isolated.remove(process);
+    }
+  }
+
+  /** A node sends to others only on connections that it made, so this leaves it hearing them. */
+  void mute(String process, Set<String> towards) {
+    muted.put(process, towards);
+  }
+
+  void unmuteAll() {
+    muted.clear();
+  }
+
+  /** Only the network's own processes can be reached. */
+  private Optional<BooleanSupplier> gate(String from, Address destination) {
+    return Optional.ofNullable(listeners.get(destination)).map(to -> () -> passes(from, to));
+  }
+
+  private boolean passes(String from, String to) {
+    return !isolated.contains(from)
+        && !isolated.contains(to)
+        && !muted.getOrDefault(from, Set.of()).contains(to);
+  }
+
+  @Override
+  public void close() {
+    proxies.forEach(SocksProxy::close);
+  }
+}

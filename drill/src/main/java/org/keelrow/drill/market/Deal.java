@@ -1,0 +1,44 @@
+package org.keelrow.drill.market;
+
+import java.util.List;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * A freight forward that the scenario opens. Parties are ledger accounts and amounts are cents.
+ *
+ * @param number its place in {@link Market#deals}
+ * @param first the end that opens it and pays the interest
+ * @param hubs its first path, from the first end on
+ * @param price the agreed price of a lot
+ * @param life blocks from when it is opened to its cut-off
+ * @param sharesDeadline whether it is one of the book's {@code shared_deadline} contracts
+ */
+public record Deal(
+    int number,
+    int first,
+    int second,
+    List<Integer> hubs,
+    long firstStake,
+    long secondStake,
+    Side buyer,
+    int index,
+    int lots,
+    long price,
+    long life,
+    boolean sharesDeadline) {
+
+  public int end(Side side) {
+    return side == Side.FIRST ? first : second;
+  }
+
+  /** What each hub on its path lends. */
+  public long total() {
+    return firstStake + secondStake;
+  }
+
+  /** What the first end gains if it is settled at this price. */
+  public long gainAt(long settlement) {
+    long buyers = (settlement - price) * lots;
+    return Math.clamp(buyer.pick(buyers, -buyers), -firstStake, secondStake);
+  }
+}

@@ -1,0 +1,135 @@
+package org.keelrow.drill.market;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.keelrow.drill.market.PathPicker.Way;
+import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.protocol.doc.Side;
+
+/** Everything that follows from a scenario and its seed, the same on every machine. */
+public final class Market {
+  private static final int REROUTE_TRIES = 100;
+
+  private final Scenario scenario;
+  private final Roster roster;
+  private final Indexes indexes;
+  private final PathPicker paths;
+  private final List<Deal> deals = new ArrayList<>();
+  private final Funding funding;
+
+  public Market(Scenario scenario) {
+    this.scenario = scenario;
+    this.roster = Roster.of(scenario);
+    this.indexes = new Indexes(scenario);
+    this.paths = new PathPicker(scenario, roster);
+    planBook();
+    scenario.phases().forEach(this::planOpens);
+    this.funding = new Funding(scenario, roster, paths, deals);
+  }
+
+  public Scenario scenario() {
+    return scenario;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public Indexes indexes() {
+    return indexes;
+  }
+
+  public Funding funding() {
+    return funding;
+  }
+
+  /** The book, and then the opens of every phase in the order in which they are due. */
+  public List<Deal> deals() {
+    return Collections.unmodifiableList(deals);
+  }
+
+  public List<Deal> book() {
+    return deals().subList(0, scenario.book().contracts());
+  }
+
+  /** A hub's yearly rate, within a quarter of the scenario's. */
+  public long ratePpm(int hub) {
+    return Math.round(
+        scenario.network().interestPpm() * scenario.random("rate " + hub).nextDouble(0.75, 1.25));
+  }
+
+  /** A path between a deal's ends whose channels exist and pass the test, if one turns up. */
+  public Optional<List<Integer>> anotherPath(
+      Deal deal, SplittableRandom random, Predicate<List<Integer>> usable) {
+    for (int tries = 0; tries < REROUTE_TRIES; tries++) {
+      Way way = paths.between(random, deal.first(), deal.second(), paths.length(random));
+      if (way != null && isJoined(way.hubs()) && usable.test(way.hubs())) {
+        return Optional.of(way.hubs());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isJoined(List<Integer> hubs) {
+    return IntStream.range(1, hubs.size())
+        .allMatch(i -> funding.joins(hubs.get(i - 1), hubs.get(i)));
+  }
+
+  private void planBook() {
+    Scenario.Book book = scenario.book();
+    SplittableRandom random = scenario.random("book");
+    int hub = book.throughHub() == null ? PathPicker.NO_HUB : book.throughHub().hub();
+    int toCross = book.throughHub() == null ? 0 : book.throughHub().contracts();
+    int sharing = book.sharedDeadline() == null ? 0 : book.sharedDeadline().contracts();
+    for (int left = book.contracts(); left > 0; left--) {
+      boolean crosses = random.nextInt(left) < toCross;
+      toCross -= crosses ? 1 : 0;
+      Way way =
+          paths.draw(random, crosses ? hub : PathPicker.NO_HUB, crosses ? PathPicker.NO_HUB : hub);
+      plan(random, way, left <= sharing);
+    }
+  }
+
+  private void planOpens(Scenario.Phase phase) {
+    SplittableRandom random = scenario.random("deals " + phase.name());
+    int through = Objects.requireNonNullElse(phase.opensThroughHub(), PathPicker.NO_HUB);
+    for (Arrivals opens = Arrivals.ofOpens(scenario, phase);
+        opens.peek() != Long.MAX_VALUE;
+        opens.advance()) {
+      plan(random, paths.draw(random, through, PathPicker.NO_HUB), false);
+    }
+  }
+
+  private void plan(SplittableRandom random, Way way, boolean sharesDeadline) {
+    Scenario.Range life = scenario.book().lifeBlocks();
+    int index = random.nextInt(indexes.count());
+    long firstStake = stake(random);
+    long secondStake = stake(random);
+    deals.add(
+        new Deal(
+            deals.size(),
+            way.first(),
+            way.second(),
+            way.hubs(),
+            firstStake,
+            secondStake,
+            random.nextBoolean() ? Side.FIRST : Side.SECOND,
+            index,
+            indexes.lotsFor(index, Math.min(firstStake, secondStake)),
+            indexes.price(index, random),
+            random.nextLong(life.least(), life.most() + 1),
+            sharesDeadline));
+  }
+
+  private long stake(SplittableRandom random) {
+    Scenario.Range range = scenario.book().collateral();
+    return Math.round(
+        range.least() * Math.pow((double) range.most() / range.least(), random.nextDouble()));
+  }
+}

@@ -1,0 +1,82 @@
+package org.keelrow.drill.run;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.keelrow.protocol.chain.Params;
+
+/**
+ * Sends a great many calls as fast as they are answered. How many are outstanding grows while
+ * replies are prompt and shrinks when they are not, so an open never queues past its arm-by.
+ */
+public final class Bulk<T> implements Driver.Source {
+  private static final int FEWEST = 32;
+  private static final int MOST = 32_768;
+
+  /** A call that takes this many times too long waits for something else, and frees its place. */
+  private static final int STRAGGLER = 4;
+
+  /** Starts the work for one item, on the driver's thread, and calls back once when it is over. */
+  public interface Job<T> {
+    void start(T item, Runnable done);
+  }
+
+  private static final class Place {
+    final long taken;
+    boolean free;
+
+    Place(long taken) {
+      this.taken = taken;
+    }
+  }
+
+  private final Iterator<T> items;
+  private final Job<T> job;
+  private final long prompt;
+  private final Deque<Place> places = new ArrayDeque<>();
+  private final AtomicInteger finished = new AtomicInteger();
+  private double room = FEWEST;
+  private int taken;
+
+  public Bulk(List<T> items, Params ledger, Job<T> job) {
+    this.items = items.iterator();
+    this.job = job;
+    this.prompt = Duration.ofMillis(Math.min(750, ledger.staleAfterMs() / 2)).toNanos();
+  }
+
+  /** Any thread may ask. */
+  public int finished() {
+    return finished.get();
+  }
+
+  @Override
+  public boolean tick(long now) {
+    while (!places.isEmpty()
+        && (places.element().free || now - places.element().taken > STRAGGLER * prompt)) {
+      release(places.remove(), now);
+    }
+    while (taken < room && items.hasNext()) {
+      Place place = new Place(now);
+      places.add(place);
+      taken++;
+      job.start(
+          items.next(),
+          () -> {
+            release(place, System.nanoTime());
+            finished.incrementAndGet();
+          });
+    }
+    return items.hasNext();
+  }
+
+  private void release(Place place, long now) {
+    if (!place.free) {
+      place.free = true;
+      taken--;
+      room = Math.clamp(room + (now - place.taken < prompt ? 0.25 : -0.25), FEWEST, MOST);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.keelrow.drill.run;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.keelrow.ledger.client.Follower;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
+
+/** The drill's own follower of the ledger. Any thread may ask it. */
+public final class Chain implements Follower {
+  private final Recorder recorder;
+  private final Set<Set<Integer>> claimedPairs = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> closedChannels = ConcurrentHashMap.newKeySet();
+  private volatile long height = -1;
+
+  Chain(Recorder recorder) {
+    this.recorder = recorder;
+  }
+
+  /** The latest block's, or -1 before the first. */
+  public long height() {
+    return height;
+  }
+
+  /** Whether the channel between two parties has had a claim. */
+  public boolean isClaimed(int one, int other) {
+    return claimedPairs.contains(Set.of(one, other));
+  }
+
+  public boolean isClosed(int channel) {
+    return closedChannels.contains(channel);
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    long now = System.nanoTime();
+    recorder.record(List.of(observer -> observer.onBlock(block, now)));
+    for (Status status : block.statuses()) {
+      if (status instanceof Status.Channel channel && !channel.isUsable()) {
+        claimedPairs.add(Set.of(channel.first(), channel.second()));
+        if (channel.closed()) {
+          closedChannels.add(channel.id());
+        }
+      }
+    }
+    height = block.height();
+  }
+}

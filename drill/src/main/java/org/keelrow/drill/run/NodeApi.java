@@ -1,0 +1,50 @@
+package org.keelrow.drill.run;
+
+import org.keelrow.api.KeelrowClient;
+
+/** One hub or trader process as the drill reaches it, and what faults have done to it. */
+public final class NodeApi {
+  private final String name;
+  private final KeelrowClient client;
+  private volatile boolean hit;
+  private volatile boolean down;
+  private volatile boolean cutOff;
+
+  /** The client's token must act for every party of the process. */
+  public NodeApi(String name, KeelrowClient client) {
+    this.name = name;
+    this.client = client;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public KeelrowClient client() {
+    return client;
+  }
+
+  /** Whether any fault has hit it so far. */
+  public boolean wasHit() {
+    return hit;
+  }
+
+  /** Whether a fault holds it now. It may need some time to serve again after that. */
+  public boolean isDown() {
+    return down;
+  }
+
+  /** Whether it is isolated, so that the drill must not reach it either. */
+  public boolean isCutOff() {
+    return cutOff;
+  }
+
+  /** Told by whoever applies the faults. */
+  public void setFaults(boolean down, boolean cutOff) {
+    if (down) {
+      this.hit = true;
+    }
+    this.down = down;
+    this.cutOff = cutOff;
+  }
+}

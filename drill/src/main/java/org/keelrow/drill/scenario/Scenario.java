@@ -1,0 +1,108 @@
+package org.keelrow.drill.scenario;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * What a drill runs. Times are in seconds from time 0, the start of the first phase.
+ *
+ * @param scale what the file's sizes and rates were multiplied by
+ * @param ledger the ledger's limits; fees and bonds are the defaults
+ */
+public record Scenario(
+    String name,
+    long seed,
+    double scale,
+    boolean cashOut,
+    int replicas,
+    Params ledger,
+    Parties network,
+    Book book,
+    List<Phase> phases,
+    List<Fault> faults,
+    List<Act> acts) {
+
+  /** The file's {@code [network]} table. */
+  public record Parties(
+      int hubs,
+      int traders,
+      int keepers,
+      long interestPpm,
+      List<Integer> hubsPerPath,
+      double hubSkew,
+      double traderSkew,
+      double roundTripMs) {}
+
+  /** The contracts that are opened before time 0. */
+  public record Book(
+      int contracts,
+      Range collateral,
+      Range lifeBlocks,
+      int indexes,
+      @Nullable ThroughHub throughHub,
+      @Nullable SharedDeadline sharedDeadline) {}
+
+  /** Both bounds are included. */
+  public record Range(long least, long most) {}
+
+  /** Exactly this many of the book's contracts cross the hub. */
+  public record ThroughHub(int hub, int contracts) {}
+
+  /** The leases of this many of the book's contracts end in one block, and are not renewed. */
+  public record SharedDeadline(int contracts, double atS) {}
+
+  /** A stretch of steady traffic. Rates are a second. */
+  public record Phase(
+      String name,
+      double seconds,
+      double updates,
+      double updateSkew,
+      double opens,
+      @Nullable Integer opensThroughHub,
+      double closes,
+      double handOffs,
+      double reroutes,
+      int markIndexes) {}
+
+  /** When the last phase ends. */
+  public double seconds() {
+    return phases.stream().mapToDouble(Phase::seconds).sum();
+  }
+
+  /** How many blocks are due in so many seconds. */
+  public long blocksIn(double seconds) {
+    return Math.round(seconds * 1000 / ledger.blockMs());
+  }
+
+  public boolean has(Act.Kind kind) {
+    return acts.stream().anyMatch(act -> act.kind() == kind);
+  }
+
+  public boolean has(Fault.Kind kind) {
+    return faults.stream().anyMatch(fault -> fault.kind() == kind);
+  }
+
+  /** The hubs that a fault or an act names. Each has a process of its own. */
+  public Set<Integer> namedHubs() {
+    Set<Integer> named = new TreeSet<>();
+    faults.stream()
+        .map(Fault::target)
+        .filter(target -> target.kind() == Target.Kind.HUB)
+        .forEach(target -> named.add(target.number()));
+    acts.stream().map(Act::hub).filter(Objects::nonNull).forEach(named::add);
+    return named;
+  }
+
+  /** Random numbers that depend only on the seed and on what they are for. */
+  public SplittableRandom random(String purpose) {
+    return new SplittableRandom(
+        Hash.of((seed + " " + purpose).getBytes(StandardCharsets.UTF_8)).w0());
+  }
+}

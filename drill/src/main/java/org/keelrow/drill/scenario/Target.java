@@ -1,0 +1,49 @@
+package org.keelrow.drill.scenario;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Whose process a fault hits.
+ *
+ * @param number which hub, trader, keeper or replica; 0 for the other kinds
+ */
+public record Target(Kind kind, int number) {
+  private static final Pattern NUMBERED = Pattern.compile("(hub|trader|keeper|ledger):(\\d{1,9})");
+
+  /** The first four come with a number. */
+  public enum Kind {
+    HUB,
+    TRADER,
+    KEEPER,
+    LEDGER,
+    LEDGER_LEADER,
+    LEDGER_ALL,
+    ANY,
+    ALL
+  }
+
+  static Optional<Target> parse(String text) {
+    Matcher numbered = NUMBERED.matcher(text);
+    if (numbered.matches()) {
+      Kind kind = Kind.valueOf(numbered.group(1).toUpperCase(Locale.ROOT));
+      return Optional.of(new Target(kind, Integer.parseInt(numbered.group(2))));
+    }
+    return Stream.of(Kind.values())
+        .map(kind -> new Target(kind, 0))
+        .filter(target -> target.toString().equals(text))
+        .findFirst();
+  }
+
+  @Override
+  public String toString() {
+    String word = kind.name().toLowerCase(Locale.ROOT).replace('_', ':');
+    return switch (kind) {
+      case HUB, TRADER, KEEPER, LEDGER -> word + ":" + number;
+      case LEDGER_LEADER, LEDGER_ALL, ANY, ALL -> word;
+    };
+  }
+}
