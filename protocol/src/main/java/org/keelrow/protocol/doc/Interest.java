@@ -10,8 +10,11 @@ public final class Interest {
   /** 1,000% a year. */
   public static final long MAX_RATE_PPM = 10_000_000;
 
+  /** Where accrual stops, far beyond any real loan, so that sums cannot overflow. */
+  public static final long MAX_FINE = 1L << 61;
+
   private static final long YEAR_MS = 365L * 24 * 3600 * 1000;
-  private static final BigInteger MOST_FINE = BigInteger.ONE.shiftLeft(61);
+  private static final BigInteger MOST_FINE = BigInteger.valueOf(MAX_FINE);
 
   private Interest() {}
 

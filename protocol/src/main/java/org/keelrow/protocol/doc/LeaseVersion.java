@@ -36,7 +36,7 @@ public sealed interface LeaseVersion extends Writable {
    */
   record Loan(long accrued, long ratePpm) implements Writable {
     public static Loan read(In in) {
-      return new Loan(in.upTo(1L << 61), in.upTo(Interest.MAX_RATE_PPM));
+      return new Loan(in.upTo(Interest.MAX_FINE), in.upTo(Interest.MAX_RATE_PPM));
     }
 
     @Override
@@ -67,7 +67,8 @@ public sealed interface LeaseVersion extends Writable {
     public long fineBy(int hub, long height, long total, long blockMs) {
       Loan loan = loans.get(hub);
       long blocks = Math.clamp(height, from, deadline) - from;
-      return loan.accrued + Interest.fine(total, loan.ratePpm, blocks, blockMs);
+      return Math.min(
+          Interest.MAX_FINE, loan.accrued + Interest.fine(total, loan.ratePpm, blocks, blockMs));
     }
 
     /** The cents that each hub has earned by a height. */

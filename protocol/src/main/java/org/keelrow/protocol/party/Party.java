@@ -1,35 +1,125 @@
 package org.keelrow.protocol.party;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.store.Write;
 
 /**
  * One hub or trader, as a pure state machine. Events go in through the {@code on} methods, which
- * only take note; {@link #flush} does the work and gives back its effects. One thread at a time.
+ * sign nothing; {@link #flush} does the work and gives back its effects. One thread at a time.
  *
  * <p>The first event must be a snapshot block, which the directory has already applied.
  */
 public final class Party {
+  /** Messages and commands beyond this many are dropped or refused. */
+  private static final int MOST_WAITING = 200_000;
+
+  /** How many inputs, and how many records that are due, one flush deals with. */
+  private static final int INPUTS_PER_FLUSH = 512;
+
+  private static final int DUE_PER_FLUSH = 256;
+
+  private sealed interface Input {}
+
+  private record Delivery(int from, Message message) implements Input {}
+
+  private record Order(long ticket, String requestId, Command command) implements Input {}
+
+  private final Context c;
+  private final Deque<Input> inbox = new ArrayDeque<>(2);
+
+  /** Messages that rely on a block which this party has not seen yet. */
+  private final List<Delivery> early = new ArrayList<>();
+
+  private boolean blockIsNew;
+  private long sweepAt;
+
   /** Reads the party's records from the store, to rebuild its Merkle trees and its agenda. */
-  public Party(Setup setup) {}
+  public Party(Setup setup) {
+    c = new Context(setup);
+    Housekeeping.restore(c);
+  }
 
   /** Every block, in order, with the statuses whose accounts include this party. */
-  public void onBlock(long height, List<Status> statuses) {}
+  public void onBlock(long height, List<Status> statuses) {
+    c.height = height;
+    if (c.startedAt < 0) {
+      c.startedAt = height;
+      sweepAt = height + c.account % c.params.lease();
+    }
+    for (Status status : statuses) {
+      if (status instanceof Status.Lease lease) {
+        c.unseen.put(lease.address(), lease);
+      }
+    }
+    for (Status status : statuses) {
+      switch (status) {
+        case Status.Balance balance -> Errands.onBalance(c, balance);
+        case Status.Channel channel -> ChannelClaims.onStatus(c, channel);
+        case Status.Contract contract -> ContractClaims.onStatus(c, contract);
+        case Status.Lease _, Status.Listing _, Status.Fixing _ -> {}
+      }
+    }
+    early.reversed().forEach(inbox::addFirst);
+    early.clear();
+    blockIsNew |=
+        !c.busyChannels.isEmpty()
+            || !c.self.errands.isEmpty()
+            || !c.contracts.inMemory().isEmpty()
+            || height >= sweepAt;
+  }
 
   /** A message, which the host has made sure is from that account's node. */
-  public void onMessage(int from, Message message) {}
+  public void onMessage(int from, Message message) {
+    if (inbox.size() + early.size() < MOST_WAITING) {
+      inbox.add(new Delivery(from, message));
+    }
+  }
 
   /** A command. The reply, with the same ticket, may be long in coming. */
-  public void onCommand(long ticket, String requestId, Command command) {}
+  public void onCommand(long ticket, String requestId, Command command) {
+    if (command instanceof Command.Summarise) {
+      c.outbox.reply(ticket, c.tally.summary(c), true);
+    } else if (inbox.size() < MOST_WAITING) {
+      inbox.add(new Order(ticket, requestId, command));
+    } else {
+      // An earlier try of it may have been taken, so this is no refusal.
+      c.outbox.reply(ticket, new Reply.Pending("room in the party's queue"), true);
+    }
+  }
 
   /** The writes of this batch and all before it are saved. */
-  public void onSaved(long batch) {}
+  public void onSaved(long batch) {
+    c.savedBatch = batch;
+    c.channels.saved(batch, c.stirredChannels::add);
+    c.leases.saved(batch, lease -> c.stirredLeases.add(lease.address));
+    c.contracts.saved(batch, contract -> c.stirredContracts.add(contract.address));
+    c.requests.table.saved(batch, _ -> {});
+  }
 
   /** Whether a flush with a fresh view would do something. */
   public boolean hasWork() {
-    return false;
+    return !inbox.isEmpty()
+        || blockIsNew
+        || hasBacklog()
+        || isStirred()
+        || !c.outbox.isEmpty()
+        || c.self.dirty
+        || c.channels.hasChanges()
+        || c.leases.hasChanges()
+        || c.contracts.hasChanges();
   }
 
   /**
@@ -40,6 +130,139 @@ public final class Party {
    *     nothing and lets nothing count.
    */
   public Effects flush(boolean fresh) {
-    return new Effects(0, List.of(), List.of(), List.of(), List.of(), List.of(), 0);
+    for (int i = 0; i < DUE_PER_FLUSH && !c.unseen.isEmpty(); i++) {
+      c.lease(c.unseen.keySet().iterator().next());
+    }
+    if (fresh) {
+      work();
+      c.outbox.pack(hasBacklog());
+    }
+    return effects();
+  }
+
+  private void work() {
+    // What was just saved counts before any new message is read, since messages build on it.
+    settle(false);
+    if (blockIsNew) {
+      blockIsNew = false;
+      atBlock();
+    }
+    for (int i = 0; i < INPUTS_PER_FLUSH && !inbox.isEmpty(); i++) {
+      switch (inbox.remove()) {
+        case Order order -> Commands.run(c, order.ticket, order.requestId, order.command);
+        case Delivery delivery -> deliver(delivery);
+      }
+    }
+    for (int i = 0; i < DUE_PER_FLUSH && c.leaseAgenda.hasDue(c.height); i++) {
+      advanceLease(c.leaseAgenda.take(), true);
+    }
+    for (int i = 0; i < DUE_PER_FLUSH && c.contractAgenda.hasDue(c.height); i++) {
+      advanceContract(c.contractAgenda.take(), true);
+    }
+    settle(true);
+  }
+
+  private void atBlock() {
+    Channels.atBlock(c);
+    Contracts.atBlock(c);
+    Errands.atBlock(c);
+    if (c.height >= sweepAt) {
+      sweepAt = c.height + c.params.lease();
+      Housekeeping.sweep(c);
+    }
+  }
+
+  private void deliver(Delivery delivery) {
+    if (delivery.message.height() > c.height) {
+      if (delivery.message.height() <= c.height + c.params.window()) {
+        early.add(delivery);
+      }
+      return;
+    }
+    switch (delivery.message) {
+      case ChannelMessage message -> Channels.onMessage(c, delivery.from, message);
+      case LeaseMessage message -> Leases.onMessage(c, delivery.from, message);
+      case ContractMessage message -> Contracts.onMessage(c, delivery.from, message);
+    }
+  }
+
+  /**
+   * Advances every record that something has happened to. Contracts and channels propose only at
+   * the end of a flush, so that one version carries all that the flush brought.
+   */
+  private void settle(boolean propose) {
+    Set<ChannelState> channels = new LinkedHashSet<>();
+    do {
+      for (ChannelState channel : take(c.stirredChannels)) {
+        ChannelVersions.advance(c, channel);
+        channels.add(channel);
+      }
+      if (!propose) {
+        c.stirredChannels.addAll(channels);
+        return;
+      }
+      take(c.stirredLeases).forEach(lease -> advanceLease(lease, false));
+      take(c.stirredContracts).forEach(contract -> advanceContract(contract, false));
+      if (!isStirred()) {
+        for (ChannelState channel : take(channels)) {
+          ChannelVersions.propose(c, channel);
+          if (c.policy().rebalancing().high() > 0) {
+            c.busyChannels.add(channel);
+          }
+        }
+      }
+    } while (isStirred());
+  }
+
+  private void advanceLease(Hash address, boolean repeat) {
+    LeaseState lease = c.lease(address);
+    if (lease != null) {
+      Leases.advance(c, lease, repeat);
+    }
+  }
+
+  private void advanceContract(Hash address, boolean repeat) {
+    ContractState contract = c.contracts.get(address);
+    if (contract != null) {
+      Contracts.advance(c, contract, repeat);
+    }
+  }
+
+  private Effects effects() {
+    long batch = c.batch++;
+    List<Write> writes = new ArrayList<>(c.looseWrites);
+    c.looseWrites.clear();
+    c.channels.flush(c.account, batch, writes, _ -> {});
+    c.leases.flush(c.account, batch, writes, lease -> c.tally.update(lease, c.params));
+    c.contracts.flush(c.account, batch, writes, c.tally::update);
+    c.requests.table.flush(c.account, batch, writes, _ -> {});
+    c.journal.flush(writes);
+    if (c.self.dirty) {
+      c.self.dirty = false;
+      writes.add(new Write(c.self.key(c.account), c.self.encode()));
+    }
+    return c.outbox.drain(batch, writes, c.journal.last());
+  }
+
+  private boolean hasBacklog() {
+    return !c.unseen.isEmpty()
+        || c.leaseAgenda.hasDue(c.height)
+        || c.contractAgenda.hasDue(c.height);
+  }
+
+  private boolean isStirred() {
+    return !(c.stirredChannels.isEmpty()
+        && c.stirredLeases.isEmpty()
+        && c.stirredContracts.isEmpty());
+  }
+
+  /** Empties a set. Removing one at a time costs nothing for the capacity that a burst left. */
+  private static <T> List<T> take(Set<T> set) {
+    if (set.isEmpty()) {
+      return List.of();
+    }
+    List<T> taken = new ArrayList<>(set);
+    taken.forEach(set::remove);
+    return taken;
   }
 }

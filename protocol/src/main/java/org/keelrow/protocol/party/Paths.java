@@ -1,16 +1,79 @@
 package org.keelrow.protocol.party;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.LeaseTerms;
 
 /** Finds the hubs between two parties. Any thread may use it. */
 public final class Paths {
+  private record Partial(long ratePpm, List<Integer> hubs) {}
+
+  private Paths() {}
+
   /** The hubs of the cheapest path that seems able to carry the total, or an empty list. */
   public static List<Integer> cheapest(
       Directory directory, int from, int to, long total, long maxRatePpm, IntPredicate avoid) {
+    return cheapest(directory, from, to, total, maxRatePpm, avoid, _ -> true);
+  }
+
+  /**
+   * The same for a party that knows which first hubs it has room with. Of other channels the ledger
+   * shows only what they hold, so a hub may still refuse.
+   */
+  static List<Integer> cheapest(
+      Directory directory,
+      int from,
+      int to,
+      long total,
+      long maxRatePpm,
+      IntPredicate avoid,
+      IntPredicate mayBeFirst) {
+    PriorityQueue<Partial> queue =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Partial::ratePpm).thenComparingInt(p -> p.hubs.size()));
+    queue.add(new Partial(0, List.of()));
+    // A hub's price is the same from any side, so the first path to reach it is the cheapest.
+    Set<Integer> reached = new HashSet<>(List.of(from, to));
+    while (!queue.isEmpty()) {
+      Partial partial = queue.remove();
+      int last = partial.hubs.isEmpty() ? from : partial.hubs.getLast();
+      if (last != from && holds(directory, directory.neighbours(to).get(last), total)) {
+        return partial.hubs;
+      }
+      if (partial.hubs.size() == LeaseTerms.MAX_HUBS) {
+        continue;
+      }
+      for (Map.Entry<Integer, Integer> link : directory.hubNeighbours(last).entrySet()) {
+        int hub = link.getKey();
+        Profile.Offer offer = reached.contains(hub) ? null : directory.offer(hub);
+        if (offer != null
+            && offer.lends(total)
+            && offer.ratePpm() <= maxRatePpm
+            && !avoid.test(hub)
+            && (last != from || mayBeFirst.test(hub))
+            && holds(directory, link.getValue(), total)) {
+          reached.add(hub);
+          List<Integer> hubs = new ArrayList<>(partial.hubs);
+          hubs.add(hub);
+          queue.add(new Partial(partial.ratePpm + offer.ratePpm(), hubs));
+        }
+      }
+    }
     return List.of();
   }
 
-  private Paths() {}
+  private static boolean holds(Directory directory, @Nullable Integer channel, long total) {
+    Status.Channel status = channel == null ? null : directory.channel(channel);
+    return status != null && status.holds() >= total;
+  }
 }

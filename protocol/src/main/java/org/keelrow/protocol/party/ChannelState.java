@@ -1,0 +1,193 @@
+package org.keelrow.protocol.party;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.Withdrawal;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.store.Records;
+
+/** One party's record of a channel. Its proxies are in their leases' records. Always in memory. */
+final class ChannelState extends Stored {
+  static final int MAX_REASON = 400;
+
+  final Side side;
+  final Versions<ChannelVersion, Change> versions;
+  Status.Channel status;
+
+  /** The last version that counts. The leases' records and the tree show this one. */
+  ChannelVersion applied;
+
+  /** What leads from there to the held version. Its removal signatures are the neighbour's. */
+  List<Change> unapplied = List.of();
+
+  /** The removal signatures that went with this party's acceptance of the held version. */
+  List<Signature> removalsGiven = List.of();
+
+  /** Withdrawals that this party has signed and that may still land. */
+  @Nullable Withdrawal ownWithdrawal;
+
+  @Nullable Withdrawal peerWithdrawal;
+  long withdrawalRequest;
+
+  /** Whether this party has decided to claim it. */
+  boolean claimed;
+
+  /** When this party decided to claim it or first saw a claim; 0 if neither. */
+  long troubleAt;
+
+  String reason = "";
+
+  /** How many proxies have been neither removed nor paid. */
+  int proxies;
+
+  // Not saved.
+  final ProxySlots slots = new ProxySlots();
+
+  /** Leases that may want a change in the next version. */
+  final Set<Hash> wishes = new LinkedHashSet<>();
+
+  /** A proposal that came while the version before it did not count yet. */
+  @Nullable Proposal<ChannelVersion, Change> parked;
+
+  /** The sum of its proxies' totals. */
+  long carried;
+
+  long pingedAt;
+  long repeatAt;
+
+  private ChannelState(Status.Channel status, Versions<ChannelVersion, Change> versions) {
+    this.status = status;
+    this.versions = versions;
+    side = versions.side;
+    applied = versions.held;
+  }
+
+  /** A channel as it was before the first deposit. */
+  static ChannelState empty(int account, Status.Channel seen) {
+    Status.Channel status =
+        new Status.Channel(
+            seen.id(),
+            seen.first(),
+            seen.second(),
+            seen.nonce(),
+            Amounts.NONE,
+            Amounts.NONE,
+            0,
+            0,
+            null,
+            false,
+            0,
+            Amounts.NONE);
+    return new ChannelState(
+        status, new Versions<>(seen.sideOf(account), ChannelVersion.initial(seen.id()), null));
+  }
+
+  static ChannelState decode(int account, byte[] value) {
+    In in = new In(value);
+    Answer.OnChannel answer = (Answer.OnChannel) Records.answer(in);
+    Status.Channel status = (Status.Channel) Status.read(in);
+    Cosigned<ChannelVersion> complete = answer == null ? null : answer.version();
+    ChannelState channel =
+        new ChannelState(
+            status,
+            Versions.read(
+                in, status.sideOf(account), complete, ChannelVersion::read, Change::read));
+    if (in.flag()) {
+      channel.applied = ChannelVersion.read(in);
+      channel.unapplied = in.list(Proposal.MAX_CHANGES, Change::read);
+    }
+    channel.removalsGiven = in.list(Proposal.MAX_CHANGES, Signature::read);
+    channel.ownWithdrawal = in.maybe(Withdrawal::read);
+    channel.peerWithdrawal = in.maybe(Withdrawal::read);
+    channel.withdrawalRequest = in.signed();
+    channel.claimed = in.flag();
+    channel.troubleAt = in.count();
+    channel.reason = in.text(MAX_REASON);
+    channel.proxies = in.id();
+    return channel;
+  }
+
+  @Override
+  byte[] encode() {
+    Out out = Records.begin(answer()).put(status);
+    versions.write(out);
+    out.flag(!isCurrent());
+    if (!isCurrent()) {
+      out.put(applied).list(unapplied);
+    }
+    out.list(removalsGiven).maybe(ownWithdrawal).maybe(peerWithdrawal).signed(withdrawalRequest);
+    return out.flag(claimed).count(troubleAt).text(reason).count(proxies).toBytes();
+  }
+
+  @Override
+  byte[] key(int account) {
+    return Records.key(account, Records.Kind.CHANNEL, id());
+  }
+
+  @Override
+  boolean isPinned() {
+    return true;
+  }
+
+  int id() {
+    return status.id();
+  }
+
+  int peer() {
+    return side == Side.FIRST ? status.second() : status.first();
+  }
+
+  @Nullable Answer answer() {
+    return versions.complete == null ? null : new Answer.OnChannel(versions.complete);
+  }
+
+  /** Rule 7: whether this party has neither made nor seen a claim. */
+  boolean isUsable() {
+    return !claimed && status.isUsable();
+  }
+
+  /** Whether the held version counts. */
+  boolean isCurrent() {
+    return applied.number() == versions.held.number();
+  }
+
+  /** Each side's free balance in a version. A withdrawal is spent from the moment it is signed. */
+  Amounts free(ChannelVersion version) {
+    Amounts withdrawn =
+        Amounts.seenBy(
+            side, withdrawn(side, ownWithdrawal), withdrawn(side.other(), peerWithdrawal));
+    return version.free(status.deposited(), withdrawn);
+  }
+
+  /** The least that a side has free in any version that could still stand. */
+  long leastFree(Side of) {
+    long least = Math.min(free(applied).of(of), free(versions.held).of(of));
+    for (Proposal<ChannelVersion, Change> proposal : versions.pending) {
+      least = Math.min(least, free(proposal.version()).of(of));
+    }
+    return least;
+  }
+
+  /** Whether a version that could still stand changes this lease's proxy. */
+  boolean mayChange(Hash lease) {
+    return unapplied.stream().anyMatch(change -> change.lease().equals(lease))
+        || versions.anyPending(change -> change.lease().equals(lease));
+  }
+
+  private long withdrawn(Side of, @Nullable Withdrawal signed) {
+    return Math.max(status.withdrawn().of(of), signed == null ? 0 : signed.total());
+  }
+}

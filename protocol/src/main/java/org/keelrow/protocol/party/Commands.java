@@ -1,0 +1,197 @@
+package org.keelrow.protocol.party;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+/** Hands each command to the behaviour that carries it out, and sees that it gets one reply. */
+final class Commands {
+  private static final int MAX_NOTE_ID = 200;
+
+  private Commands() {}
+
+  static void run(Context c, long ticket, String requestId, Command command) {
+    long id = waitId(c, requestId, command);
+    Reply reply;
+    try {
+      reply =
+          ContractSteps.guarded(() -> Optional.ofNullable(start(c, id, requestId, command)))
+              .orElse(null);
+    } catch (Refused refused) {
+      reply = Reply.Failed.of(refused);
+    }
+    if (reply == null) {
+      c.requests.await(id, ticket);
+    } else {
+      c.outbox.reply(ticket, reply, false);
+    }
+  }
+
+  /** The id under which the outcome will be announced. */
+  private static long waitId(Context c, String requestId, Command command) {
+    return switch (command) {
+      case Command.HandOff handOff -> LeaseExit.waitId(leaseOf(c, handOff));
+      case Command.Freeze freeze -> ContractClaims.waitId(freeze.contract());
+      case Command.CloseChannel close -> ChannelClaims.waitId(Math.max(0, close.channel()));
+      default -> Requests.idOf(c.account, requestId);
+    };
+  }
+
+  private static @Nullable Reply start(Context c, long id, String requestId, Command command) {
+    return switch (command) {
+      case Command.Open open -> ContractCommands.open(c, id, requestId, open);
+      case Command.Update update -> ContractCommands.update(c, id, update);
+      case Command.Settle settle -> ContractCommands.settle(c, id, settle);
+      case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
+      case Command.Decide decide -> {
+        ContractAsks.decide(
+            c, ContractCommands.find(c, decide.contract()), decide.ask(), decide.approve());
+        yield new Reply.Done(decide.contract(), c.height, null);
+      }
+      case Command.Freeze freeze -> freeze(c, ContractCommands.find(c, freeze.contract()));
+      case Command.HandOff handOff -> handOff(c, lease(c, leaseOf(c, handOff)));
+      case Command.DeclineRenewal decline -> declineRenewal(c, lease(c, decline.lease()));
+      case Command.CloseChannel close -> closeChannel(c, close);
+      case Command.OpenChannel open ->
+          errand(c, id, open, () -> Errands.openChannel(c, id, open.peer(), open.deposit()));
+      case Command.Deposit deposit ->
+          errand(
+              c,
+              id,
+              deposit,
+              () ->
+                  Errands.deposit(
+                      c, channel(c, deposit.channel()), id, positive(deposit.amount())));
+      case Command.Withdraw withdraw ->
+          errand(
+              c,
+              id,
+              withdraw,
+              () ->
+                  ChannelFunds.withdraw(
+                      c, channel(c, withdraw.channel()), id, positive(withdraw.amount())));
+      case Command.Transfer transfer ->
+          errand(
+              c,
+              id,
+              transfer,
+              () -> Errands.transfer(c, id, transfer.to(), positive(transfer.amount())));
+      case Command.PostFixings post ->
+          errand(c, id, post, () -> Errands.postFixings(c, id, post.values()));
+      case Command.Sponsor sponsor ->
+          errand(c, id, sponsor, () -> Errands.sponsor(c, id, sponsor.registration()));
+      case Command.Publish publish ->
+          errand(c, id, publish, () -> Errands.publish(c, id, publish.profile()));
+      case Command.SetPolicy set -> setPolicy(c, set.policy());
+      case Command.PutNotes put -> putNotes(c, put.notes());
+      case Command.Summarise _ -> c.tally.summary(c);
+    };
+  }
+
+  private static @Nullable Reply errand(Context c, long id, Command command, Runnable start) {
+    Reply.Done done = command instanceof Command.Once once ? c.requests.begin(id, once) : null;
+    if (done == null && !Errands.isRunning(c, id)) {
+      start.run();
+    }
+    return done;
+  }
+
+  private static @Nullable Reply freeze(Context c, ContractState contract) {
+    if (contract.status != null) {
+      return new Reply.Done(contract.address, contract.status.shown().number(), null);
+    }
+    Refusal.WRONG_STATE.unless(!contract.leases.isEmpty(), "the contract holds no money");
+    ContractClaims.claim(c, contract, "this end chose to settle alone");
+    return null;
+  }
+
+  private static @Nullable Reply handOff(Context c, LeaseState lease) {
+    if (lease.likelyVerdict(c.params) != null) {
+      return Leases.handOffOutcome(lease);
+    }
+    Refusal.WRONG_STATE.unless(lease.signedNumber > 0, "the lease is not armed");
+    LeaseExit.now(c, lease, "this party chose to hand it off");
+    return null;
+  }
+
+  private static Reply declineRenewal(Context c, LeaseState lease) {
+    Refusal.WRONG_STATE.unless(lease.isHub(), "only a hub declines a renewal");
+    lease.leaving = true;
+    c.changed(lease);
+    return new Reply.Done(lease.address, c.height, null);
+  }
+
+  private static @Nullable Reply closeChannel(Context c, Command.CloseChannel close) {
+    Refusal.INVALID.unless(
+        close.reason().getBytes(StandardCharsets.UTF_8).length <= 200,
+        "a reason is at most 200 bytes");
+    ChannelState channel = channel(c, close.channel());
+    ChannelClaims.claim(
+        c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
+    return channel.status.isUsable() ? null : Reply.Done.with(channel.id());
+  }
+
+  private static Reply setPolicy(Context c, Policy policy) {
+    boolean startsDraining = policy.lending().draining() && !c.policy().lending().draining();
+    // What could not be read back must never be saved.
+    c.self.policy = In.decode(policy.encode(), Policy::read);
+    c.self.dirty = true;
+    for (ChannelState channel : c.channels.inMemory()) {
+      c.busyChannels.add(channel);
+      if (startsDraining) {
+        ChannelClaims.visitLeases(c, channel);
+      }
+    }
+    return Reply.Done.with(c.height);
+  }
+
+  private static Reply putNotes(Context c, Map<Blob, Blob> notes) {
+    Refusal.INVALID.unless(
+        notes.keySet().stream().allMatch(id -> id.size() <= MAX_NOTE_ID),
+        "a note's id is too long");
+    notes.forEach(
+        (id, note) -> {
+          byte[] value = note.size() == 0 ? null : Records.begin(null).put(note).toBytes();
+          c.looseWrites.add(
+              new Write(Records.key(c.account, Records.Kind.NOTE, id.bytes()), value));
+        });
+    return Reply.Done.with(c.height);
+  }
+
+  private static Hash leaseOf(Context c, Command.HandOff handOff) {
+    ContractState contract = c.contracts.get(handOff.leaseOrContract());
+    return contract == null ? handOff.leaseOrContract() : contract.standing().lease();
+  }
+
+  private static LeaseState lease(Context c, Hash address) {
+    LeaseState lease = c.lease(address);
+    if (lease == null) {
+      throw Refusal.NOT_FOUND.because("no such lease");
+    }
+    return lease;
+  }
+
+  private static ChannelState channel(Context c, int id) {
+    ChannelState channel = c.channels.get(id);
+    if (channel == null) {
+      throw Refusal.NOT_FOUND.because("no such channel");
+    }
+    return channel;
+  }
+
+  private static long positive(long amount) {
+    Refusal.INVALID.unless(amount > 0 && amount <= In.MAX_CENTS, "the amount must be above 0");
+    return amount;
+  }
+}

@@ -1,0 +1,162 @@
+package org.keelrow.protocol.party;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.store.Write;
+
+/** Everything that one party's behaviours share. They are static functions of it and a record. */
+final class Context {
+  final Setup setup;
+  final int account;
+  final Hash network;
+  final Params params;
+  final Margins margins;
+  final Directory directory;
+  final Outbox outbox;
+  final Journal journal;
+  final Requests requests;
+  final Tally tally;
+  final PartyState self;
+  final Table<Integer, ChannelState> channels;
+  final Table<Hash, LeaseState> leases;
+  final Table<Hash, ContractState> contracts;
+  final Agenda leaseAgenda = new Agenda();
+  final Agenda contractAgenda = new Agenda();
+
+  /** Records that something has just happened to. */
+  final Set<Hash> stirredLeases = new LinkedHashSet<>();
+
+  final Set<Hash> stirredContracts = new LinkedHashSet<>();
+  final Set<ChannelState> stirredChannels = new LinkedHashSet<>();
+
+  /** Channels with something to repeat or to check at each block. */
+  final Set<ChannelState> busyChannels = new LinkedHashSet<>();
+
+  /** Statuses that their leases have not taken in yet. A block may bring many thousands. */
+  final Map<Hash, Status.Lease> unseen = new LinkedHashMap<>();
+
+  /** The height at which each neighbour was last heard from. */
+  final Map<Integer, Long> lastHeard = new HashMap<>();
+
+  /** Writes of records that no table holds. */
+  final List<Write> looseWrites = new ArrayList<>();
+
+  long height;
+  long startedAt = -1;
+
+  /** The batch that the next flush writes. */
+  long batch = 1;
+
+  long savedBatch;
+
+  Context(Setup setup) {
+    this.setup = setup;
+    account = setup.account();
+    network = setup.network().id();
+    params = setup.network().params();
+    margins = new Margins(params);
+    directory = setup.directory();
+    outbox = new Outbox(setup);
+    self = PartyState.load(setup.store(), account);
+    tally = new Tally(params);
+    channels = new Table<>(_ -> null, channel -> channel.status.id());
+    leases =
+        new Table<>(
+            address -> LeaseState.load(setup.store(), account, address, params), l -> l.address);
+    contracts =
+        new Table<>(address -> ContractState.load(setup.store(), account, address), k -> k.address);
+    journal = new Journal(this);
+    requests = new Requests(this);
+  }
+
+  Policy policy() {
+    return self.policy == null ? setup.policy() : self.policy;
+  }
+
+  Signature sign(Hash digest) {
+    return setup.signer().sign(digest);
+  }
+
+  boolean isBy(int signer, Signature signature, Hash digest) {
+    return signature.isBy(directory.keyOf(signer), digest);
+  }
+
+  void submit(Item item) {
+    outbox.submit(item, margins.expiry(height));
+  }
+
+  /** Whether the record's newest complete version is on the keepers' disks. */
+  boolean isSaved(Stored record) {
+    return record.completedIn <= savedBatch;
+  }
+
+  /** The height by which a silence that began at {@code since} has lasted too long. */
+  long outOfPatience(long since) {
+    return Math.max(since + margins.patience(), startedAt + margins.window());
+  }
+
+  /** A lease, with everything that the blocks so far say about it. */
+  @Nullable LeaseState lease(Hash address) {
+    LeaseState lease = leases.get(address);
+    Status.Lease status = unseen.isEmpty() ? null : unseen.remove(address);
+    if (status != null) {
+      LeaseClaims.onStatus(this, lease, status);
+    }
+    return lease;
+  }
+
+  /** The channel of one of this party's hops. */
+  ChannelState channelOf(LeaseState lease, int hop) {
+    return requireNonNull(channels.get(lease.terms.channels().get(hop)));
+  }
+
+  /** The contract of a lease at whose end this party is, until the lease has paid it. */
+  ContractState contractOf(LeaseState lease) {
+    return requireNonNull(contracts.get(lease.terms.contract()));
+  }
+
+  ContractRules rulesOf(ContractState contract) {
+    return setup.rules().named(contract.terms.rules());
+  }
+
+  void changed(LeaseState lease) {
+    leases.changed(lease);
+    stirredLeases.add(lease.address);
+  }
+
+  void changed(ContractState contract) {
+    contracts.changed(contract);
+    stirredContracts.add(contract.address);
+  }
+
+  void changed(ChannelState channel) {
+    channels.changed(channel);
+    stirredChannels.add(channel);
+  }
+
+  /** Puts a record on the agenda for its wake height, unless it is there for an earlier one. */
+  void schedule(Agenda agenda, Stored record, Hash address) {
+    long wake = Math.max(record.wake, height + 1);
+    if (wake < Long.MAX_VALUE && (record.scheduled <= height || wake < record.scheduled)) {
+      record.scheduled = wake;
+      agenda.add(wake, address);
+    }
+    record.wake = Long.MAX_VALUE;
+  }
+}

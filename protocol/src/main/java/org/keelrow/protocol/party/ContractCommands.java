@@ -1,0 +1,155 @@
+package org.keelrow.protocol.party;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Refusal;
+
+/** An end's commands on contracts. Each returns its reply, or null if that is still to come. */
+final class ContractCommands {
+  private static final int MOST_QUEUED = 10_000;
+
+  private ContractCommands() {}
+
+  static @Nullable Reply open(Context c, long id, String requestId, Command.Open open) {
+    Refusal.NOT_FOUND.unless(c.directory.listing(open.peer()) != null, "no such party");
+    Refusal.INVALID.unless(
+        open.reference().getBytes(StandardCharsets.UTF_8).length <= Command.Open.MAX_REFERENCE,
+        "a reference is at most 120 bytes");
+    ContractState fresh =
+        ContractState.unopened(open.terms(c.account, requestId), Side.FIRST, open.reference());
+    c.requests.begin(id, open);
+    ContractState known = c.contracts.get(fresh.address);
+    if (known == null) {
+      Step step = ContractMoves.plainMove(Side.FIRST, id);
+      ContractAsks.tryOut(c, fresh, step);
+      fresh.stay = open.route().stay();
+      c.contracts.add(fresh);
+      ContractAsks.ask(c, fresh, step, open.route());
+    } else if (known.failure != null) {
+      return new Reply.Failed(known.failure, known.reason);
+    } else if (known.isOpened()) {
+      ContractState.Recent recent = known.recent(new ContractState.StepId(Side.FIRST, id));
+      repeatDone(c, known, id, recent == null ? 1 : recent.number(), null);
+    } else {
+      return underWay(known, id);
+    }
+    return null;
+  }
+
+  static @Nullable Reply update(Context c, long id, Command.Update update) {
+    ContractState contract = find(c, update.contract());
+    ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
+    Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
+    if (isRepeat(c, contract, id, manner == ContractRules.Manner.MARK ? null : update)) {
+      return underWay(contract, id);
+    }
+    requireOpen(c, contract, step);
+    if (manner != ContractRules.Manner.NEGOTIATED) {
+      Refusal.OVERLOADED.unless(
+          contract.queue.size() < MOST_QUEUED, "too many updates wait for the other end");
+      contract.queue.put(ContractState.StepId.of(step), step);
+      c.stirredContracts.add(contract.address);
+    } else if (contract.stakes.covers(new ContractSteps(c, contract).needsAfter(step))) {
+      ask(c, contract, step, Route.ANY);
+    } else {
+      ask(
+          c,
+          contract,
+          new Step(contract.side, id, Step.Kind.MOVE, update.operation(), 0, Hash.ZERO),
+          Route.ANY);
+    }
+    return null;
+  }
+
+  static @Nullable Reply settle(Context c, long id, Command.Settle settle) {
+    ContractState contract = find(c, settle.contract());
+    if (isRepeat(c, contract, id, settle)) {
+      return underWay(contract, id);
+    }
+    Refusal.WRONG_STATE.unless(!contract.standing().lease().isZero(), "the contract is not open");
+    long gain =
+        settle.gain() != null
+            ? settle.gain()
+            : Math.clamp(
+                c.rulesOf(contract).value(contract.terms.params(), contract.standing().state()),
+                -contract.stakes.first(),
+                contract.stakes.second());
+    ask(
+        c,
+        contract,
+        new Step(contract.side, id, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO),
+        Route.ANY);
+    return null;
+  }
+
+  static @Nullable Reply reroute(Context c, long id, Command.Reroute reroute) {
+    ContractState contract = find(c, reroute.contract());
+    if (isRepeat(c, contract, id, reroute)) {
+      return underWay(contract, id);
+    }
+    Step step = ContractMoves.plainMove(contract.side, id);
+    requireOpen(c, contract, step);
+    ask(c, contract, step, reroute.route());
+    return null;
+  }
+
+  static ContractState find(Context c, Hash address) {
+    ContractState contract = c.contracts.get(address);
+    if (contract == null) {
+      throw Refusal.NOT_FOUND.because("no such contract");
+    }
+    return contract;
+  }
+
+  private static void ask(Context c, ContractState contract, Step step, Route route) {
+    ContractAsks.tryOut(c, contract, step);
+    ContractAsks.ask(c, contract, step, route);
+  }
+
+  private static void requireOpen(Context c, ContractState contract, Step step) {
+    ContractAsks.check(c, contract, step);
+    Refusal.WRONG_STATE.unless(contract.isOpened(), "the contract is not open yet");
+  }
+
+  /** Whether the request is done or under way. A mark, with no record of its own, passes null. */
+  private static boolean isRepeat(
+      Context c, ContractState contract, long id, Command.@Nullable Once command) {
+    ContractState.StepId step = new ContractState.StepId(contract.side, id);
+    Reply.Done done = command == null ? null : c.requests.begin(id, command);
+    ContractState.Recent recent = contract.recent(step);
+    if (done != null) {
+      repeatDone(c, contract, id, done.number(), done.version());
+    } else if (recent != null) {
+      repeatDone(c, contract, id, recent.number(), null);
+    }
+    return done != null
+        || recent != null
+        || contract.queue.containsKey(step)
+        || contract.ask(step) != null
+        || contract.unconfirmed.stream().anyMatch(waiting -> waiting.id() == id);
+  }
+
+  private static void repeatDone(
+      Context c, ContractState contract, long id, long number, @Nullable ContractVersion version) {
+    ContractVersion held = contract.versions.held;
+    Reply.Done done =
+        new Reply.Done(contract.address, number, number == held.number() ? held : version);
+    ContractOutcomes.confirmLater(contract, id, number, done);
+    c.stirredContracts.add(contract.address);
+  }
+
+  private static @Nullable Reply underWay(ContractState contract, long id) {
+    Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
+    return ask != null && ask.stage() == Ask.Stage.WAITING ? ContractAsks.AWAITING_APPROVAL : null;
+  }
+}

@@ -1,0 +1,269 @@
+package org.keelrow.protocol.party;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+
+/** One end's record of a contract. */
+final class ContractState extends Stored {
+  /** Names a step: each end chooses the ids of its own. */
+  record StepId(Side by, long id) {
+    static StepId of(Step step) {
+      return new StepId(step.by(), step.id());
+    }
+  }
+
+  /** A step that is in a complete version. */
+  record Recent(StepId step, long number) implements Writable {
+    @Override
+    public void write(Out out) {
+      out.choice(step.by).i64(step.id).count(number);
+    }
+  }
+
+  /** A reply that waits for a complete version to count. */
+  record Unconfirmed(long batch, long number, long base, long id, Reply reply) {}
+
+  static final int MOST_RECENT = 8;
+
+  final Hash address;
+  final ContractTerms terms;
+  final Side side;
+  final String reference;
+  final Versions<ContractVersion, Step> versions;
+
+  /** The stakes of the lease that the held version names. */
+  Amounts stakes = Amounts.NONE;
+
+  /** Its leases that have not paid this end yet. */
+  List<Hash> leases = new ArrayList<>();
+
+  /** What either end has asked for. */
+  List<Ask> asks = new ArrayList<>();
+
+  List<Recent> recent = new ArrayList<>();
+
+  /**
+   * For the first end: the lease that it is opening for a move, and the hubs that have declined.
+   */
+  @Nullable Hash candidate;
+
+  List<Integer> avoid = new ArrayList<>();
+  int attempts;
+  long leasesMade;
+
+  /** Whether it takes a hand-off rather than a re-route when a hub declines. */
+  boolean stay;
+
+  /** Whether this end has decided to claim it. */
+  boolean claimed;
+
+  Status.@Nullable Contract status;
+
+  /** Why the open failed. */
+  @Nullable Refusal failure;
+
+  /** When all was collected, or the open failed; 0 until then. */
+  long endedAt;
+
+  /** When it last made progress other than by a mark; repeats are timed from this. */
+  long since;
+
+  long payout;
+  String reason = "";
+
+  // Not saved.
+  /** Steps that this end is to propose, until they are in a complete version. */
+  final Map<StepId, Step> queue = new LinkedHashMap<>();
+
+  /** Those of them that are refused, but are in a version that could still stand. */
+  final Map<StepId, Reply.Failed> doomed = new LinkedHashMap<>();
+
+  final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>(1);
+
+  /** A proposal that names a lease which does not count here yet. */
+  @Nullable Proposal<ContractVersion, Step> parked;
+
+  /** Whether its leases must hear of a change, once that counts. */
+  boolean leasesBehind;
+
+  ContractView.Phase tallied = ContractView.Phase.OPENING;
+
+  ContractState(
+      Hash address,
+      ContractTerms terms,
+      String reference,
+      Versions<ContractVersion, Step> versions) {
+    this.address = address;
+    this.terms = terms;
+    this.reference = reference;
+    this.versions = versions;
+    side = versions.side;
+  }
+
+  static ContractState unopened(ContractTerms terms, Side side, String reference) {
+    Hash address = terms.address();
+    return new ContractState(
+        address, terms, reference, new Versions<>(side, ContractVersion.initial(address), null));
+  }
+
+  static @Nullable ContractState load(Store store, int account, Hash address) {
+    byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
+    return value == null ? null : decode(account, address, value);
+  }
+
+  static ContractState decode(int account, Hash address, byte[] value) {
+    In in = new In(value);
+    Answer.OnContract answer = (Answer.OnContract) Records.answer(in);
+    ContractTerms terms = ContractTerms.read(in);
+    Side side = terms.first() == account ? Side.FIRST : Side.SECOND;
+    ContractState k =
+        new ContractState(
+            address,
+            terms,
+            in.text(Command.Open.MAX_REFERENCE),
+            Versions.read(
+                in,
+                side,
+                answer == null ? null : answer.version(),
+                ContractVersion::read,
+                Step::read));
+    k.stakes = Amounts.read(in);
+    k.leases = in.list(Integer.MAX_VALUE, i -> i.flag() ? Hash.read(i) : k.versions.held.lease());
+    k.asks = in.list(Integer.MAX_VALUE, Ask::read);
+    k.recent = in.list(MOST_RECENT, i -> new Recent(new StepId(Side.read(i), i.i64()), i.count()));
+    k.candidate = in.maybe(Hash::read);
+    k.avoid = in.list(Integer.MAX_VALUE, In::id);
+    k.attempts = in.id();
+    k.leasesMade = in.count();
+    k.stay = in.flag();
+    k.claimed = in.flag();
+    k.status = (Status.Contract) in.maybe(Status::read);
+    k.failure = in.maybe(Refusal::read);
+    k.endedAt = in.count();
+    k.since = in.count();
+    k.scheduled = in.count();
+    k.payout = in.cents();
+    k.reason = in.text(Event.MAX_TEXT);
+    if (k.versions.awaiting) {
+      k.versions.pending.getLast().changes().forEach(step -> k.queue.put(StepId.of(step), step));
+    }
+    k.tallied = k.phase();
+    return k;
+  }
+
+  @Override
+  byte[] encode() {
+    Out out = Records.begin(answer()).put(terms).text(reference);
+    versions.write(out);
+    out.put(stakes).count(leases.size());
+    leases.forEach(lease -> out.maybe(lease.equals(versions.held.lease()) ? null : lease));
+    out.list(asks).list(recent).maybe(candidate).counts(avoid).count(attempts).count(leasesMade);
+    out.flag(stay).flag(claimed).maybe(status).flag(failure != null);
+    if (failure != null) {
+      out.choice(failure);
+    }
+    return out.count(endedAt).count(since).count(scheduled).count(payout).text(reason).toBytes();
+  }
+
+  @Override
+  byte[] key(int account) {
+    return Records.key(account, Records.Kind.CONTRACT, address);
+  }
+
+  @Override
+  boolean isPinned() {
+    return !queue.isEmpty()
+        || !unconfirmed.isEmpty()
+        || !versions.pending.isEmpty()
+        || parked != null
+        || leasesBehind;
+  }
+
+  int peer() {
+    return terms.account(side.other());
+  }
+
+  @Nullable Answer answer() {
+    return versions.complete == null ? null : new Answer.OnContract(versions.complete);
+  }
+
+  /** Rule 7: whether this end has made or seen a claim. */
+  boolean isDisputed() {
+    return claimed || status != null;
+  }
+
+  boolean isFrozen() {
+    return status != null && status.window() == null;
+  }
+
+  /** The version that stood, or until a freeze the held one. */
+  ContractVersion standing() {
+    return status != null && isFrozen() ? status.shown() : versions.held;
+  }
+
+  boolean isOpened() {
+    return !versions.held.lease().isZero();
+  }
+
+  @Nullable Ask ask(StepId id) {
+    for (Ask ask : asks) {
+      if (StepId.of(ask.step()).equals(id)) {
+        return ask;
+      }
+    }
+    return null;
+  }
+
+  void setStage(Ask ask, Ask.Stage stage) {
+    asks.set(asks.indexOf(ask), ask.at(stage));
+  }
+
+  @Nullable Recent recent(StepId id) {
+    for (Recent done : recent) {
+      if (done.step.equals(id)) {
+        return done;
+      }
+    }
+    return null;
+  }
+
+  ContractView.Phase phase() {
+    if (failure != null) {
+      return ContractView.Phase.FAILED;
+    } else if (endedAt > 0) {
+      return ContractView.Phase.ENDED;
+    } else if (isDisputed()) {
+      return isFrozen() ? ContractView.Phase.FROZEN : ContractView.Phase.DISPUTED;
+    } else if (isOpened()) {
+      return versions.held.settled() ? ContractView.Phase.SETTLED : ContractView.Phase.LIVE;
+    }
+    boolean invited =
+        side == Side.SECOND && !asks.isEmpty() && asks.getFirst().stage() == Ask.Stage.WAITING;
+    return invited ? ContractView.Phase.INVITED : ContractView.Phase.OPENING;
+  }
+}

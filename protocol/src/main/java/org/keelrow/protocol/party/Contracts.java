@@ -1,0 +1,130 @@
+package org.keelrow.protocol.party;
+
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.ContractMessage;
+
+/** Takes a contract as far as its stored facts allow, and settles it at maturity. */
+final class Contracts {
+  private static final long AT_MATURITY = Requests.idOf("maturity", Hash.ZERO);
+
+  private Contracts() {}
+
+  static void onMessage(Context c, int from, ContractMessage message) {
+    if (message instanceof ContractMessage.Request request) {
+      ContractAsks.onRequest(c, from, request);
+      return;
+    }
+    ContractState contract = c.contracts.get(message.contract());
+    if (contract == null || contract.peer() != from) {
+      return;
+    }
+    switch (message) {
+      case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m.proposal());
+      case ContractMessage.Accept m -> ContractVersions.onAccept(c, contract, m);
+      case ContractMessage.Refuse m -> ContractVersions.onRefuse(c, contract, m);
+      case ContractMessage.Grant m -> ContractAsks.onGrant(c, contract, m.id());
+      case ContractMessage.Deny m -> ContractAsks.onDeny(c, contract, m);
+      case ContractMessage.Request _ -> throw new AssertionError();
+    }
+  }
+
+  /** A contract with a proposal out stays in memory, so a mark needs no agenda entry. */
+  static void atBlock(Context c) {
+    for (ContractState contract : c.contracts.inMemory()) {
+      if (contract.versions.awaiting && c.height >= contract.versions.resendAt) {
+        c.stirredContracts.add(contract.address);
+      }
+    }
+  }
+
+  /**
+   * Does what is due and puts the contract back on the agenda.
+   *
+   * @param repeat whether a wait has run out, so that what went unanswered is sent again
+   */
+  static void advance(Context c, ContractState contract, boolean repeat) {
+    if (!contract.asks.isEmpty()) {
+      ContractAsks.advance(c, contract, repeat);
+      ContractMoves.advance(c, contract);
+    }
+    long maturity = c.rulesOf(contract).maturity(contract.terms.params());
+    if (contract.phase() == ContractView.Phase.LIVE) {
+      settleAtMaturity(c, contract, maturity, repeat);
+    }
+    ContractVersions.advance(c, contract);
+    ContractClaims.advance(c, contract, repeat);
+    ContractOutcomes.confirm(c, contract);
+    if (contract.leasesBehind || repeat) {
+      tellLeases(c, contract, maturity);
+    }
+    if (contract.leases.isEmpty()) {
+      end(c, contract, maturity);
+    }
+    c.schedule(c.contractAgenda, contract, contract.address);
+  }
+
+  /** The first end proposes at once, and the second only if that has come to nothing. */
+  private static void settleAtMaturity(
+      Context c, ContractState contract, long maturity, boolean repeat) {
+    if (c.height < maturity) {
+      contract.wakeBy(maturity);
+      return;
+    }
+    if (repeat && (contract.side == Side.FIRST || c.height > maturity)) {
+      long gain = new ContractSteps(c, contract).outcome();
+      Step step =
+          new Step(contract.side, AT_MATURITY, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO);
+      contract.queue.putIfAbsent(ContractState.StepId.of(step), step);
+    }
+    contract.wakeBy(c.margins.retry(maturity, c.height));
+    if (c.height >= c.outOfPatience(maturity)) {
+      ContractClaims.claim(c, contract, "the other end did not settle at maturity");
+    }
+  }
+
+  private static void tellLeases(Context c, ContractState contract, long maturity) {
+    if (!c.isSaved(contract)) {
+      contract.wakeBy(c.margins.retry(contract.since, c.height));
+      return;
+    }
+    contract.leasesBehind = false;
+    for (Hash lease : contract.leases) {
+      if (contract.isFrozen() || Endings.isDoneWith(c, contract, lease)) {
+        c.stirredLeases.add(lease);
+      }
+    }
+    if (contract.isFrozen() && c.height < maturity) {
+      contract.wakeBy(maturity);
+    }
+  }
+
+  private static void end(Context c, ContractState contract, long maturity) {
+    if (contract.endedAt == 0) {
+      if (contract.failure == null && !contract.isOpened()) {
+        return;
+      }
+      contract.endedAt = Math.max(1, c.height);
+      c.contracts.changed(contract);
+      if (contract.failure == null) {
+        c.journal.note(
+            Event.Kind.CONTRACT_ENDED, contract.address, contract.payout, contract.reason);
+      }
+    }
+    // Until maturity the same terms could be opened again, and old versions shown against them.
+    long forget =
+        Math.max(
+            contract.endedAt + c.margins.retention(),
+            contract.versions.held.number() > 0 ? maturity : 0);
+    if (c.height > forget && !contract.isPinned()) {
+      c.contracts.delete(contract);
+    } else if (forget < In.MAX_CENTS) {
+      contract.wakeBy(forget + 1);
+    }
+  }
+}

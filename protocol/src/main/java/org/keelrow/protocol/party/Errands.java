@@ -1,0 +1,227 @@
+package org.keelrow.protocol.party;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Refusal;
+
+/** A party's own business on the ledger: deposits, transfers, its listing and its fixings. */
+final class Errands {
+  private static final int MOST_ERRANDS = 256;
+
+  private Errands() {}
+
+  static void onBalance(Context c, Status.Balance balance) {
+    Status.Balance before = c.self.balance;
+    if (!balance.equals(before)) {
+      long fees = balance.feesPaid() - before.feesPaid();
+      long lost = balance.bondsLost() - before.bondsLost();
+      long bonded = balance.bonded() - before.bonded();
+      String text =
+          fees == 0 && lost == 0 && bonded == 0
+              ? ""
+              : "fees " + fees + ", bonds posted " + bonded + ", bonds lost " + lost;
+      long change = balance.free() - before.free();
+      c.journal.money(
+          Event.Kind.LEDGER_BALANCE, Hash.ZERO, Event.LEDGER, change, 0, balance.free(), text);
+      c.self.balance = balance;
+      c.self.dirty = true;
+    }
+  }
+
+  static boolean isRunning(Context c, long id) {
+    return c.self.errands.stream().anyMatch(errand -> errand.id() == id);
+  }
+
+  static void openChannel(Context c, long id, int peer, long deposit) {
+    Refusal.NOT_FOUND.unless(c.directory.listing(peer) != null, "no such party");
+    Refusal.INVALID.unless(peer != c.account, "a channel needs another party");
+    Refusal.WRONG_STATE.unless(
+        !c.directory.neighbours(c.account).containsKey(peer)
+            && !any(c, item -> item instanceof Item.OpenChannel open && open.peer() == peer),
+        "there is a channel with this party already; deposit into it");
+    afford(c, deposit);
+    start(c, id, List.of(new Item.OpenChannel(peer, id >>> 2, deposit)));
+  }
+
+  static boolean isDepositing(Context c, ChannelState channel) {
+    return any(
+        c, item -> item instanceof Item.Deposit deposit && deposit.channel() == channel.id());
+  }
+
+  static void deposit(Context c, ChannelState channel, long id, long amount) {
+    Refusal.DISPUTED.unless(channel.isUsable(), "the channel is closing or closed");
+    Refusal.OVERLOADED.unless(!isDepositing(c, channel), "another deposit is under way");
+    afford(c, amount);
+    long total = channel.status.deposited().of(channel.side) + amount;
+    start(c, id, List.of(new Item.Deposit(channel.id(), total)));
+  }
+
+  static void transfer(Context c, long id, int to, long amount) {
+    Refusal.NOT_FOUND.unless(c.directory.listing(to) != null, "no such party");
+    Refusal.OVERLOADED.unless(
+        !any(c, Item.Transfer.class::isInstance), "another transfer is under way");
+    afford(c, amount);
+    start(c, id, List.of(new Item.Transfer(c.self.balance.transfers(), to, amount)));
+  }
+
+  static void sponsor(Context c, long id, Item.Register registration) {
+    if (c.directory.accountWithKey(registration.key()) == null) {
+      String name = registration.profile().name();
+      Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
+      afford(c, registration.funds());
+    }
+    start(c, id, List.of(registration));
+  }
+
+  static void publish(Context c, long id, Profile profile) {
+    Status.Listing listing = requireNonNull(c.directory.listing(c.account));
+    Refusal.INVALID.unless(profile.name().equals(listing.profile().name()), "a name never changes");
+    Refusal.OVERLOADED.unless(
+        !any(c, Item.Publish.class::isInstance), "another change is under way");
+    start(c, id, List.of(new Item.Publish(listing.revision() + 1, profile)));
+  }
+
+  static void postFixings(Context c, long id, List<Command.PostFixings.Value> values) {
+    Refusal.INVALID.unless(
+        !values.isEmpty() && values.size() <= Command.PostFixings.MAX_VALUES,
+        "post 1 to 5,000 values");
+    // Above every revision that is posted or on its way.
+    long revision = 0;
+    for (PartyState.Errand errand : c.self.errands) {
+      if (errand.items().getLast() instanceof Item.PostFixing fixing) {
+        revision = Math.max(revision, fixing.revision());
+      }
+    }
+    for (Command.PostFixings.Value value : values) {
+      revision = Math.max(revision, revisionOf(c, value.index(), value.date()));
+    }
+    List<Item> items = new ArrayList<>();
+    for (Command.PostFixings.Value value : values) {
+      items.add(new Item.PostFixing(value.index(), value.date(), ++revision, value.value()));
+    }
+    start(c, id, items);
+  }
+
+  /** What the ledger account can spend and still hand off every lease. */
+  static long spendable(Context c) {
+    long spendable = c.self.balance.free() - c.tally.feeReserve() - c.params.fee();
+    for (PartyState.Errand errand : c.self.errands) {
+      spendable -= c.params.fee() + cost(c, errand.items().getFirst());
+    }
+    return c.self.errands.size() < MOST_ERRANDS ? spendable : 0;
+  }
+
+  static void atBlock(Context c) {
+    for (PartyState.Errand errand : List.copyOf(c.self.errands)) {
+      List<Item> left = errand.items().stream().filter(item -> outcome(c, item) < 0).toList();
+      if (left.isEmpty()) {
+        c.requests.succeed(errand.id(), Reply.Done.with(outcome(c, errand.items().getFirst())));
+      } else if (c.height >= errand.expiry()) {
+        String detail =
+            "the ledger did not take "
+                + left.size()
+                + " of "
+                + errand.items().size()
+                + " items in time";
+        c.requests.resolve(errand.id(), new Reply.Failed(Refusal.EXPIRED, detail));
+      } else {
+        if ((c.height - errand.since()) % 3 == 0) {
+          c.outbox.submitAll(left, errand.expiry());
+        }
+        continue;
+      }
+      c.self.errands.remove(errand);
+      c.self.dirty = true;
+    }
+  }
+
+  private static void start(Context c, long id, List<Item> items) {
+    Refusal.OVERLOADED.unless(
+        c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
+    Refusal.INSUFFICIENT_FUNDS.unless(
+        c.self.balance.free() >= c.params.fee(), "the account cannot pay the fee");
+    // What could not be read back must never be saved.
+    items.forEach(item -> In.decode(item.encode(), Item::read));
+    PartyState.Errand errand =
+        new PartyState.Errand(id, items, c.height, c.margins.expiry(c.height));
+    c.self.errands.add(errand);
+    c.self.dirty = true;
+    c.outbox.submitAll(items, errand.expiry());
+  }
+
+  private static void afford(Context c, long amount) {
+    Refusal.INVALID.unless(amount >= 0 && amount <= In.MAX_CENTS, "the amount is out of range");
+    Refusal.OVERLOADED.unless(
+        c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
+    long spendable = Math.max(0, spendable(c));
+    Refusal.INSUFFICIENT_FUNDS.unless(
+        amount <= spendable,
+        "the ledger account has " + spendable + " cents beyond its reserve for fees and bonds");
+  }
+
+  private static long cost(Context c, Item item) {
+    return switch (item) {
+      case Item.OpenChannel open -> open.deposit();
+      case Item.Deposit deposit -> Math.max(0, deposit.total() - deposited(c, deposit));
+      case Item.Transfer transfer -> transfer.amount();
+      case Item.Register registration -> registration.funds();
+      default -> 0;
+    };
+  }
+
+  /** The reply's number once the ledger shows the item, and until then -1. */
+  private static long outcome(Context c, Item item) {
+    return switch (item) {
+      case Item.OpenChannel open ->
+          c.channels.inMemory().stream()
+              .filter(
+                  ch ->
+                      ch.side == Side.FIRST
+                          && ch.peer() == open.peer()
+                          && ch.status.nonce() == open.nonce())
+              .mapToLong(ChannelState::id)
+              .findAny()
+              .orElse(-1);
+      case Item.Deposit deposit ->
+          deposited(c, deposit) >= deposit.total() ? deposit.channel() : -1;
+      case Item.Transfer transfer ->
+          c.self.balance.transfers() > transfer.sequence() ? c.height : -1;
+      case Item.Register registration ->
+          Objects.requireNonNullElse(c.directory.accountWithKey(registration.key()), -1);
+      case Item.Publish publish ->
+          requireNonNull(c.directory.listing(c.account)).revision() >= publish.revision()
+              ? c.height
+              : -1;
+      case Item.PostFixing fixing ->
+          revisionOf(c, fixing.index(), fixing.date()) >= fixing.revision() ? c.height : -1;
+      default -> throw new IllegalStateException("not an errand: " + item);
+    };
+  }
+
+  private static long deposited(Context c, Item.Deposit deposit) {
+    ChannelState channel = requireNonNull(c.channels.get(deposit.channel()));
+    return channel.status.deposited().of(channel.side);
+  }
+
+  private static long revisionOf(Context c, String index, int date) {
+    Status.Fixing posted = c.directory.fixings().before(c.account, index, date, Long.MAX_VALUE);
+    return posted == null ? 0 : posted.revision();
+  }
+
+  private static boolean any(Context c, Predicate<Item> test) {
+    return c.self.errands.stream().anyMatch(errand -> test.test(errand.items().getFirst()));
+  }
+}

@@ -1,0 +1,115 @@
+package org.keelrow.protocol.party;
+
+import java.util.function.BiConsumer;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * Rebuilds what a party keeps in memory from its records, and deletes history that has grown old.
+ */
+final class Housekeeping {
+  private Housekeeping() {}
+
+  static void restore(Context c) {
+    c.journal.restore();
+    scan(
+        c,
+        Records.Kind.CHANNEL,
+        (_, value) -> {
+          ChannelState channel = ChannelState.decode(c.account, value);
+          c.channels.hold(channel);
+          c.busyChannels.add(channel);
+          c.stirredChannels.add(channel);
+        });
+    scan(
+        c,
+        Records.Kind.LEASE,
+        (key, value) -> {
+          LeaseState lease = LeaseState.decode(c.account, Views.address(key), value, c.params);
+          c.tally.add(lease, 1);
+          boolean troubled = false;
+          for (int hop : lease.hops()) {
+            ChannelState channel = c.channelOf(lease, hop);
+            LeaseState.Placed placed = lease.placed(hop);
+            troubled |= !channel.isUsable();
+            if (placed != null) {
+              channel.slots.take(placed.slot(), lease.address);
+              channel.slots.tree.load(placed.slot(), placed.proxy().leaf());
+              channel.carried += placed.paid() ? 0 : lease.terms.total();
+            }
+          }
+          boolean quiet =
+              !troubled
+                  && !c.policy().lending().draining()
+                  && lease.tallied.stage() == LeaseView.Stage.ACTIVE
+                  && lease.status == null;
+          c.leaseAgenda.add(quiet ? lease.scheduled : 0, lease.address);
+          if (!quiet && lease.scheduled > 0) {
+            c.leaseAgenda.add(lease.scheduled, lease.address);
+          }
+        });
+    c.channels.inMemory().forEach(channel -> channel.slots.tree.rehash());
+    scan(
+        c,
+        Records.Kind.CONTRACT,
+        (key, value) -> {
+          ContractState contract = ContractState.decode(c.account, Views.address(key), value);
+          c.tally.add(contract, 1);
+          boolean quiet =
+              contract.endedAt > 0
+                  || (contract.tallied == ContractView.Phase.LIVE
+                      && contract.leases.size() == 1
+                      && contract.asks.isEmpty()
+                      && contract.versions.pending.isEmpty());
+          c.contractAgenda.add(contract.scheduled, contract.address);
+          if (!quiet) {
+            c.contractAgenda.add(0, contract.address);
+          }
+        });
+  }
+
+  /** Deletes the events and request ids that are past their retention. */
+  static void sweep(Context c) {
+    long before = c.height - c.margins.retention();
+    if (before <= 0) {
+      return;
+    }
+    byte[] events = Records.prefix(c.account, Records.Kind.EVENTS);
+    c.setup
+        .store()
+        .scan(
+            events,
+            events,
+            (key, value) -> {
+              boolean old = Journal.decode(value).getLast().height() < before;
+              if (old) {
+                c.looseWrites.add(new Write(key, null));
+                c.journal.noteCount();
+              }
+              return old;
+            });
+    scan(
+        c,
+        Records.Kind.REQUEST,
+        (key, value) -> {
+          if (RequestState.decode(0, value).height < before) {
+            c.looseWrites.add(new Write(key, null));
+          }
+        });
+  }
+
+  private static void scan(Context c, Records.Kind kind, BiConsumer<byte[], byte[]> visitor) {
+    byte[] prefix = Records.prefix(c.account, kind);
+    c.setup
+        .store()
+        .scan(
+            prefix,
+            prefix,
+            (key, value) -> {
+              visitor.accept(key, value);
+              return true;
+            });
+  }
+}

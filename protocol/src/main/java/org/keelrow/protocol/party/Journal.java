@@ -1,0 +1,86 @@
+package org.keelrow.protocol.party;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
+
+/** A party's numbered events. Those of one flush share a record, keyed by the last one's number. */
+final class Journal {
+  /** The party's own record notes the count only this often, and a restart reads on from there. */
+  private static final int NOTE_EVERY = 1024;
+
+  private final Context c;
+  private final List<Event> fresh = new ArrayList<>();
+  private long last;
+
+  Journal(Context c) {
+    this.c = c;
+  }
+
+  static void read(Store store, int account, long after, Predicate<Event> visitor) {
+    store.scan(
+        Records.prefix(account, Records.Kind.EVENTS),
+        Records.key(account, Records.Kind.EVENTS, after + 1),
+        (_, value) -> decode(value).stream().allMatch(e -> e.number() <= after || visitor.test(e)));
+  }
+
+  static List<Event> decode(byte[] value) {
+    In in = new In(value);
+    Records.answer(in);
+    return in.list(Integer.MAX_VALUE, Event::read);
+  }
+
+  void restore() {
+    last = c.self.eventsNoted;
+    read(
+        c.setup.store(),
+        c.account,
+        last,
+        event -> {
+          last = event.number();
+          return true;
+        });
+  }
+
+  long last() {
+    return last;
+  }
+
+  /** Notes something that moved no money. */
+  void note(Event.Kind kind, Hash subject, long amount, String text) {
+    money(kind, subject, Event.LEDGER, 0, 0, amount, text);
+  }
+
+  void money(
+      Event.Kind kind,
+      Hash subject,
+      int channel,
+      long change,
+      long interest,
+      long amount,
+      String text) {
+    fresh.add(new Event(++last, c.height, kind, subject, channel, change, interest, amount, text));
+    if (last % NOTE_EVERY == 0) {
+      noteCount();
+    }
+  }
+
+  void noteCount() {
+    c.self.eventsNoted = last;
+    c.self.dirty = true;
+  }
+
+  void flush(List<Write> writes) {
+    if (!fresh.isEmpty()) {
+      byte[] key = Records.key(c.account, Records.Kind.EVENTS, last);
+      writes.add(new Write(key, Records.begin(null).list(fresh).toBytes()));
+      fresh.clear();
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package org.keelrow.protocol.party;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Verdict;
+
+/**
+ * A lease on the ledger: its statuses, answers, claims for a verdict, and closed channels' payouts.
+ */
+final class LeaseClaims {
+  private LeaseClaims() {}
+
+  static void onStatus(Context c, @Nullable LeaseState lease, Status.Lease status) {
+    if (lease != null && status.equals(lease.status)) {
+      return;
+    }
+    catchCheat(c, lease, status);
+    if (lease == null) {
+      return;
+    }
+    Status.Pot pot = status.pot();
+    if (pot != null && !pot.equals(lease.pot())) {
+      lease.sawHandOff = true;
+      lease.handOffUntil = 0;
+      if (lease.reason.isEmpty()) {
+        lease.reason = "handed off from hop " + pot.hop();
+      }
+      c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), lease.reason);
+    }
+    if ((pot == null) != (lease.pot() == null)
+        || (status.verdict() == null) != (lease.verdict() == null)) {
+      lease.since = c.height;
+    }
+    lease.status = status;
+    if (status.shown() instanceof LeaseVersion.Active shown && shown.rank() > lease.heldRank()) {
+      LeaseRounds.holdTerm(c, lease, new SignedLease(shown, List.of()));
+    }
+    c.changed(lease);
+    answer(c, lease, true);
+  }
+
+  /**
+   * Rule 8. A bare hand-off is proved by its sender; the others step in only when two thirds of a
+   * window are left, so that a mass exit does not bring every proof five times.
+   */
+  static void answer(Context c, LeaseState lease, boolean news) {
+    Status.Lease status = lease.status;
+    Status.Window window = lease.window();
+    Answer answer = window == null ? null : lease.answer();
+    if (status == null || window == null || answer == null || !answer.beats(status)) {
+      return;
+    }
+    long third = c.margins.window() / 3;
+    long everyone = status.isBare() && lease.closed == null ? window.end() - 2 * third : 0;
+    if (c.height >= everyone) {
+      c.outbox.answer(answer);
+      lease.wakeBy(c.height + 2 - c.height % 2);
+    } else if (window.sender() == c.account) {
+      long waited = (c.height - window.opened()) % third;
+      if (news || waited == 0) {
+        c.outbox.answer(answer);
+      }
+      lease.wakeBy(Math.min(everyone, c.height + third - waited));
+    } else {
+      lease.wakeBy(everyone);
+    }
+  }
+
+  /** Gets a verdict where only that can free a proxy, and then the payouts of closed channels. */
+  static void advance(Context c, LeaseState lease, boolean repeat) {
+    boolean inClosedChannel = false;
+    for (int hop : lease.hops()) {
+      ChannelState channel = c.channelOf(lease, hop);
+      if (lease.proxy(hop) != null && channel.status.closed()) {
+        inClosedChannel = true;
+        collect(c, lease, channel, hop, repeat);
+      }
+    }
+    if (lease.verdict() != null || lease.window() != null) {
+      return;
+    }
+    if (lease.closed != null && inClosedChannel) {
+      claim(c, lease, lease.closed, lease.since, repeat);
+    } else if (lease.heldRank() == 0 && (lease.signedNumber > 0 || inClosedChannel)) {
+      // A torn open. Hubs go first, since they have many of them to a transaction.
+      claim(
+          c,
+          lease,
+          null,
+          lease.terms.armBy() + (lease.isHub() ? 1 : c.margins.window() / 3),
+          repeat);
+    }
+  }
+
+  static Item.Proven prove(ChannelState channel, LeaseState lease, int hop) {
+    LeaseState.Placed placed = requireNonNull(lease.placed(hop));
+    return new Item.Proven(placed.proxy(), channel.slots.tree.proof(placed.slot()));
+  }
+
+  private static void claim(
+      Context c, LeaseState lease, @Nullable SignedLease version, long from, boolean repeat) {
+    if (c.height >= from && repeat) {
+      c.submit(new Item.ClaimLease(lease.terms, version));
+    }
+    lease.wakeBy(c.height < from ? from : c.margins.retry(from, c.height));
+  }
+
+  private static void collect(
+      Context c, LeaseState lease, ChannelState channel, int hop, boolean repeat) {
+    Status.Lease status = lease.status;
+    Verdict verdict = lease.verdict();
+    if (status == null || verdict == null) {
+      return;
+    }
+    LeaseState.Placed placed = requireNonNull(lease.placed(hop));
+    Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
+    if (status.hasPaid(hop) || pays.total() == 0) {
+      ChannelProxies.paid(c, lease, hop, placed, verdict);
+      return;
+    }
+    // One payout serves both parties, so the one that gets more goes first.
+    Side side = lease.sideOn(hop);
+    long from = lease.since + (pays.of(side) >= pays.of(side.other()) ? 1 : c.margins.window());
+    if (c.height >= from && repeat) {
+      c.submit(new Item.PayProxy(channel.id(), prove(channel, lease, hop)));
+    }
+    long waited = c.height - from;
+    lease.wakeBy(waited < 0 ? from : c.height + c.margins.window() - waited % c.margins.window());
+  }
+
+  /** Rule 8: closes the channel of a neighbour that draws on it for a lease that is not in it. */
+  private static void catchCheat(Context c, @Nullable LeaseState lease, Status.Lease status) {
+    Status.Pot pot = status.pot();
+    Status.Window window = status.window();
+    int position = status.accounts().indexOf(c.account);
+    if (pot == null
+        || window == null
+        || window.sender() == c.account
+        || (position != pot.hop() && position != pot.hop() + 1)) {
+      return;
+    }
+    boolean stale = lease == null || (lease.proxy(pot.hop()) == null && !lease.sawHandOff);
+    Integer id =
+        lease == null
+            ? c.directory.neighbours(c.account).get(window.sender())
+            : lease.terms.channels().get(pot.hop());
+    ChannelState channel = stale && id != null ? c.channels.get(id) : null;
+    if (channel != null) {
+      ChannelClaims.claim(
+          c,
+          channel,
+          "the neighbour handed off lease " + status.address() + ", which is not in the channel");
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package org.keelrow.protocol.party;
+
+import java.util.Arrays;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * When, and from which hop, a party hands off an armed lease. Everyone on the path works out the
+ * same slot, and whoever is next to the trouble goes first, so that the others are repaid by live
+ * neighbours and the ledger sees one hand-off a lease.
+ */
+final class LeaseExit {
+  private LeaseExit() {}
+
+  static long waitId(Hash lease) {
+    return Requests.idOf("hand off", lease);
+  }
+
+  /** Hands off as soon as it can. */
+  static void now(Context c, LeaseState lease, String reason) {
+    if (lease.exitAt == 0 && lease.pot() == null && lease.verdict() == null) {
+      lease.exitAt = Math.max(1, c.height);
+      lease.reason = reason;
+      c.changed(lease);
+    }
+  }
+
+  static void advance(Context c, LeaseState lease, LeaseVersion.Active term, boolean repeat) {
+    if (lease.pot() != null || lease.closed != null) {
+      if (lease.closed != null && c.height < lease.handOffUntil) {
+        lease.wakeBy(lease.handOffUntil);
+      }
+      return;
+    }
+    noticeFailure(c, lease, term);
+    long due = Math.min(lease.exitAt > 0 ? lease.exitAt : Long.MAX_VALUE, afterClaim(c, lease));
+    if (lease.failedAt > 0) {
+      long slot = c.margins.handOffSlot(lease.failedAt, term.deadline(), lease.address);
+      boolean first = c.height < slot || isFirstInLine(c, lease);
+      due = Math.min(due, first ? slot : c.margins.fallback(slot, term.deadline(), lease.isHub()));
+    }
+    if (c.height < due) {
+      lease.wakeBy(due);
+      return;
+    }
+    if (repeat || c.height >= lease.handOffUntil) {
+      handOff(c, lease, term);
+    }
+    lease.wakeBy(c.margins.retry(due, c.height));
+    if (c.height < term.deadline()) {
+      lease.wakeBy((c.height + term.deadline()) / 2);
+    }
+  }
+
+  private static void noticeFailure(Context c, LeaseState lease, LeaseVersion.Active term) {
+    if (lease.failedAt > 0) {
+      return;
+    }
+    if (lease.isHub() && c.policy().lending().draining()) {
+      LeaseRounds.decline(c, lease, lease.signedNumber + 1L, lease.position, Refusal.DECLINED);
+      return;
+    }
+    long giveUp = c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline());
+    if (lease.closingSince > 0) {
+      giveUp = Math.min(giveUp, c.outOfPatience(lease.closingSince));
+    }
+    if (c.height < giveUp) {
+      lease.wakeBy(giveUp);
+      return;
+    }
+    lease.failedAt = c.height;
+    lease.reason =
+        lease.closingSince > 0 ? "the close did not complete" : "the renewal did not complete";
+    c.leases.changed(lease);
+    for (int hop : lease.hops()) {
+      Channels.ping(c, c.channelOf(lease, hop));
+    }
+  }
+
+  private static boolean isFirstInLine(Context c, LeaseState lease) {
+    if (lease.declinedBy != LeaseState.NOBODY) {
+      return lease.declinedBy == lease.position;
+    }
+    return LeaseChecks.declinesRenewal(c, lease)
+        || Arrays.stream(lease.hops()).anyMatch(hop -> isSilent(c, lease, hop));
+  }
+
+  /**
+   * When to hand off because a channel is being closed. Of a hub's two neighbours one goes at once:
+   * the left one unless it is an end, since hubs have many leases to a transaction.
+   */
+  private static long afterClaim(Context c, LeaseState lease) {
+    long due = Long.MAX_VALUE;
+    for (int hop : lease.hops()) {
+      ChannelState channel = c.channelOf(lease, hop);
+      if (!channel.isUsable()) {
+        boolean first =
+            lease.isHub()
+                ? hop == lease.position || hop <= 1
+                : lease.position == 0 && lease.terms.hubs() == 1;
+        due = Math.min(due, channel.troubleAt + (first ? 0 : c.margins.window() / 3));
+      }
+    }
+    return due;
+  }
+
+  private static void handOff(Context c, LeaseState lease, LeaseVersion.Active term) {
+    int[] hops = lease.hops();
+    if (hops.length == 2 && troubleOn(c, lease, hops[0]) <= troubleOn(c, lease, hops[1])) {
+      hops = new int[] {hops[1], hops[0]};
+    }
+    for (int hop : hops) {
+      ChannelState channel = c.channelOf(lease, hop);
+      boolean taken =
+          channel.status.closed() ? lease.proxy(hop) != null : c.height < term.deadline();
+      if (taken && channel.status.holds() >= lease.terms.total()) {
+        submit(c, lease, term, channel, hop);
+        return;
+      }
+    }
+    // Too late from an open channel, and not renewed late either: only a closed channel is left.
+    long giveUp =
+        Math.max(term.deadline(), c.startedAt) + (lease.isHub() ? 1L : 2L) * c.margins.window();
+    if (c.height >= giveUp) {
+      ChannelClaims.claim(
+          c, c.channelOf(lease, hops[0]), "lease " + lease.address + " passed its deadline");
+    }
+  }
+
+  private static void submit(
+      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel, int hop) {
+    long expiry = c.margins.expiry(c.height);
+    if (lease.handOffUntil < expiry) {
+      lease.handOffUntil = expiry + c.margins.window();
+      if (lease.reason.isEmpty()) {
+        lease.reason = "channel " + channel.id() + " is being closed";
+      }
+      c.leases.changed(lease);
+    }
+    boolean closed = channel.status.closed();
+    Item.HandOff item =
+        new Item.HandOff(
+            lease.terms, hop, lease.best(), closed ? LeaseClaims.prove(channel, lease, hop) : null);
+    // A bare hand-off that landed after the deadline would lose its bond.
+    if (!closed
+        && c.height > lease.terms.armBy()
+        && expiry <= term.deadline()
+        && lease.status == null) {
+      c.outbox.submitOrBare(item, expiry);
+    } else {
+      c.outbox.submit(item, expiry);
+    }
+  }
+
+  private static int troubleOn(Context c, LeaseState lease, int hop) {
+    return !c.channelOf(lease, hop).isUsable() ? 2 : isSilent(c, lease, hop) ? 1 : 0;
+  }
+
+  private static boolean isSilent(Context c, LeaseState lease, int hop) {
+    return lease.declinedBy == LeaseState.NOBODY
+        && c.lastHeard.getOrDefault(c.channelOf(lease, hop).peer(), c.startedAt) < lease.failedAt;
+  }
+}

@@ -1,0 +1,318 @@
+package org.keelrow.protocol.party;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+
+/** One party's record of a lease, with its one or two proxies. */
+final class LeaseState extends Stored {
+  /** A proxy in the version of its channel that counts, and whether the ledger has paid it. */
+  record Placed(int slot, Proxy proxy, boolean paid) {}
+
+  static final int NOBODY = -1;
+
+  final Hash address;
+  final LeaseTerms terms;
+  final int position;
+
+  /** The unsigned version of the round under way. */
+  @Nullable LeaseVersion draft;
+
+  /** Checked signatures from the right, on a version that this party has not signed. */
+  @Nullable SignedLease offered;
+
+  /** The ACTIVE version that this party signed last, while it is not complete. */
+  @Nullable SignedLease signedTerm;
+
+  /** The one CLOSED version that it signed, while that is not complete. */
+  @Nullable SignedLease signedClose;
+
+  /** The highest complete ACTIVE version. It has no signatures if the ledger holds them. */
+  @Nullable SignedLease term;
+
+  @Nullable SignedLease closed;
+
+  /** The number of the highest ACTIVE version that this party ever signed, and its deadline. */
+  int signedNumber;
+
+  long greatestDeadline;
+
+  /** It has never signed this lease, and now never will. */
+  boolean abandoned;
+
+  boolean sawHandOff;
+
+  /** As an end, it has signed a release. */
+  boolean released;
+
+  /** As an end, it has been paid, and has told the contract. */
+  boolean collected;
+
+  /** As a hub, it has been told to decline the next renewal. */
+  boolean leaving;
+
+  /** The position of whoever declined the last draft. */
+  int declinedBy = NOBODY;
+
+  Refusal declinedFor = Refusal.DECLINED;
+
+  // Heights, each 0 until it applies.
+  long renewAt;
+  long failedAt;
+  long exitAt;
+  long closingSince;
+
+  /** The last height at which a hand-off of this party's could still land. */
+  long handOffUntil;
+
+  /** When it last made progress; repeats are timed from this. */
+  long since;
+
+  /** Neighbours' signatures on the removal of their proxies. */
+  List<Signature> removals = new ArrayList<>();
+
+  Status.@Nullable Lease status;
+  String reason = "";
+  private @Nullable Placed left;
+  private @Nullable Placed right;
+
+  /** Not saved. */
+  Tally.Entry tallied = Tally.Entry.NONE;
+
+  LeaseState(Hash address, LeaseTerms terms, int account) {
+    this.address = address;
+    this.terms = terms;
+    position = terms.parties().indexOf(account);
+  }
+
+  static @Nullable LeaseState load(Store store, int account, Hash address, Params params) {
+    byte[] value = store.get(Records.key(account, Records.Kind.LEASE, address));
+    return value == null ? null : decode(account, address, value, params);
+  }
+
+  static LeaseState decode(int account, Hash address, byte[] value, Params params) {
+    In in = new In(value);
+    Answer.OnLease answer = (Answer.OnLease) Records.answer(in);
+    LeaseState l = new LeaseState(address, LeaseTerms.read(in), account);
+    l.term = in.maybe(SignedLease::read);
+    if (answer != null && answer.version().version() instanceof LeaseVersion.Closed) {
+      l.closed = answer.version();
+    } else if (answer != null) {
+      l.term = answer.version();
+    }
+    l.removals = answer == null ? in.list(2, Signature::read) : answer.removals();
+    l.draft = in.maybe(LeaseVersion::read);
+    l.offered = in.maybe(SignedLease::read);
+    l.signedTerm = in.maybe(SignedLease::read);
+    l.signedClose = in.maybe(SignedLease::read);
+    l.signedNumber = in.id();
+    l.greatestDeadline = in.count();
+    l.abandoned = in.flag();
+    l.sawHandOff = in.flag();
+    l.released = in.flag();
+    l.collected = in.flag();
+    l.leaving = in.flag();
+    l.declinedBy = in.id() - 1;
+    l.declinedFor = Refusal.read(in);
+    l.renewAt = in.count();
+    l.failedAt = in.count();
+    l.exitAt = in.count();
+    l.closingSince = in.count();
+    l.handOffUntil = in.count();
+    l.since = in.count();
+    l.scheduled = in.count();
+    l.status = (Status.Lease) in.maybe(Status::read);
+    l.reason = in.text(Event.MAX_TEXT);
+    l.left = in.maybe(l::readPlaced);
+    l.right = in.maybe(l::readPlaced);
+    l.tallied = l.entry(params);
+    return l;
+  }
+
+  @Override
+  byte[] encode() {
+    Answer answer = answer();
+    Out out =
+        Records.begin(answer).put(terms).maybe(answer == null || closed != null ? term : null);
+    if (answer == null) {
+      out.list(removals);
+    }
+    out.maybe(draft).maybe(offered).maybe(signedTerm).maybe(signedClose);
+    out.count(signedNumber).count(greatestDeadline);
+    out.flag(abandoned).flag(sawHandOff).flag(released).flag(collected).flag(leaving);
+    out.count(declinedBy + 1L).choice(declinedFor);
+    out.count(renewAt).count(failedAt).count(exitAt).count(closingSince).count(handOffUntil);
+    out.count(since).count(scheduled).maybe(status).text(reason);
+    writePlaced(out, left);
+    writePlaced(out, right);
+    return out.toBytes();
+  }
+
+  @Override
+  byte[] key(int account) {
+    return Records.key(account, Records.Kind.LEASE, address);
+  }
+
+  /** The best complete version that this party has signatures for. */
+  @Nullable SignedLease best() {
+    return closed != null ? closed : term == null || term.signatures().isEmpty() ? null : term;
+  }
+
+  @Nullable Answer answer() {
+    SignedLease best = best();
+    return best == null ? null : new Answer.OnLease(address, best, List.copyOf(removals));
+  }
+
+  LeaseVersion.@Nullable Active active() {
+    return term == null ? null : (LeaseVersion.Active) term.version();
+  }
+
+  long heldRank() {
+    return closed != null ? LeaseVersion.CLOSED_RANK : term == null ? 0 : term.version().rank();
+  }
+
+  boolean hasSignedClose() {
+    return signedClose != null || closed != null;
+  }
+
+  Status.@Nullable Pot pot() {
+    return status == null ? null : status.pot();
+  }
+
+  Status.@Nullable Window window() {
+    return status == null ? null : status.window();
+  }
+
+  @Nullable Verdict verdict() {
+    return status == null ? null : status.verdict();
+  }
+
+  boolean isHub() {
+    return position > 0 && !isLast();
+  }
+
+  boolean isLast() {
+    return position == terms.parties().size() - 1;
+  }
+
+  int partyAt(int at) {
+    return terms.parties().get(at);
+  }
+
+  /** The hops next to this party: two for a hub and one for an end. */
+  int[] hops() {
+    return isHub() ? new int[] {position - 1, position} : new int[] {Math.max(0, position - 1)};
+  }
+
+  /** This party's hop that the channel carries, or -1. */
+  int hopIn(int channel) {
+    for (int hop : hops()) {
+      if (terms.channels().get(hop) == channel) {
+        return hop;
+      }
+    }
+    return -1;
+  }
+
+  /** First if this party is the hop's left party. */
+  Side sideOn(int hop) {
+    return hop == position ? Side.FIRST : Side.SECOND;
+  }
+
+  @Nullable Placed placed(int hop) {
+    return hop == position ? right : left;
+  }
+
+  /** The hop's proxy, until it is removed or paid. */
+  @Nullable Proxy proxy(int hop) {
+    Placed placed = placed(hop);
+    return placed == null || placed.paid ? null : placed.proxy;
+  }
+
+  void place(int hop, @Nullable Placed placed) {
+    if (hop == position) {
+      right = placed;
+    } else {
+      left = placed;
+    }
+  }
+
+  /** The interest that a hop's proxy must have been given to cover a term. */
+  long reserveFor(LeaseVersion.Active version, int hop, Params params) {
+    return Interest.onHop(
+        version.earnedBy(version.deadline(), terms.total(), params.blockMs()), hop);
+  }
+
+  /** How the lease has ended or is about to. For showing only; see {@link Grounds} for acting. */
+  @Nullable Verdict likelyVerdict(Params params) {
+    Status.Pot pot = pot();
+    LeaseVersion.Active active = active();
+    if (verdict() != null) {
+      return verdict();
+    } else if (closed != null) {
+      return ((LeaseVersion.Closed) closed.version()).verdict();
+    } else if (pot != null && active != null) {
+      return active.handedOff(pot.hop(), pot.height(), terms.total(), params.blockMs());
+    }
+    return abandoned ? new Verdict.Voided() : null;
+  }
+
+  Tally.Entry entry(Params params) {
+    Verdict verdict = likelyVerdict(params);
+    if (verdict != null) {
+      long owed = 0;
+      boolean any = false;
+      for (int hop : hops()) {
+        any |= proxy(hop) != null;
+        owed += proxy(hop) == null ? 0 : verdict.principalOn(terms, hop).of(sideOn(hop));
+      }
+      return any
+          ? new Tally.Entry(LeaseView.Stage.RECOVERING, owed, 0, 0, false)
+          : Tally.Entry.NONE;
+    }
+    long principal =
+        isHub() ? terms.total() : terms.stakes().of(isLast() ? Side.SECOND : Side.FIRST);
+    long reserve = right == null ? 0 : right.proxy.reserve();
+    LeaseVersion.Active active = active();
+    if (active == null) {
+      return new Tally.Entry(LeaseView.Stage.INSTALLING, principal, reserve, 0, false);
+    }
+    boolean atRisk = failedAt > 0 || exitAt > 0 || handOffUntil > 0;
+    LeaseView.Stage stage =
+        atRisk || leaving || closingSince > 0 ? LeaseView.Stage.LEAVING : LeaseView.Stage.ACTIVE;
+    return new Tally.Entry(stage, principal, reserve, active.deadline(), atRisk);
+  }
+
+  private Placed readPlaced(In in) {
+    return new Placed(in.id(), new Proxy(address, in.cents(), in.cents()), in.flag());
+  }
+
+  private static void writePlaced(Out out, @Nullable Placed placed) {
+    out.flag(placed != null);
+    if (placed != null) {
+      out.count(placed.slot)
+          .count(placed.proxy.funded())
+          .count(placed.proxy.paid())
+          .flag(placed.paid);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.keelrow.protocol.party;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * Takes a lease as far as its stored facts allow. Messages and statuses only add to those facts.
+ */
+final class Leases {
+  private Leases() {}
+
+  static void onMessage(Context c, int from, LeaseMessage message) {
+    switch (message) {
+      case LeaseMessage.Offer m -> LeaseRounds.onOffer(c, from, m);
+      case LeaseMessage.Signatures m ->
+          with(
+              c,
+              m.terms().address(),
+              lease -> LeaseRounds.onSignatures(c, from, lease, m.signed()));
+      case LeaseMessage.Complete m ->
+          with(c, m.terms().address(), lease -> LeaseRounds.onComplete(c, lease, m.signed()));
+      case LeaseMessage.Decline m ->
+          with(c, m.lease(), lease -> LeaseRounds.onDecline(c, from, lease, m));
+      case LeaseMessage.Releasing m ->
+          with(c, m.release().lease(), lease -> Pots.onRelease(c, from, lease, m));
+    }
+  }
+
+  /**
+   * Does what is due and puts the lease back on the agenda.
+   *
+   * @param repeat whether a wait has run out, so that what went unanswered is sent again
+   */
+  static void advance(Context c, LeaseState lease, boolean repeat) {
+    if (lease.signedNumber == 0 && !lease.abandoned) {
+      watchArming(c, lease);
+    }
+    if (repeat) {
+      LeaseClaims.answer(c, lease, false);
+    }
+    Verdict verdict = Grounds.toRemove(c, lease);
+    if (verdict == null) {
+      if (lease.position == 0) {
+        LeaseDrafts.advance(c, lease, repeat);
+      }
+      LeaseRounds.advance(c, lease, repeat);
+      LeaseVersion.Active term = lease.active();
+      if (term != null) {
+        LeaseExit.advance(c, lease, term, repeat);
+      }
+    }
+    LeaseProxies.advance(c, lease, verdict, repeat);
+    LeaseClaims.advance(c, lease, repeat);
+    if (!lease.isHub() && !lease.collected) {
+      Pots.advance(c, lease, verdict, repeat);
+    }
+    if (c.requests.anyoneWaits() && lease.likelyVerdict(c.params) != null) {
+      c.requests.resolve(LeaseExit.waitId(lease.address), handOffOutcome(lease));
+    }
+    if (verdict != null) {
+      forgetInTime(c, lease);
+    }
+    if (!c.isSaved(lease) || (lease.window() != null && !repeat)) {
+      // In case of a restart before the save is heard of, or of an answer that is lost.
+      lease.wakeBy(c.margins.retry(lease.since, c.height));
+    }
+    c.schedule(c.leaseAgenda, lease, lease.address);
+  }
+
+  static Reply handOffOutcome(LeaseState lease) {
+    Status.Pot pot = lease.pot();
+    return pot != null
+        ? new Reply.Done(lease.address, pot.height(), null)
+        : new Reply.Failed(Refusal.CONTRACT_ENDED, "the lease has ended without a hand-off");
+  }
+
+  /** Whether no proxy of this party is in any channel version that could still stand. */
+  static boolean areProxiesGone(Context c, LeaseState lease) {
+    for (int hop : lease.hops()) {
+      if (lease.proxy(hop) != null) {
+        return false;
+      }
+      // Only an add that was refused or crossed can put it back.
+      if (lease.signedNumber == 0 && c.channelOf(lease, hop).mayChange(lease.address)) {
+        lease.wakeBy(c.margins.retry(lease.since, c.height));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void watchArming(Context c, LeaseState lease) {
+    boolean usable =
+        Arrays.stream(lease.hops()).allMatch(hop -> c.channelOf(lease, hop).isUsable());
+    if (!usable || lease.status != null || c.height > lease.terms.armBy()) {
+      LeaseRounds.decline(c, lease, 1, lease.position, usable ? Refusal.EXPIRED : Refusal.DISPUTED);
+      LeaseRounds.abandonIfUnsigned(c, lease, "not armed in time");
+    }
+    lease.wakeBy(lease.terms.armBy() + 1);
+  }
+
+  /** Rule 8: the record stays until no hand-off that it would have to answer can be taken. */
+  private static void forgetInTime(Context c, LeaseState lease) {
+    if (!areProxiesGone(c, lease)
+        || lease.window() != null
+        || !(lease.isHub() || lease.collected)) {
+      return;
+    }
+    long safe = Math.max(lease.terms.armBy(), lease.greatestDeadline) + c.margins.window();
+    // A paid proxy's leaf is needed for the proofs of the others in its closed channel.
+    boolean needed =
+        Arrays.stream(lease.hops())
+            .anyMatch(
+                hop ->
+                    c.channelOf(lease, hop).mayChange(lease.address)
+                        || (lease.placed(hop) != null && c.channelOf(lease, hop).proxies > 0));
+    if (c.height <= safe) {
+      lease.wakeBy(safe + 1);
+    } else if (needed) {
+      lease.wakeBy(c.height + c.margins.patience());
+    } else {
+      c.leases.delete(lease);
+    }
+  }
+
+  private static void with(Context c, Hash address, Consumer<LeaseState> handler) {
+    LeaseState lease = c.lease(address);
+    if (lease != null) {
+      handler.accept(lease);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.keelrow.protocol.party;
+
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseTerms;
+
+/** Every wait and deadline of a party, derived from the ledger's window and lease length. */
+record Margins(Params params) {
+  private static final int FIRST_RETRY = 3;
+
+  /** About how many hand-offs with their signatures fit a transaction. */
+  static final int SHOWN_PER_TX = 30;
+
+  int window() {
+    return params.window();
+  }
+
+  long armBy(long now) {
+    return now + window();
+  }
+
+  long earliestDeadline(LeaseTerms terms) {
+    return terms.armBy() + 2L * window() + 1;
+  }
+
+  /** A little under a full lease, by a hashed amount, so that leases opened together end apart. */
+  long deadline(long now, Hash lease) {
+    return now
+        + params.lease()
+        - lease.spread(Math.min(params.lease() / 8, params.lease() - 3L * window()));
+  }
+
+  /** When a renewal that has not completed is taken to have failed. */
+  long giveUp(long renewAt, long deadline) {
+    return renewAt + Math.max(2, (deadline - renewAt) / 4);
+  }
+
+  /**
+   * A hashed point in the first half of the time left, after a pause in which to find who is silent
+   * or to re-route.
+   */
+  long handOffSlot(long failedAt, long deadline, Hash lease) {
+    long half = Math.max(0, deadline - failedAt) / 2;
+    long pause = Math.min(half / 2, Math.max(4, window() / 4));
+    return failedAt + pause + lease.spread(half - pause);
+  }
+
+  /** When a party that is not first in line hands off: hubs before ends. */
+  long fallback(long slot, long deadline, boolean hub) {
+    return slot + Math.max(0, deadline - slot) / (hub ? 3 : 2);
+  }
+
+  /** How long a transaction or a co-signed order stays good. */
+  long expiry(long now) {
+    return now + 2L * window();
+  }
+
+  /** How long to wait for a silent party before going to the ledger without it. */
+  long patience() {
+    return Math.max(3L * window(), params.lease() / 8);
+  }
+
+  /** How long an ask waits for approval. */
+  long askExpiry(long now) {
+    return now + params.lease() / 2;
+  }
+
+  /** How long events, request ids and ended contracts are kept. */
+  long retention() {
+    return 45L * params.lease();
+  }
+
+  /**
+   * The next height at which to repeat something begun at {@code since}: doubling waits, then one a
+   * window. It depends on nothing else, so that agenda entries made at different times coincide.
+   */
+  long retry(long since, long now) {
+    long waited = Math.max(0, now - since);
+    if (waited >= window() / 2) {
+      return since + (waited / window() + 1) * window();
+    }
+    long wait = FIRST_RETRY;
+    while (wait <= waited) {
+      wait *= 2;
+    }
+    return since + wait;
+  }
+
+  /** The next height at which to repeat a proposal, for which a client or many leases wait. */
+  long resend(long since, long now) {
+    return now + (now - since < 4L * window() ? 2 : window() / 3);
+  }
+
+  /** How many hand-offs a block can take, without counting on bare ones. */
+  long handOffsPerBlock() {
+    return (long) params.blockCap() * Math.min(params.itemsPerTx(), SHOWN_PER_TX);
+  }
+}

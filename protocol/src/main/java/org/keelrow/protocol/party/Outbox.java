@@ -1,0 +1,99 @@
+package org.keelrow.protocol.party;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.store.Write;
+
+/** Collects a party's sends, submissions and replies until the next flush. */
+final class Outbox {
+  /** Items wait for company while more is on the way, so that transactions leave full. */
+  private static final int MOST_WAITING_ITEMS = 4096;
+
+  private final Setup setup;
+  private List<Effects.Send> sends = new ArrayList<>();
+  private List<Submission> submissions = new ArrayList<>();
+  private List<Effects.Answered> replies = new ArrayList<>();
+  private List<Effects.Answered> confirmations = new ArrayList<>();
+  private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
+  private final List<Item.HandOff> mayGoBare = new ArrayList<>();
+  private int waiting;
+  private long expiry = Long.MAX_VALUE;
+
+  Outbox(Setup setup) {
+    this.setup = setup;
+  }
+
+  void send(int to, Message message) {
+    sends.add(new Effects.Send(to, message));
+  }
+
+  void answer(Answer answer) {
+    submissions.add(answer);
+  }
+
+  /** Submits an item in a transaction that expires no later than given. */
+  void submit(Item item, long latestExpiry) {
+    items.computeIfAbsent(item.getClass(), _ -> new ArrayList<>()).add(item);
+    await(latestExpiry);
+  }
+
+  /** The same for a hand-off whose signatures may follow later, if there are many. */
+  void submitOrBare(Item.HandOff handOff, long latestExpiry) {
+    mayGoBare.add(handOff);
+    await(latestExpiry);
+  }
+
+  /** Submits items at once, in transactions of their own. */
+  void submitAll(List<? extends Item> all, long exactExpiry) {
+    submissions.addAll(Tx.pack(setup.network(), setup.account(), setup.signer(), exactExpiry, all));
+  }
+
+  void reply(long ticket, Reply reply, boolean alreadySaved) {
+    (alreadySaved ? confirmations : replies).add(new Effects.Answered(ticket, reply));
+  }
+
+  boolean isEmpty() {
+    return waiting + sends.size() + submissions.size() + replies.size() + confirmations.size() == 0;
+  }
+
+  /** Signs the waiting items into transactions, unless they are few and more may come. */
+  void pack(boolean moreMayCome) {
+    if (waiting == 0 || (moreMayCome && waiting < MOST_WAITING_ITEMS)) {
+      return;
+    }
+    // A bare hand-off and its proof take two places, which only pays when places are shared.
+    int perTx = Math.min(mayGoBare.size(), setup.network().params().itemsPerTx());
+    for (Item.HandOff full : mayGoBare) {
+      boolean bare = perTx > Margins.SHOWN_PER_TX;
+      submit(bare ? new Item.HandOff(full.terms(), full.hop(), null, null) : full, expiry);
+    }
+    items.values().forEach(sameClass -> submitAll(sameClass, expiry));
+    items.clear();
+    mayGoBare.clear();
+    waiting = 0;
+    expiry = Long.MAX_VALUE;
+  }
+
+  Effects drain(long batch, List<Write> writes, long lastEvent) {
+    Effects effects =
+        new Effects(batch, writes, sends, submissions, replies, confirmations, lastEvent);
+    sends = new ArrayList<>();
+    submissions = new ArrayList<>();
+    replies = new ArrayList<>();
+    confirmations = new ArrayList<>();
+    return effects;
+  }
+
+  private void await(long latestExpiry) {
+    waiting++;
+    expiry = Math.min(expiry, latestExpiry);
+  }
+}

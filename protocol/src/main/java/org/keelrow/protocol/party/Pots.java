@@ -1,0 +1,102 @@
+package org.keelrow.protocol.party;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Release;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.LeaseMessage;
+
+/** How an end gets its money out of a lease: from its proxy, or from the pot after a hand-off. */
+final class Pots {
+  private Pots() {}
+
+  static void advance(Context c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
+    ContractState contract = c.contractOf(lease);
+    if (lease.address.equals(contract.candidate) || contract.parked != null) {
+      c.stirredContracts.add(contract.address);
+    }
+    Amounts paid = lease.status == null ? null : lease.status.potPaid();
+    if (verdict instanceof Verdict.HandedOff) {
+      if (paid != null) {
+        c.journal.note(Event.Kind.POT_PAID, lease.address, paid.of(contract.side), "");
+        collected(c, lease, contract, paid);
+      } else if (lease.verdict() != null) {
+        empty(c, lease, contract, repeat);
+      }
+    } else if (verdict != null && Leases.areProxiesGone(c, lease)) {
+      collected(c, lease, contract, verdict.principalOn(lease.terms, 0));
+    }
+  }
+
+  static void onRelease(Context c, int from, LeaseState lease, LeaseMessage.Releasing message) {
+    if (lease.isHub() || lease.collected || !(lease.verdict() instanceof Verdict.HandedOff)) {
+      return;
+    }
+    ContractState contract = c.contractOf(lease);
+    Release release = message.release();
+    Hash digest = release.digest(c.network);
+    if (from == contract.peer()
+        && release.expiry() <= c.margins.expiry(c.height)
+        && Endings.releaseShares(c, lease).contains(release.leftShare())
+        && c.isBy(from, message.signature(), digest)) {
+      markReleased(c, lease);
+      c.submit(
+          new Item.ReleasePot(
+              Cosigned.of(release, contract.side, c.sign(digest), message.signature())));
+    }
+  }
+
+  /** The first end goes at once, and the second only if that has come to nothing. */
+  private static void empty(Context c, LeaseState lease, ContractState contract, boolean repeat) {
+    boolean act = lease.position == 0 || repeat;
+    List<Long> shares = Endings.releaseShares(c, lease);
+    long since = Math.max(lease.since, contract.since);
+    if (contract.isFrozen()
+        && (Endings.leftShare(c, lease) != null || ContractSteps.isMature(c, contract))) {
+      if (act) {
+        c.submit(new Item.CollectPot(lease.address));
+      }
+    } else if (!shares.isEmpty()) {
+      if (act) {
+        markReleased(c, lease);
+        Release release = new Release(lease.address, shares.getFirst(), c.margins.expiry(c.height));
+        c.outbox.send(
+            contract.peer(),
+            new LeaseMessage.Releasing(c.height, release, c.sign(release.digest(c.network))));
+      }
+      // Freezing a contract that goes on elsewhere, only for an old pot, is a last resort.
+      boolean goesOn = contract.phase() == ContractView.Phase.LIVE;
+      if (c.height >= c.outOfPatience(since + (goesOn ? c.params.lease() : 0))) {
+        ContractClaims.claim(c, contract, "the other end would not release lease " + lease.address);
+      }
+    } else {
+      return;
+    }
+    lease.wakeBy(c.margins.retry(since, c.height));
+  }
+
+  private static void markReleased(Context c, LeaseState lease) {
+    if (!lease.released) {
+      lease.released = true;
+      c.leases.changed(lease);
+    }
+  }
+
+  private static void collected(
+      Context c, LeaseState lease, ContractState contract, Amounts split) {
+    lease.collected = true;
+    c.leases.changed(lease);
+    contract.leases.remove(lease.address);
+    if (lease.address.equals(contract.standing().lease())) {
+      contract.payout = split.of(contract.side);
+      ContractAsks.onPaid(c, contract, lease.terms, split);
+    }
+    c.changed(contract);
+  }
+}

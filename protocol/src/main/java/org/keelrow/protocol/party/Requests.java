@@ -1,0 +1,94 @@
+package org.keelrow.protocol.party;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.doc.Domain;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+
+/** Makes a repeated request take effect once, and finds who waits for an outcome. */
+final class Requests {
+  private static final int MOST_WAITERS = 8;
+
+  private final Context c;
+  final Table<Long, RequestState> table;
+  private final Map<Long, List<Long>> waiters = new HashMap<>();
+
+  Requests(Context c) {
+    this.c = c;
+    table =
+        new Table<>(
+            id -> {
+              byte[] value = c.setup.store().get(Records.key(c.account, Records.Kind.REQUEST, id));
+              return value == null ? null : RequestState.decode(id, value);
+            },
+            request -> request.id);
+  }
+
+  static long idOf(int account, String requestId) {
+    return Domain.REQUEST.address(out -> out.count(account).text(requestId)).w0();
+  }
+
+  /** An id for something that is not a client's request, or that many clients may wait for. */
+  static long idOf(String purpose, Writable subject) {
+    return Domain.REQUEST.address(out -> out.signed(-1).text(purpose).put(subject)).w1();
+  }
+
+  /** Ties the id to the command, and returns its reply if it is done already. */
+  Reply.@Nullable Done begin(long id, Command.Once command) {
+    long digest = Domain.REQUEST.address(command).w0();
+    RequestState known = table.get(id);
+    if (known == null) {
+      table.add(new RequestState(id, digest, c.height));
+      return null;
+    }
+    Refusal.REQUEST_REUSED.unless(
+        known.command == digest, "this request id was used for a different request");
+    return known.done;
+  }
+
+  /** Saves the outcome, if the id is that of a request which {@link #begin} saw. */
+  void remember(long id, Reply.Done done) {
+    RequestState request = table.get(id);
+    if (request != null) {
+      request.done = done;
+      table.changed(request);
+    }
+  }
+
+  void await(long id, long ticket) {
+    List<Long> tickets = waiters.computeIfAbsent(id, _ -> new ArrayList<>(1));
+    if (tickets.size() == MOST_WAITERS) {
+      c.outbox.reply(
+          tickets.removeFirst(), new Reply.Pending("a later repeat of this request"), true);
+    }
+    tickets.add(ticket);
+  }
+
+  boolean anyoneWaits() {
+    return !waiters.isEmpty();
+  }
+
+  /** Replies once this flush is saved. */
+  void resolve(long id, Reply reply) {
+    resolve(id, reply, false);
+  }
+
+  void resolve(long id, Reply reply, boolean alreadySaved) {
+    List<Long> tickets = waiters.remove(id);
+    if (tickets != null) {
+      tickets.forEach(ticket -> c.outbox.reply(ticket, reply, alreadySaved));
+    }
+  }
+
+  void succeed(long id, Reply.Done done) {
+    remember(id, done);
+    resolve(id, done);
+  }
+}

@@ -1,0 +1,37 @@
+package org.keelrow.protocol.party;
+
+/** A record of a party's state, and where it stands between memory and the keepers. */
+abstract class Stored {
+  /** Changed since it was last written. */
+  boolean dirty;
+
+  boolean deleted;
+
+  /** On its table's list for the next flush. */
+  boolean listed;
+
+  /** The batch that last wrote it. */
+  long writtenIn;
+
+  /** The batch that saves its newest complete version, which cannot count before that is saved. */
+  long completedIn;
+
+  /** The earliest height for which it is on the agenda. */
+  long scheduled;
+
+  /** While it is being advanced, the earliest height at which it has something to do. */
+  long wake = Long.MAX_VALUE;
+
+  abstract byte[] key(int account);
+
+  abstract byte[] encode();
+
+  /** Whether it holds something that is not written, so that it must stay in memory. */
+  boolean isPinned() {
+    return false;
+  }
+
+  void wakeBy(long height) {
+    wake = Math.min(wake, height);
+  }
+}

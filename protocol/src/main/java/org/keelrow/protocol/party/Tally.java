@@ -1,0 +1,147 @@
+package org.keelrow.protocol.party;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Summary;
+
+/** Running totals over a party's leases and contracts, so that nothing has to scan them. */
+final class Tally {
+  /** What one lease adds to the totals. */
+  record Entry(LeaseView.Stage stage, long principal, long reserve, long deadline, boolean atRisk) {
+    static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false);
+  }
+
+  private final int window;
+  private final long perLease;
+  private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
+  private final Map<Integer, Integer> unarmedFrom = new HashMap<>();
+  private long installing;
+  private long lent;
+  private long recovering;
+  private long reserved;
+  private int installingLeases;
+  private int leases;
+  private int recoveringLeases;
+  private int atRisk;
+  private int liveContracts;
+  private int invitations;
+  long renewals;
+
+  Tally(Params params) {
+    window = params.window();
+    perLease = params.fee() + params.bond();
+  }
+
+  /** Replaces what the lease added to the totals by what it adds now. */
+  void update(LeaseState lease, Params params) {
+    add(lease, -1);
+    lease.tallied = lease.deleted ? Entry.NONE : lease.entry(params);
+    add(lease, 1);
+  }
+
+  void add(LeaseState lease, int sign) {
+    Entry entry = lease.tallied;
+    reserved += sign * entry.reserve;
+    switch (entry.stage) {
+      case INSTALLING -> {
+        installing += sign * entry.principal;
+        installingLeases += sign;
+        if (lease.isHub()) {
+          count(unarmedFrom, lease.partyAt(lease.position - 1), sign);
+        }
+      }
+      case ACTIVE, LEAVING -> {
+        lent += sign * entry.principal;
+        leases += sign;
+        atRisk += entry.atRisk ? sign : 0;
+        count(calendar, span(entry.deadline), sign);
+      }
+      case RECOVERING -> {
+        recovering += sign * entry.principal;
+        recoveringLeases += sign;
+      }
+      case ENDED -> {}
+    }
+  }
+
+  void update(ContractState contract) {
+    add(contract, -1);
+    contract.tallied = contract.phase();
+    add(contract, 1);
+  }
+
+  void add(ContractState contract, int sign) {
+    liveContracts += contract.tallied == ContractView.Phase.LIVE ? sign : 0;
+    invitations += contract.tallied == ContractView.Phase.INVITED ? sign : 0;
+  }
+
+  /** The principal in leases that have not ended. */
+  long committed() {
+    return installing + lent;
+  }
+
+  int openLeases() {
+    return leases + installingLeases;
+  }
+
+  int unarmedFrom(int neighbour) {
+    return unarmedFrom.getOrDefault(neighbour, 0);
+  }
+
+  int invitations() {
+    return invitations;
+  }
+
+  /** How many leases end in the same span of one window as this height. */
+  int endingAround(long deadline) {
+    return calendar.getOrDefault(span(deadline), 0);
+  }
+
+  long feeReserve() {
+    return openLeases() * perLease;
+  }
+
+  Summary summary(Context c) {
+    long free = 0;
+    int open = 0;
+    for (ChannelState channel : c.channels.inMemory()) {
+      if (!channel.status.closed()) {
+        free += channel.free(channel.applied).of(channel.side);
+        open++;
+      }
+    }
+    return new Summary(
+        c.height,
+        c.self.balance,
+        free,
+        installing,
+        lent,
+        recovering,
+        reserved,
+        feeReserve(),
+        open,
+        leases,
+        installingLeases,
+        recoveringLeases,
+        atRisk,
+        liveContracts,
+        invitations,
+        new TreeMap<>(calendar),
+        renewals,
+        c.journal.last(),
+        c.policy());
+  }
+
+  private long span(long height) {
+    return height - height % window;
+  }
+
+  private static <K> void count(Map<K, Integer> counts, K key, int sign) {
+    counts.merge(key, sign, (had, more) -> had + more == 0 ? null : had + more);
+  }
+}
