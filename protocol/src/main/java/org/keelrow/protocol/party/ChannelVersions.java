@@ -87,7 +87,8 @@ final class ChannelVersions {
         Change change = mine.changes().get(objection.index());
         channel.wishes.remove(change.lease());
         LeaseState lease = c.lease(change.lease());
-        if (lease != null && change.pays() == null) {
+        // Any other objection may only mean that the lease's offer is late; the lease asks again.
+        if (lease != null && objection.code() == Refusal.NO_CAPACITY) {
           LeaseRounds.declineDraft(c, lease, lease.position + 1, objection.code());
         }
       }
