@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.rules.Refused;
@@ -56,7 +57,11 @@ final class RandomValues {
       return of(
           plain.getPermittedSubclasses()[random.nextInt(plain.getPermittedSubclasses().length)]);
     }
-    return record(plain, Object.class);
+    Object value = record(plain, Object.class);
+    // Only a move has a lease.
+    return value instanceof Step step && step.kind() != Step.Kind.MOVE
+        ? step.onto(Hash.ZERO)
+        : value;
   }
 
   /** Whether every part of the type is of a kind that this class can make. */
