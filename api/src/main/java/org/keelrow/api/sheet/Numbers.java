@@ -1,0 +1,84 @@
+package org.keelrow.api.sheet;
+
+import java.math.BigDecimal;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Numbers as people write them, with either a point or a comma before the decimals. */
+public final class Numbers {
+  private static final Pattern CURRENCY = Pattern.compile("(?i)^(US\\$|USD|\\$)|(USD|\\$)$");
+  private static final Pattern SPACING = Pattern.compile("[\\h'’]");
+  private static final int LONGEST = 40;
+
+  /** What stands before the decimals. */
+  public enum Mark {
+    POINT('.', ','),
+    COMMA(',', '.');
+
+    private final char decimal;
+    private final Pattern shape;
+
+    Mark(char decimal, char group) {
+      this.decimal = decimal;
+      this.shape =
+          Pattern.compile(
+              "(\\d+|[1-9]\\d{0,2}([%c ]\\d{3})+)([%c]\\d+)?".formatted(group, decimal));
+    }
+  }
+
+  private Numbers() {}
+
+  /** The marks under which this text is a number. */
+  static Set<Mark> marksOf(String text) {
+    Set<Mark> marks = EnumSet.noneOf(Mark.class);
+    String bare = bare(text);
+    for (Mark mark : Mark.values()) {
+      if (bare.length() <= LONGEST && mark.shape.matcher(bare).matches()) {
+        marks.add(mark);
+      }
+    }
+    return marks;
+  }
+
+  /** Reads a number of 0 or more. It is refused unless all the possible marks read it alike. */
+  public static BigDecimal parse(String text, Set<Mark> possible) {
+    var readings =
+        marksOf(text).stream()
+            .filter(possible::contains)
+            .map(mark -> read(text, mark))
+            .distinct()
+            .toList();
+    if (readings.isEmpty()) {
+      throw new SheetException("is not a number of 0 or more, such as 1250.50");
+    }
+    if (readings.size() > 1) {
+      throw new SheetException(
+          "is ambiguous: it could be %s or %s"
+              .formatted(readings.get(0).toPlainString(), readings.get(1).toPlainString()));
+    }
+    return readings.getFirst();
+  }
+
+  /** The number times a factor, which must come to a whole number of the named unit. */
+  public static long whole(BigDecimal number, long factor, String unit) {
+    BigDecimal product = number.multiply(BigDecimal.valueOf(factor)).stripTrailingZeros();
+    if (product.scale() > 0) {
+      throw new SheetException("is not a whole number of " + unit);
+    }
+    if (product.compareTo(BigDecimal.valueOf(1L << 53)) > 0) {
+      throw new SheetException("is too large");
+    }
+    return product.longValueExact();
+  }
+
+  private static BigDecimal read(String text, Mark mark) {
+    String digits = bare(text).replaceAll("[^0-9" + mark.decimal + "]", "");
+    return new BigDecimal(digits.replace(mark.decimal, '.')).stripTrailingZeros();
+  }
+
+  private static String bare(String text) {
+    String spaced = SPACING.matcher(text).replaceAll(" ").strip();
+    return CURRENCY.matcher(spaced).replaceFirst("").strip();
+  }
+}

@@ -1,0 +1,77 @@
+package org.keelrow.api.sheet;
+
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** One line of a {@link Sheet}. A cell that cannot be read throws a {@link SheetException}. */
+public final class Row {
+  private static final int LONGEST_QUOTE = 60;
+
+  private final long line;
+  private final List<String> cells;
+  private final Map<String, Integer> columns;
+  private final Set<Numbers.Mark> marks;
+
+  Row(long line, List<String> cells, Map<String, Integer> columns, Set<Numbers.Mark> marks) {
+    this.line = line;
+    this.cells = cells;
+    this.columns = columns;
+    this.marks = marks;
+  }
+
+  /** Counted from 1, as an editor would. */
+  public long line() {
+    return line;
+  }
+
+  /** Empty if the cell is, or if the file has no such column. */
+  public String optional(String column) {
+    Integer index = columns.get(column);
+    return index == null || index >= cells.size() ? "" : cells.get(index);
+  }
+
+  public String text(String column) {
+    return read(column, text -> text);
+  }
+
+  public long count(String column) {
+    return read(column, text -> Numbers.whole(Numbers.parse(text, marks), 1, "units"));
+  }
+
+  /** Dollars as cents, times a factor: 1,000 turns a price a tonne into a price a lot. */
+  public long cents(String column, int factor) {
+    return read(column, text -> Numbers.whole(Numbers.parse(text, marks), 100L * factor, "cents"));
+  }
+
+  public LocalDate date(String column) {
+    return read(column, Dates::date);
+  }
+
+  public YearMonth month(String column) {
+    return read(column, Dates::month);
+  }
+
+  /** Reads a cell that must not be empty. The reader's complaint goes on from the quoted cell. */
+  public <T> T read(String column, Function<String, T> reader) {
+    // An unquoted 1,250 is two cells, and shifts all that follow it.
+    int width = columns.values().stream().mapToInt(index -> index + 1).max().orElse(0);
+    if (cells.stream().skip(width).anyMatch(cell -> !cell.isEmpty())) {
+      throw new SheetException("line " + line + " has more cells than the header");
+    }
+    String text = optional(column);
+    if (text.isEmpty()) {
+      throw new SheetException("line %d, %s: it is empty".formatted(line, column));
+    }
+    try {
+      return reader.apply(text);
+    } catch (SheetException e) {
+      String quoted = text.substring(0, Math.min(text.length(), LONGEST_QUOTE));
+      throw new SheetException(
+          "line %d, %s: '%s' %s".formatted(line, column, quoted, e.getMessage()));
+    }
+  }
+}

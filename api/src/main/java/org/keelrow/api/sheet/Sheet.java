@@ -1,0 +1,130 @@
+package org.keelrow.api.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Reads a CSV file with a header: UTF-8, UTF-16 or Windows-1252, separated by commas, semicolons or
+ * tabs. Blank lines and unknown columns are skipped. "Own Collateral" names own_collateral.
+ */
+public final class Sheet {
+  public static final int MAX_BYTES = 32 << 20;
+
+  private static final Pattern SEPARATOR_HINT = Pattern.compile("\"?sep=([,;\\t|])\"?(?=\\R)");
+  private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
+
+  private Sheet() {}
+
+  /**
+   * The rows of a file, or a {@link SheetException} if it cannot be read at all.
+   *
+   * @param required the columns that it must have
+   * @param numeric the columns whose cells show whether 1,250 is more than a thousand
+   */
+  public static List<Row> read(byte[] file, List<String> required, List<String> numeric) {
+    if (file.length > MAX_BYTES) {
+      throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
+    }
+    List<CsvRecord> records = records(decode(file));
+    if (records.isEmpty()) {
+      throw new SheetException("the file is empty");
+    }
+    Map<String, Integer> columns = columns(cells(records.getFirst()));
+    List<String> missing = required.stream().filter(name -> !columns.containsKey(name)).toList();
+    if (!missing.isEmpty()) {
+      throw new SheetException("the header has no column " + String.join(", ", missing));
+    }
+    Set<Numbers.Mark> marks = EnumSet.allOf(Numbers.Mark.class);
+    List<Row> rows =
+        records.stream()
+            .skip(1)
+            .map(record -> new Row(record.getStartingLineNumber(), cells(record), columns, marks))
+            .toList();
+    marks.retainAll(marksOf(rows, numeric));
+    return rows;
+  }
+
+  /** The one decimal mark that the file shows, or both if it shows neither or both. */
+  private static Set<Numbers.Mark> marksOf(List<Row> rows, List<String> numeric) {
+    Set<Numbers.Mark> shown = EnumSet.noneOf(Numbers.Mark.class);
+    rows.stream()
+        .flatMap(row -> numeric.stream().map(row::optional))
+        .map(Numbers::marksOf)
+        .filter(marks -> marks.size() == 1)
+        .forEach(shown::addAll);
+    return shown.isEmpty() ? EnumSet.allOf(Numbers.Mark.class) : shown;
+  }
+
+  private static String decode(byte[] file) {
+    int start = file.length < 2 ? 0 : ByteBuffer.wrap(file).getChar();
+    if (start == 0xFEFF || start == 0xFFFE) {
+      return new String(file, UTF_16);
+    }
+    if (start == ('P' << 8 | 'K') && file.length > 2 && file[2] == 3) {
+      throw new SheetException("the file is a workbook; save it as CSV");
+    }
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(file)).toString().replace("\uFEFF", "");
+    } catch (CharacterCodingException notUtf8) {
+      return new String(file, Charset.forName("windows-1252"));
+    }
+  }
+
+  private static List<CsvRecord> records(String text) {
+    Matcher hint = SEPARATOR_HINT.matcher(text);
+    boolean hinted = hint.lookingAt();
+    try {
+      return CsvReader.builder()
+          .fieldSeparator(hinted ? hint.group(1).charAt(0) : separator(text))
+          .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .ofCsvRecord(hinted ? text.substring(hint.end()) : text)
+          .stream()
+          .filter(record -> cells(record).stream().anyMatch(cell -> !cell.isEmpty()))
+          .toList();
+    } catch (CsvParseException e) {
+      throw new SheetException("the file is not CSV: " + e.getMessage());
+    }
+  }
+
+  /** Whichever the header has most of. */
+  private static char separator(String text) {
+    String header = text.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+    return Stream.of(',', ';', '\t')
+        .max(Comparator.comparingLong(mark -> header.chars().filter(c -> c == mark).count()))
+        .orElseThrow();
+  }
+
+  private static List<String> cells(CsvRecord record) {
+    return record.getFields().stream().map(cell -> PADDING.matcher(cell).replaceAll("")).toList();
+  }
+
+  private static Map<String, Integer> columns(List<String> header) {
+    Map<String, Integer> columns = new HashMap<>();
+    for (int i = 0; i < header.size(); i++) {
+      String name = header.get(i).toLowerCase(Locale.ROOT).replaceAll("[ -]+", "_");
+      if (!name.isEmpty() && columns.put(name, i) != null) {
+        throw new SheetException("the header has two columns called " + name);
+      }
+    }
+    return columns;
+  }
+}

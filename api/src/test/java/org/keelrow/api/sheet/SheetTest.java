@@ -1,0 +1,82 @@
+package org.keelrow.api.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.Charset;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SheetTest {
+  private static List<Row> read(byte[] file) {
+    return Sheet.read(file, List.of("trade_date", "value"), List.of("value"));
+  }
+
+  private static Row first(String lines) {
+    return read(("trade_date,value\n" + lines).getBytes(UTF_8)).getFirst();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "trade_date,value\n2027-03-24,1250.5\n",
+        "\uFEFFTrade Date, Value ,Note,\r\n24-Mar-27,\"$1,250.50\",\"a\r\nb\",\r\n,,,\r\n",
+        "sep=;\r\ntrade_date;value\r\n24.03.2027;1.250,50\r\n",
+        "\nvalue\ttrade_date\n1\u00A0250,50\t3/24/2027 0:00\n",
+        "trade_date,value\r\"March 24, 2027\",1250.500\r2027-03-25,0.5"
+      })
+  void spreadsheetsReadLikeCleanFiles(String text) {
+    byte[] utf16 = ("\uFEFF" + text.replace("\uFEFF", "")).getBytes(UTF_16LE);
+    byte[] windows = text.replace("\uFEFF", "").getBytes(Charset.forName("windows-1252"));
+    for (byte[] file : List.of(text.getBytes(UTF_8), utf16, windows)) {
+      Row row = read(file).getFirst();
+      assertThat(row.date("trade_date")).isEqualTo(LocalDate.of(2027, 3, 24));
+      assertThat(row.cents("value", 1)).isEqualTo(125_050);
+    }
+  }
+
+  @Test
+  void refusesWhatHasTwoReadingsByName() {
+    Row row = first("03/04/2027,\"1,250\"");
+    assertThatThrownBy(() -> row.date("trade_date"))
+        .hasMessage(
+            "line 2, trade_date: '03/04/2027' is ambiguous: it could be 2027-04-03 or 2027-03-04");
+    assertThatThrownBy(() -> row.cents("value", 1))
+        .hasMessage("line 2, value: '1,250' is ambiguous: it could be 1250 or 1.25");
+  }
+
+  @Test
+  void otherCellsShowTheDecimalMarkUnlessTheyDisagree() {
+    assertThat(first("x,\"1,250\"\nx,9.75").cents("value", 1)).isEqualTo(125_000);
+    assertThat(first("x,\"1,250\"\nx,\"9,75\"").cents("value", 1)).isEqualTo(125);
+    assertThatThrownBy(() -> first("x,\"1,250\"\nx,\"9,75\"\nx,9.75").cents("value", 1))
+        .hasMessageContaining("ambiguous");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.2E+07", "-5", "0.125", "1,250", "#N/A", "", "99999999999999999999"})
+  void refusesWhatIsNotWholeCents(String cell) {
+    assertThatThrownBy(() -> first("x," + cell).cents("value", 1))
+        .isInstanceOf(SheetException.class)
+        .hasMessageStartingWith("line 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-03", "Mar-27", "MAR27", "March 2027", "03/2027", "2027-03-01"})
+  void readsMonths(String text) {
+    assertThat(Dates.month(text)).isEqualTo(YearMonth.of(2027, 3));
+  }
+
+  @Test
+  void refusesAFileWithoutItsColumns() {
+    assertThatThrownBy(() -> read("date,value\n".getBytes(UTF_8)))
+        .hasMessage("the header has no column trade_date");
+    assertThatThrownBy(() -> read(new byte[0])).hasMessage("the file is empty");
+  }
+}
