@@ -24,6 +24,8 @@ public final class Child {
    */
   private static final String TETHER = "trap '' INT TERM HUP; read -r _ || kill -KILL \"$0\"";
 
+  private static final int EXIT_FENCED = 3;
+
   private final Home home;
   private final ProcessConfig config;
   private @Nullable Process process;
@@ -69,6 +71,11 @@ public final class Child {
 
   public synchronized boolean isAlive() {
     return process != null && process.isAlive();
+  }
+
+  /** Whether it stopped because another copy of it has taken over at its keepers. */
+  public synchronized boolean wasFenced() {
+    return process != null && !process.isAlive() && process.exitValue() == EXIT_FENCED;
   }
 
   /** The id of its latest process, or 0 before the first. */

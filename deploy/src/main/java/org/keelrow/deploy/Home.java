@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -59,6 +60,15 @@ public record Home(Path folder) {
 
   public ProcessConfig config() {
     return ProcessConfig.read(configFile());
+  }
+
+  public boolean isNode() {
+    return Files.exists(keysFile());
+  }
+
+  /** A node's client API, and its console. */
+  public URI api() {
+    return URI.create("http://" + config().nodeSettings().api());
   }
 
   public Resources resources() {

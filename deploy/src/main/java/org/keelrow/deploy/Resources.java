@@ -34,7 +34,8 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     int cores = Math.min(Math.max(2, threads), Runtime.getRuntime().availableProcessors());
     all.add("-XX:ActiveProcessorCount=" + cores);
     all.add("-XX:+UseCompactObjectHeaders");
-    all.add("-XX:+ExitOnOutOfMemoryError");
+    // ExitOnOutOfMemoryError would exit with 3, which is how a node says that it was fenced.
+    all.add("-XX:OnOutOfMemoryError=kill -KILL %p");
     all.add("-XX:-UsePerfData");
     if (flags.stream().noneMatch(flag -> flag.matches("-XX:\\+Use.*GC"))) {
       all.addAll(

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ConfigException;
@@ -35,7 +36,7 @@ public final class Supervisor {
   private final Site site;
   private final Map<Home, Slot> slots = new HashMap<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
-  private final CountDownLatch stopped = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   public Supervisor(Site site) {
     this.site = site;
@@ -43,10 +44,7 @@ public final class Supervisor {
 
   /** Runs until {@link #stop}. */
   public void run() throws InterruptedException {
-    if (site.homes().isEmpty()) {
-      throw new DeployException(site.folder() + " holds no process to run.");
-    }
-    try (var _ = RunLock.take(site)) {
+    try (var _ = lock()) {
       try {
         do {
           tick();
@@ -55,14 +53,21 @@ public final class Supervisor {
         slots.values().parallelStream().forEach(Slot::stop);
       }
     } finally {
-      stopped.countDown();
+      stopped.complete(true);
     }
   }
 
   /** Returns once every process has gone. */
-  public void stop() throws InterruptedException {
+  public void stop() {
     stopping.countDown();
-    stopped.await();
+    stopped.join();
+  }
+
+  private RunLock lock() {
+    if (site.homes().isEmpty()) {
+      throw new DeployException(site.folder() + " holds no process to run.");
+    }
+    return RunLock.take(site);
   }
 
   private void tick() {
@@ -89,6 +94,7 @@ public final class Supervisor {
     private @Nullable Child child;
     private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
     private Duration pause = FIRST_PAUSE;
+    private boolean retired;
 
     Slot(Home home) {
       this.home = home;
@@ -99,12 +105,17 @@ public final class Supervisor {
         rotateLog();
         return;
       }
-      if (child != null) {
+      if (child != null && child.wasFenced()) {
+        // A restart would fence the other copy in turn, and neither would ever serve.
+        LOG.error("{} runs elsewhere too, so it stays down here", home.name());
+        retired = true;
+        child = null;
+      } else if (child != null) {
         LOG.warn("{} has stopped; see {}", home.name(), home.log());
         child = null;
       }
       long lived = System.nanoTime() - startedAt;
-      if (lived < pause.toNanos()) {
+      if (retired || lived < pause.toNanos()) {
         return;
       }
       pause =

@@ -47,8 +47,13 @@ public record ForwardState(
 
   /** What the contract's first end gains in all if the lots left settle at this price. */
   public long gainAt(ForwardTerms terms, long price) {
-    long buyers = realised + payoff(price - terms.price(), lots, buyerCollateral, sellerCollateral);
+    long buyers = buyerGainAt(terms.price(), price);
     return terms.buyer().pick(buyers, -buyers);
+  }
+
+  /** The same for the buyer, of a forward that was agreed at {@code strike}. */
+  public long buyerGainAt(long strike, long price) {
+    return realised + payoff(price - strike, lots, buyerCollateral, sellerCollateral);
   }
 
   /** At this price or below the buyer has lost all its collateral. Negative if it never does. */

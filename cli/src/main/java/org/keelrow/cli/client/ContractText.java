@@ -1,0 +1,127 @@
+package org.keelrow.cli.client;
+
+import java.util.List;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.ForwardPosition;
+import org.keelrow.api.v1.Operation;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Times;
+import org.keelrow.cli.text.Words;
+
+/** Contracts in words, as one of their ends sees them. */
+final class ContractText {
+  private ContractText() {}
+
+  static boolean isBuyer(Contract contract) {
+    return contract.getTerms().getForward().getBuyer() == contract.getEnd();
+  }
+
+  static Table list(List<Contract> contracts) {
+    Table table = Table.of("id", "reference", "with", "side", ">lots", "index", "month", ">price", ">mark", ">gain", "phase");
+    for (Contract contract : contracts) {
+      String id = Words.id(contract.getId());
+      String gain = Dollars.change(contract.getValue());
+      boolean waits = contract.getAsksList().stream().anyMatch(ContractAsk::getNeedsDecision);
+      String phase = Words.of(contract.getPhase()) + (waits ? ", waits for you" : "");
+      if (!contract.getTerms().hasForward()) {
+        table.row(id, contract.getReference(), peer(contract), "", "", rules(contract), "", "", "", gain, phase);
+        continue;
+      }
+      Forward terms = contract.getTerms().getForward();
+      ForwardPosition now = contract.getState().getForward();
+      table.row(
+          id, contract.getReference(), peer(contract), isBuyer(contract) ? "buy" : "sell", Words.number(now.getLots()),
+          terms.getIndex(), terms.getMonth(), Dollars.price(terms.getPrice(), terms.getUnit()),
+          Dollars.price(now.getMark(), terms.getUnit()), gain, phase);
+    }
+    return table;
+  }
+
+  static Table facts(Contract contract, Times times) {
+    Table facts = Table.facts().row("Contract", contract.getId()).any("Reference", contract.getReference());
+    facts.row("With", peer(contract) + (contract.getEnd() == End.FIRST ? "; you pay" : ", who pays") + " the hubs' interest");
+    facts.row("Phase", Words.of(contract.getPhase())).any("Reason", contract.getReason());
+    facts.row("Version", contract.getState().getVersion() + (contract.getPending() ? ", and a later one is pending" : ""));
+    if (contract.getTerms().hasForward()) {
+      addForward(facts, contract);
+    } else {
+      facts.row("Rules", rules(contract));
+    }
+    facts.row(contract.getState().getSettled() ? "Your gain" : "Gain if settled now", Dollars.change(contract.getValue()));
+    facts.row("Maturity", times.when(contract.getMaturity()));
+    if (contract.getPhase() == Contract.Phase.ENDED) {
+      facts.row("Paid to you", Dollars.of(contract.getPayout()));
+    }
+    if (contract.hasDispute()) {
+      facts.row("Dispute", LeaseText.dispute(contract.getDispute(), times));
+    }
+    for (ContractAsk ask : contract.getAsksList()) {
+      String stage = ask.getNeedsDecision() ? "waits for you" : Words.of(ask.getStage());
+      facts.row(
+          ask.getBy() == contract.getEnd() ? "You asked" : "They ask",
+          "%s; %s, expires %s (--ask=%d)".formatted(ask(contract, ask), stage, times.relative(ask.getExpiry()), ask.getId()));
+    }
+    return facts;
+  }
+
+  private static void addForward(Table facts, Contract contract) {
+    Forward terms = contract.getTerms().getForward();
+    ForwardPosition now = contract.getState().getForward();
+    boolean buyer = isBuyer(contract);
+    facts.row("Terms", trade(contract));
+    facts.row("Publisher", terms.getPublisher());
+    facts.row("Position", Words.count(now.getLots(), "lot") + ", marked at " + Dollars.price(now.getMark(), terms.getUnit()));
+    facts.row("Buyer's collateral", Dollars.of(now.getBuyerCollateral()) + ", " + runsOut(contract.getBuyerRunsOutAt(), terms.getUnit()));
+    facts.row("Seller's collateral", Dollars.of(now.getSellerCollateral()) + ", " + runsOut(contract.getSellerRunsOutAt(), terms.getUnit()));
+    if (now.getRealised() != 0) {
+      facts.row("Gain on unwinds", Dollars.change(buyer ? now.getRealised() : -now.getRealised()));
+    }
+  }
+
+  static String runsOut(long price, Forward.Unit unit) {
+    return price < 0 ? "never runs out" : "runs out at " + Dollars.price(price, unit);
+  }
+
+  static String ask(Contract contract, ContractAsk ask) {
+    if (ask.getKind() == ContractAsk.Kind.SETTLE) {
+      return "settle, with your gain at " + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain());
+    } else if (contract.getState().getVersion() == 0) {
+      return "open; " + trade(contract);
+    }
+    return operation(contract, ask.getOperation());
+  }
+
+  static String operation(Contract contract, Operation operation) {
+    Forward.Unit unit = contract.getTerms().getForward().getUnit();
+    return switch (operation.getKindCase()) {
+      case MARK -> "mark at " + Dollars.price(operation.getMark(), unit);
+      case UNWIND -> "unwind %s at %s".formatted(Words.count(operation.getUnwind().getLots(), "lot"), Dollars.price(operation.getUnwind().getPrice(), unit));
+      case COLLATERAL -> "collateral of %s from the buyer and %s from the seller".formatted(Dollars.of(operation.getCollateral().getBuyer()), Dollars.of(operation.getCollateral().getSeller()));
+      case PAY -> "pay " + Dollars.of(operation.getPay());
+      case RAW -> "an operation of " + rules(contract);
+      case KIND_NOT_SET -> "move to another path";
+    };
+  }
+
+  private static String trade(Contract contract) {
+    if (!contract.getTerms().hasForward()) {
+      return rules(contract);
+    }
+    Forward terms = contract.getTerms().getForward();
+    return "you %s %s of %s for %s at %s a %s"
+        .formatted(isBuyer(contract) ? "buy" : "sell", Words.count(terms.getLots(), "lot"), terms.getIndex(), terms.getMonth(),
+            Dollars.price(terms.getPrice(), terms.getUnit()), Words.of(terms.getUnit()));
+  }
+
+  private static String rules(Contract contract) {
+    return contract.getTerms().hasBalance() ? "running balance" : contract.getTerms().getRaw().getRules();
+  }
+
+  private static String peer(Contract contract) {
+    return (contract.getEnd() == End.FIRST ? contract.getSecond() : contract.getFirst()).getName();
+  }
+}

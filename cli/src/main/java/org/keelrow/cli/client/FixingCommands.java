@@ -1,0 +1,65 @@
+package org.keelrow.cli.client;
+
+import com.google.common.collect.Lists;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.keelrow.api.v1.FixingPage;
+import org.keelrow.api.v1.FixingQuery;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.IndexValue;
+import org.keelrow.api.v1.Request;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Words;
+import org.keelrow.protocol.command.Command.PostFixings;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Index values on the ledger. */
+@Command(name = "fixings", description = "Post and list index values")
+public final class FixingCommands {
+  @Command(description = "Post a CSV file's values. A new value for a date revises the old one")
+  void post(
+      @Parameters(paramLabel = "FILE", description = "With the columns index, date, value (dollars) and perhaps unit") Path file,
+      @Option(names = "--unit", paramLabel = "UNIT", description = "For rows with none: day, tonne or container") Optional<Forward.Unit> unit,
+      @Option(names = "--dry-run", description = "Show how the file reads, and post nothing") boolean dryRun,
+      @Mixin Order order) {
+    List<IndexValue> values = FixingsFile.read(file, unit);
+    Session session = order.session();
+    if (dryRun) {
+      Table table = Table.of("index", "date", ">value of a lot");
+      values.forEach(value -> table.row(value.getIndex(), value.getDate(), Dollars.of(value.getValue())));
+      session.print(FixingPage.newBuilder().addAllFixings(values), screen -> screen.show(table, "The file has no values."));
+      return;
+    }
+    List<List<IndexValue>> parts = Lists.partition(values, PostFixings.MAX_VALUES);
+    for (int part = 0; part < parts.size(); part++) {
+      var request = Request.newBuilder();
+      request.getPostFixingsBuilder().addAllValues(parts.get(part));
+      order.execute(request, "/" + part);
+    }
+    if (!session.json()) {
+      session.screen().say("Posted " + Words.count(values.size(), "value") + ".");
+    }
+  }
+
+  @Command(description = "List the latest value for each date")
+  void list(
+      @Option(names = "--index", paramLabel = "NAME", defaultValue = "", description = "Only this index") String index,
+      @Option(names = "--publisher", paramLabel = "PARTY", defaultValue = "", description = "Only this publisher") String publisher,
+      @Option(names = "--from", paramLabel = "YYYY-MM-DD", defaultValue = "", description = "The first date") String from,
+      @Option(names = "--to", paramLabel = "YYYY-MM-DD", defaultValue = "", description = "The last date") String to,
+      @Mixin Pages pages,
+      @Mixin Session session) {
+    var query = FixingQuery.newBuilder().setIndex(index).setPublisher(publisher).setFrom(from).setTo(to).build();
+    FixingPage page = pages.fetch(query, session.ofAnyNode().calls()::listFixings);
+    Table table = Table.of("publisher", "index", "date", ">value of a lot", "posted");
+    for (IndexValue value : page.getFixingsList()) {
+      table.row(value.getPublisher().getName(), value.getIndex(), value.getDate(), Dollars.of(value.getValue()), session.times().when(value.getHeight()));
+    }
+    session.print(page, screen -> screen.show(table, "No values."));
+  }
+}

@@ -1,0 +1,72 @@
+package org.keelrow.cli.client;
+
+import java.util.List;
+import java.util.function.Function;
+import org.keelrow.api.v1.Channel;
+import org.keelrow.api.v1.ChannelQuery;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.cli.text.Failure;
+
+/** Finds the object that a user means, by the names that lists show. */
+final class Lookup {
+  static final String CONTRACT = "Its id, the start of its id, or its reference";
+  static final String LEASE = "Its id, or the start of its id";
+  static final String CHANNEL = "Its number, or the name of the neighbour";
+
+  private static final String WHOLE_ID = "[0-9a-f]{64}";
+  private static final String ID_START = "[0-9a-f]{6,63}";
+
+  private Lookup() {}
+
+  static Contract contract(Session session, String name) {
+    if (name.matches(WHOLE_ID)) {
+      return session.calls().getContract(session.query(name));
+    }
+    var query = ContractQuery.newBuilder().setParty(session.party());
+    Function<ContractQuery, List<Contract>> list =
+        q -> Pages.upTo(Integer.MAX_VALUE, q, session.calls()::listContracts).getContractsList();
+    List<Contract> found = List.of();
+    if (name.matches(ID_START)) {
+      found = list.apply(query.build()).stream().filter(c -> c.getId().startsWith(name)).toList();
+    }
+    if (found.isEmpty() && !name.isEmpty()) {
+      found = list.apply(query.setReference(name).build());
+    }
+    return only(found, "contract", name);
+  }
+
+  static Lease lease(Session session, String name) {
+    if (name.matches(WHOLE_ID)) {
+      return session.calls().getLease(session.query(name));
+    }
+    var query = LeaseQuery.newBuilder().setParty(session.party()).build();
+    List<Lease> found =
+        Pages.upTo(Integer.MAX_VALUE, query, session.calls()::listLeases).getLeasesList().stream()
+            .filter(lease -> name.matches(ID_START) && lease.getId().startsWith(name))
+            .toList();
+    return only(found, "lease", name);
+  }
+
+  static Channel channel(Session session, String name) {
+    if (name.matches("\\d+")) {
+      return session.calls().getChannel(session.query(name));
+    }
+    var query = ChannelQuery.newBuilder().setParty(session.party()).setPeer(name).build();
+    List<Channel> all =
+        Pages.upTo(Integer.MAX_VALUE, query, session.calls()::listChannels).getChannelsList();
+    List<Channel> open = all.stream().filter(c -> c.getStage() == Channel.Stage.OPEN).toList();
+    return only(open.isEmpty() ? all : open, "channel", name);
+  }
+
+  private static <T> T only(List<T> found, String kind, String name) {
+    if (found.size() == 1) {
+      return found.getFirst();
+    }
+    throw Failure.refused(
+        "%s matches '%s'. See 'keelrow %s list'."
+            .formatted(found.isEmpty() ? "No " + kind : "More than one " + kind, name, kind));
+  }
+}

@@ -1,0 +1,120 @@
+package org.keelrow.cli.client;
+
+import java.util.Iterator;
+import java.util.Optional;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.EventQuery;
+import org.keelrow.api.v1.LedgerAccount;
+import org.keelrow.api.v1.Lock;
+import org.keelrow.api.v1.MoneyPage;
+import org.keelrow.api.v1.MoneyQuery;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.StatementChunk;
+import org.keelrow.api.v1.StatementQuery;
+import org.keelrow.api.v1.TransferFunds;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Times;
+import org.keelrow.cli.text.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Where any party's money is, and how it got there. */
+public final class MoneyCommands {
+  private static final int EVENTS_SHOWN = 50;
+  private static final int EVENTS_A_PAGE = 10_000;
+  private static final int FOLLOW_WAIT_MS = 30_000;
+
+  @Command(description = "Where is my money? The totals, and every cent that is locked")
+  void money(@Mixin Pages pages, @Mixin Session session) {
+    Times times = session.times();
+    MoneyPage page = pages.fetch(MoneyQuery.newBuilder().setParty(session.party()).build(), session.calls()::listMoney);
+    Table locks = Table.of(">amount", "in", "why", "waiting for", "free at the latest");
+    for (Lock lock : page.getLocksList()) {
+      locks.row(Dollars.of(lock.getAmount()), Words.of(lock.getKind()) + " " + Words.id(lock.getId()), lock.getWhy(), lock.getWaitingFor(), times.when(lock.getBackBy()));
+    }
+    session.print(
+        page,
+        screen -> {
+          showTotals(page.getTotals(), screen);
+          screen.blank();
+          screen.show(locks, "Nothing is locked.");
+        });
+  }
+
+  static void showTotals(PartySummary summary, Screen screen) {
+    LedgerAccount ledger = summary.getLedger();
+    screen.show(
+        Table.of(summary.getParty().getName(), ">", "")
+            .row("Free on the ledger", Dollars.of(ledger.getFree()))
+            .row("Free in channels", Dollars.of(summary.getFree()), Words.count(summary.getChannels(), "channel"))
+            .row("Being installed", Dollars.of(summary.getInstalling()), Words.count(summary.getInstallingLeases(), "lease"))
+            .row(summary.hasOffer() ? "Lent" : "Collateral in leases", Dollars.of(summary.getLent()), Words.count(summary.getLeases(), "lease"))
+            .row("Being recovered", Dollars.of(summary.getRecovering()), Words.count(summary.getRecoveringLeases(), "lease"))
+            .row("Interest reserves", Dollars.of(summary.getReserved()))
+            .row("Bonds", Dollars.of(ledger.getBonded())));
+    if (ledger.getFree() < summary.getFeeReserve()) {
+      screen.say("Warning: handing off every lease would need " + Dollars.of(summary.getFeeReserve()) + " in the ledger account.");
+    }
+    if (summary.getAtRisk() > 0) {
+      screen.say(Words.count(summary.getAtRisk(), "lease") + " did not renew, and will be moved or handed off.");
+    }
+  }
+
+  @Command(description = "Print every movement of money as CSV, with running balances")
+  void statement(
+      @Option(names = "--after", paramLabel = "EVENT", defaultValue = "0", description = "Start after this event") long after,
+      @Mixin Session session) {
+    var query = StatementQuery.newBuilder().setParty(session.party()).setAfter(after).build();
+    for (Iterator<StatementChunk> chunks = session.calls().withDeadline(null).getStatement(query); chunks.hasNext(); ) {
+      StatementChunk chunk = chunks.next();
+      session.print(chunk, screen -> screen.raw(chunk.getCsv()));
+    }
+  }
+
+  @Command(description = "List what has happened to a party")
+  void events(
+      @Option(names = "--after", paramLabel = "EVENT", description = "Start after this event. Default: the last 50") Optional<Long> after,
+      @Option(names = "--follow", description = "Go on printing new events") boolean follow,
+      @Mixin Session session) {
+    Times times = session.times();
+    long last = session.summary().getLastEvent();
+    var query = EventQuery.newBuilder().setParty(session.party()).setPageSize(EVENTS_A_PAGE).setWaitMs(follow ? FOLLOW_WAIT_MS : 0);
+    query.setAfter(after.orElse(Math.max(0, last - EVENTS_SHOWN)));
+    do {
+      EventPage page = session.calls().listEvents(query.build());
+      if (page.getEventsCount() > 0) {
+        session.print(page, screen -> screen.show(table(page, times)));
+      } else if (!follow) {
+        session.print(page, screen -> screen.say("No events."));
+        return;
+      }
+      query.setAfter(page.getCursor());
+    } while (follow || query.getAfter() < last);
+  }
+
+  private static Table table(EventPage page, Times times) {
+    Table table = Table.of(">event", "time (UTC)", "what", "of", "in", ">change", "");
+    for (PartyEvent event : page.getEventsList()) {
+      boolean moved = event.getChange() != 0;
+      String place = event.hasChannel() ? "channel " + event.getChannel() : moved ? "ledger" : "";
+      table.row(event.getNumber(), times.clock(event.getHeight()), Words.of(event.getKind()), Words.id(event.getSubject()), place, moved ? Dollars.change(event.getChange()) : "", event.getText());
+    }
+    return table;
+  }
+
+  @Command(description = "Pay another party from your ledger account")
+  void transfer(
+      @Parameters(paramLabel = "PARTY", description = "Who is paid") String to,
+      @Parameters(paramLabel = "DOLLARS", description = "How much") Dollars amount,
+      @Mixin Order order) {
+    order.send(
+        Request.newBuilder().setTransfer(TransferFunds.newBuilder().setTo(to).setAmount(amount.cents())),
+        _ -> "Paid " + Dollars.of(amount.cents()) + " to " + to + ".");
+  }
+}

@@ -1,0 +1,91 @@
+package org.keelrow.cli.client;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Failure.Exit;
+import org.keelrow.cli.text.Words;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Sends one command, and says how it ended or how to ask again. */
+public final class Order {
+  @Mixin private Session session;
+
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      order = 82,
+      defaultValue = "",
+      description = "Makes a repeat safe: under one id it happens once. Default: a new id")
+  private String requestId;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "TIME",
+      order = 83,
+      defaultValue = "30s",
+      description = "How long to wait before saying that it is pending. Default: 30s")
+  private Duration patience;
+
+  /** Options that a repeat needs in order to be the same request. */
+  private final List<String> pinned = new ArrayList<>();
+
+  Session session() {
+    return session;
+  }
+
+  /** Records the value that this run chose for an option that was left out. */
+  void pin(String option, Object value) {
+    pinned.addAll(List.of(option, value.toString()));
+  }
+
+  void send(Request.Builder request, Function<Result, String> done) {
+    Result result = execute(request, "");
+    if (!session.json()) {
+      session.screen().say(done.apply(result));
+    }
+  }
+
+  /**
+   * Returns only if it is done.
+   *
+   * @param part tells apart the requests of a command that makes several
+   */
+  Result execute(Request.Builder request, String part) {
+    // With the node down or the token wrong, nothing is sent and so nothing is pending.
+    session.status();
+    if (requestId.isEmpty()) {
+      requestId = UUID.randomUUID().toString();
+      pin("--request-id", requestId);
+    }
+    request.setParty(session.party()).setRequestId(requestId + part);
+    Result result = session.client().execute(request.build(), patience);
+    if (session.json()) {
+      session.screen().json(result);
+    }
+    return switch (result.getOutcome()) {
+      case DONE -> result;
+      case FAILED -> throw Problems.of(result.getCode(), result.getDetail());
+      default ->
+          throw new Failure(
+              Exit.PENDING,
+              "Pending: %s%nIt may still happen. To hear how it ends, run:%n  %s"
+                  .formatted(Words.plain(result.getDetail()), repeat()));
+    };
+  }
+
+  private String repeat() {
+    return Stream.concat(session.screen().arguments().stream(), pinned.stream())
+        .map(Words::quoted)
+        .collect(joining(" ", System.getProperty("keelrow.command", "keelrow") + " ", ""));
+  }
+}

@@ -1,0 +1,136 @@
+package org.keelrow.cli.client;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Request;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Percent;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Words;
+import org.keelrow.protocol.codec.In;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What a party does unprompted. */
+@Command(name = "policy", description = "Show or change what a party does unprompted")
+public final class PolicyCommand implements Runnable {
+  @Option(names = "--trust", paramLabel = "PARTY", split = ",", description = "Approve whatever these ask for, opens and settlements included")
+  private List<String> trust = new ArrayList<>();
+
+  @Option(names = "--distrust", paramLabel = "PARTY", split = ",", description = "Stop trusting these")
+  private List<String> distrust = new ArrayList<>();
+
+  @Option(names = "--trust-anyone", paramLabel = "true|false", arity = "1", description = "Approve everything; for tests")
+  private Optional<Boolean> trustAnyone;
+
+  @Option(names = "--mark-band", paramLabel = "PERCENT", description = "Accept marks this near the published price")
+  private Optional<Percent> markBand;
+
+  @Option(names = "--max-rate", paramLabel = "PERCENT", description = "The most to pay any one hub, a year")
+  private Optional<Percent> maxRate;
+
+  @Option(names = "--reroute", paramLabel = "true|false", arity = "1", description = "Look for another path when a renewal fails")
+  private Optional<Boolean> reroute;
+
+  @Option(names = "--renew", paramLabel = "true|false", arity = "1", description = "As a hub, renew leases")
+  private Optional<Boolean> renew;
+
+  @Option(names = "--budget", paramLabel = "DOLLARS", description = "The most to lend in all")
+  private Optional<Dollars> budget;
+
+  @Option(names = "--neighbour-cap", paramLabel = "DOLLARS", description = "The most to lend across any one neighbour")
+  private Optional<Dollars> neighbourCap;
+
+  @Option(names = "--cap", paramLabel = "PARTY=DOLLARS", description = "That cap, for one neighbour")
+  private Map<String, Dollars> caps = new HashMap<>();
+
+  @Option(names = "--uncap", paramLabel = "PARTY", split = ",", description = "Give these the usual cap again")
+  private List<String> uncap = new ArrayList<>();
+
+  @Option(names = "--unarmed-cap", paramLabel = "N", description = "The most half-installed leases from one neighbour")
+  private Optional<Integer> unarmedCap;
+
+  @Option(names = "--rebalance", paramLabel = "DOLLARS", arity = "2", description = "Keep each channel's free balance between these two; 0 0 is off")
+  private List<Dollars> rebalance = new ArrayList<>();
+
+  @Mixin private Order order;
+
+  @Override
+  public void run() {
+    Session session = order.session();
+    PartyPolicy change = change(session.summary().getPolicy());
+    if (!change.equals(PartyPolicy.getDefaultInstance())) {
+      order.send(Request.newBuilder().setSetPolicy(change), _ -> "Saved.");
+      if (session.json()) {
+        return;
+      }
+    }
+    PartySummary summary = session.summary();
+    session.print(summary.getPolicy(), screen -> screen.show(facts(summary)));
+  }
+
+  private PartyPolicy change(PartyPolicy now) {
+    var change = PartyPolicy.newBuilder();
+    trustAnyone.ifPresent(change::setTrustAnyone);
+    markBand.map(Percent::ppm).ifPresent(change::setMarkBandPpm);
+    maxRate.map(Percent::ppm).ifPresent(change::setMaxRatePpm);
+    reroute.ifPresent(change::setReroute);
+    renew.ifPresent(change::setRenew);
+    budget.map(Dollars::cents).ifPresent(change::setBudget);
+    neighbourCap.map(Dollars::cents).ifPresent(change::setNeighbourCap);
+    unarmedCap.ifPresent(change::setUnarmedCap);
+    if (!trust.isEmpty() || !distrust.isEmpty()) {
+      Set<String> trusted = new LinkedHashSet<>(now.getTrusted().getPartiesList());
+      trusted.addAll(trust);
+      for (String party : distrust) {
+        if (!trusted.remove(party)) {
+          throw Failure.refused(party + " is not among the trusted, so nothing was changed.");
+        }
+      }
+      change.setTrusted(PartyPolicy.Parties.newBuilder().addAllParties(trusted));
+    }
+    if (!caps.isEmpty() || !uncap.isEmpty()) {
+      var all = now.getCaps().toBuilder();
+      caps.forEach((neighbour, cap) -> all.putByNeighbour(neighbour, cap.cents()));
+      uncap.forEach(all::removeByNeighbour);
+      change.setCaps(all);
+    }
+    if (!rebalance.isEmpty()) {
+      change.setRebalanceLow(rebalance.getFirst().cents()).setRebalanceHigh(rebalance.getLast().cents());
+    }
+    return change.build();
+  }
+
+  private static Table facts(PartySummary summary) {
+    PartyPolicy policy = summary.getPolicy();
+    List<String> trusted = policy.getTrusted().getPartiesList();
+    Table facts =
+        Table.facts()
+            .row("Approves unasked", policy.getTrustAnyone() ? "anyone" : trusted.isEmpty() ? "nobody" : String.join(", ", trusted))
+            .row("Accepts marks within", Percent.of(policy.getMarkBandPpm()))
+            .row("Pays a hub at most", Percent.of(policy.getMaxRatePpm()) + " a year")
+            .row("If a renewal fails", policy.getReroute() ? "looks for another path" : "hands off")
+            .row("Rebalances", policy.getRebalanceHigh() == 0 ? "no" : "to between " + Dollars.of(policy.getRebalanceLow()) + " and " + Dollars.of(policy.getRebalanceHigh()));
+    if (summary.hasOffer()) {
+      facts.row("Renews leases", policy.getDraining() ? "no, it is draining" : policy.getRenew() ? "yes" : "no");
+      facts.row("Lends in all", limit(policy.getBudget())).row("Lends a neighbour", limit(policy.getNeighbourCap()));
+      new TreeMap<>(policy.getCaps().getByNeighbourMap()).forEach((neighbour, cap) -> facts.row("Lends " + neighbour, limit(cap)));
+      facts.row("Unarmed leases a neighbour", Words.number(policy.getUnarmedCap()));
+    }
+    return facts;
+  }
+
+  private static String limit(long cents) {
+    return cents >= In.MAX_CENTS ? "no limit" : "up to " + Dollars.of(cents);
+  }
+}

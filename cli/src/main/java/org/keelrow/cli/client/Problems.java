@@ -1,0 +1,30 @@
+package org.keelrow.cli.client;
+
+import io.grpc.StatusRuntimeException;
+import org.keelrow.api.Errors;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Failure.Exit;
+import org.keelrow.cli.text.Words;
+
+/** The API's errors, for the user. */
+public final class Problems {
+  private Problems() {}
+
+  public static Failure of(StatusRuntimeException failure) {
+    return of(Errors.codeOf(failure), Errors.detailOf(failure));
+  }
+
+  public static Failure of(ErrorCode code, String detail) {
+    String why = Words.plain(detail);
+    if (code == ErrorCode.UNREACHABLE) {
+      return new Failure(
+          Exit.UNAVAILABLE,
+          "The node cannot be reached: %s%nSee 'keelrow status', or start it with 'keelrow up'."
+              .formatted(why.replaceAll("([a-z0-9]+\\.)+[\\w$]+Exception: ", "")));
+    }
+    return Errors.isTransient(code)
+        ? new Failure(Exit.UNAVAILABLE, "Try again shortly (%s): %s".formatted(code, why))
+        : Failure.refused("Refused (%s): %s".formatted(code, why));
+  }
+}

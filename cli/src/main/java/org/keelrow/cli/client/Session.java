@@ -1,0 +1,184 @@
+package org.keelrow.cli.client;
+
+import com.google.protobuf.MessageOrBuilder;
+import com.linecorp.armeria.client.ClientFactory;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
+import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.NodeStatus;
+import org.keelrow.api.v1.ObjectQuery;
+import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.cli.network.SiteOption;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Times;
+import org.keelrow.deploy.Home;
+import org.keelrow.net.PrivateFiles;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Which party a command is for, how its node is reached, and how the answer is shown. */
+public final class Session {
+  private static final int NAMES_LISTED = 12;
+
+  @Option(
+      names = "--as",
+      paramLabel = "PARTY",
+      order = 80,
+      defaultValue = "${env:KEELROW_PARTY:-}",
+      description = "The party to act as. Default: $KEELROW_PARTY, or else the only one")
+  private String party;
+
+  @Option(names = "--json", order = 81, description = "Print the API's answer as JSON")
+  private boolean json;
+
+  @Option(
+      names = "--node",
+      paramLabel = "URL",
+      order = 91,
+      defaultValue = "${env:KEELROW_NODE:-}",
+      description = "A node's API, in place of --dir. Default: $KEELROW_NODE")
+  private String url;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      order = 92,
+      description = "A private file with the token. Default: $KEELROW_TOKEN, or the one in --dir")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      order = 93,
+      description = "The PEM certificate to trust for an https node")
+  private @Nullable Path authority;
+
+  @Mixin private SiteOption site;
+  @Mixin private Screen screen;
+
+  private @Nullable KeelrowClient client;
+  private @Nullable NodeStatus status;
+  private boolean anyNode;
+
+  /** For a question that every node answers alike. */
+  Session ofAnyNode() {
+    anyNode = true;
+    return this;
+  }
+
+  String party() {
+    return party;
+  }
+
+  boolean json() {
+    return json;
+  }
+
+  Screen screen() {
+    return screen;
+  }
+
+  /** Prints an answer, as JSON or in words. */
+  void print(MessageOrBuilder answer, Consumer<Screen> inWords) {
+    if (json) {
+      screen.json(answer);
+    } else {
+      inWords.accept(screen);
+    }
+  }
+
+  KeelrowBlockingStub calls() {
+    return client().calls();
+  }
+
+  /** Fails at once if the node cannot be reached, or refuses the token. */
+  NodeStatus status() {
+    if (status == null) {
+      status = calls().getNode(NodeQuery.getDefaultInstance());
+    }
+    return status;
+  }
+
+  Times times() {
+    return new Times(Instant.now(), status().getHeight(), status().getParams().getBlockMs());
+  }
+
+  PartyQuery query() {
+    return PartyQuery.newBuilder().setParty(party).build();
+  }
+
+  ObjectQuery query(String id) {
+    return ObjectQuery.newBuilder().setParty(party).setId(id).build();
+  }
+
+  PartySummary summary() {
+    return calls().getSummary(query());
+  }
+
+  KeelrowClient client() {
+    if (client == null) {
+      client = new KeelrowClient(address(), token(), factory());
+    }
+    return client;
+  }
+
+  URI address() {
+    if (url.isEmpty()) {
+      return home().api();
+    }
+    if (!url.matches("https?://[\\w.:\\[\\]-]+/?")) {
+      throw Failure.usage("--node must look like http://127.0.0.1:7401 or https://HOST:PORT.");
+    }
+    if (url.startsWith("http:") && !url.matches("http://(localhost|127(\\.\\d+){3}|\\[::1])(:.*)?")) {
+      throw Failure.usage("A token is sent off this machine only over https.");
+    }
+    return URI.create(url);
+  }
+
+  String token() {
+    String given = System.getenv().getOrDefault("KEELROW_TOKEN", "");
+    if (tokenFile != null) {
+      return PrivateFiles.read(tokenFile).strip();
+    } else if (!given.isEmpty()) {
+      return given;
+    } else if (!url.isEmpty()) {
+      throw Failure.usage("With --node, give a token by --token-file or KEELROW_TOKEN.");
+    }
+    return home().operatorToken();
+  }
+
+  private ClientFactory factory() {
+    var factory = ClientFactory.builder().workerGroup(1);
+    Path trusted = authority;
+    if (trusted != null) {
+      factory.tlsCustomizer(tls -> tls.trustManager(trusted.toFile()));
+    }
+    return factory.build();
+  }
+
+  private Home home() {
+    List<Home> nodes = site.existing().homes().stream().filter(Home::isNode).toList();
+    List<Home> hosting =
+        nodes.stream().filter(node -> party.isEmpty() || node.parties().contains(party)).toList();
+    if (hosting.size() == 1 || (anyNode && !hosting.isEmpty())) {
+      return hosting.getFirst();
+    }
+    List<String> names = nodes.stream().flatMap(node -> node.parties().stream()).toList();
+    if (names.isEmpty()) {
+      throw Failure.usage("This machine runs no node. Name one with --node.");
+    }
+    throw Failure.usage(
+        (party.isEmpty() ? "Say who you are with --as." : "No node here hosts " + party + ".")
+            + " The parties here are "
+            + String.join(", ", names.subList(0, Math.min(names.size(), NAMES_LISTED)))
+            + (names.size() > NAMES_LISTED ? " and more." : "."));
+  }
+}

@@ -1,0 +1,81 @@
+package org.keelrow.cli.network;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Jvm;
+import org.keelrow.deploy.Readiness;
+import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
+import org.keelrow.deploy.Supervisor;
+import org.keelrow.deploy.TextFiles;
+
+/** A site whose supervisor, {@code keelrow run}, outlives the command that started it. */
+public final class Background {
+  public static final Duration START_PATIENCE = Duration.ofMinutes(2);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** Job control gives it a process group of its own, which Ctrl-C in this terminal misses. */
+  private static final String DETACH = "set -m; nohup \"$@\" >>\"$0\" 2>&1 </dev/null & echo $!";
+
+  private Background() {}
+
+  /** Starts the supervisor unless there is one, and waits until every process serves. */
+  public static void start(Site site) {
+    Path log = site.folder().resolve("run.log");
+    Optional<ProcessHandle> supervisor = RunLock.holder(site).or(() -> detach(log, "run", site.folder().toString()));
+    try (Readiness readiness = new Readiness(site)) {
+      for (Home home : site.homes()) {
+        var config = home.config();
+        await(
+            () -> {
+              if (supervisor.filter(ProcessHandle::isAlive).isEmpty()) {
+                throw Failure.refused("The network did not start:\n" + TextFiles.tail(log));
+              }
+              return RunLock.process(site, home).isPresent() && readiness.isReady(config);
+            },
+            START_PATIENCE,
+            home.name() + " is not ready yet, and goes on trying. See " + home.log() + ".");
+      }
+    }
+  }
+
+  /** Returns whether it was running. */
+  static boolean stop(Site site) {
+    Optional<ProcessHandle> supervisor = RunLock.holder(site);
+    supervisor.ifPresent(ProcessHandle::destroy);
+    await(() -> RunLock.holder(site).isEmpty(), Supervisor.STOP_PATIENCE.multipliedBy(6), "The network has not stopped yet.");
+    return supervisor.isPresent();
+  }
+
+  /** Runs another {@code keelrow} command, which goes on after this one. */
+  public static Optional<ProcessHandle> detach(Path log, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("bash", "-c", DETACH, log.toString()));
+    command.addAll(Jvm.command(Resources.LIGHT, "org.keelrow.cli.Keelrow", arguments));
+    try (var pid = new ProcessBuilder(command).start().inputReader()) {
+      return ProcessHandle.of(Long.parseLong(pid.readLine()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + arguments[0], e);
+    }
+  }
+
+  public static void await(BooleanSupplier done, Duration patience, String otherwise) {
+    long started = System.nanoTime();
+    while (!done.getAsBoolean()) {
+      if (System.nanoTime() - started > patience.toNanos()) {
+        throw new Failure(Failure.Exit.UNAVAILABLE, otherwise);
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+}

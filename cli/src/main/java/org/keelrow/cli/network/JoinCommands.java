@@ -1,0 +1,3 @@
+package org.keelrow.cli.network;
+
+public final class JoinCommands {}

@@ -1,0 +1,111 @@
+package org.keelrow.cli.network;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Words;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Ports;
+import org.keelrow.deploy.Readiness;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.protocol.chain.Params;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Starting, stopping and looking at this machine's processes. */
+public final class LocalCommands {
+  private static final int PARTIES_NAMED = 5;
+
+  /** One line of the status. The pid is 0 while it is down, and only a replica has a height. */
+  record State(String name, String role, String state, boolean ready, long pid, long height, String card, String api, List<String> parties) {}
+
+  @Command(description = "Start a network in the background; if there is none, make a small one with play money")
+  void up(
+      @Option(names = "--fast", description = "Give a new network a fast clock: 200 ms blocks and terms of 20 s") boolean fast,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen) {
+    Site site = folder.any();
+    try (Ports ports = Ports.reserve()) {
+      if (!site.exists()) {
+        LocalNetwork.write(site, fast ? LocalNetwork.FAST : Params.DEFAULT, ports);
+      } else if (fast && !site.genesis().params().equals(LocalNetwork.FAST)) {
+        throw Failure.refused("This network's clock was set when it was made. For a fast one, choose another --dir.");
+      }
+      screen.note("Starting the network in " + site.folder());
+      Background.start(site);
+    }
+    screen.show(table(states(site)));
+  }
+
+  @Command(description = "Stop this machine's processes. Their state is kept")
+  void down(
+      @Option(names = "--delete", description = "Also delete a network that 'up' or 'demo' made") boolean delete,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen) {
+    Site site = folder.existing();
+    if (delete && !LocalNetwork.isIn(site)) {
+      throw Failure.refused(site.folder() + " may hold keys to real money, so it is left as it is. Leave out --delete.");
+    }
+    screen.say(Background.stop(site) ? "Stopped." : "It was not running.");
+    if (delete) {
+      Folders.delete(site.folder());
+      screen.say("Deleted " + site.folder() + ".");
+    }
+  }
+
+  @Command(description = "Show this machine's processes. Exits with 4 unless all serve")
+  int status(
+      @Option(names = "--json", description = "Print JSON") boolean json,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen)
+      throws JsonProcessingException {
+    List<State> states = states(folder.existing());
+    if (json) {
+      screen.raw(new ObjectMapper().writeValueAsString(Map.of("processes", states)) + "\n");
+    } else {
+      screen.show(table(states));
+    }
+    return (states.stream().allMatch(State::ready) ? Failure.Exit.DONE : Failure.Exit.UNAVAILABLE).ordinal();
+  }
+
+  private static List<State> states(Site site) {
+    try (Readiness readiness = new Readiness(site)) {
+      return site.homes().stream().map(home -> state(site, home, readiness)).toList();
+    }
+  }
+
+  private static State state(Site site, Home home, Readiness readiness) {
+    ProcessConfig config = home.config();
+    long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
+    boolean ready = pid != 0 && readiness.isReady(config);
+    Optional<ReplicaState> replica = ready && config.role() == ProcessConfig.Role.LEDGER ? readiness.describe(config) : Optional.empty();
+    String state = replica.map(known -> Words.of(known.role())).orElse(ready ? "ready" : pid == 0 ? "down" : "starting");
+    return new State(
+        home.name(), Words.of(config.role()), state, ready, pid, replica.map(ReplicaState::height).orElse(0L),
+        Cards.of(home.endpoint()), home.isNode() ? home.api().toString() : "", home.parties());
+  }
+
+  private static Table table(List<State> states) {
+    Table table = Table.of("process", "state", ">pid", "API and console", "");
+    for (State state : states) {
+      List<String> parties = state.parties;
+      String detail =
+          state.height > 0
+              ? "block " + Words.number(state.height)
+              : parties.size() > PARTIES_NAMED ? Words.number(parties.size()) + " parties" : String.join(", ", parties);
+      table.row(state.name, state.state, state.pid == 0 ? "" : state.pid, state.api, detail);
+    }
+    return table;
+  }
+}

@@ -1,0 +1,41 @@
+package org.keelrow.cli.network;
+
+import java.nio.file.Path;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Site;
+import picocli.CommandLine.Option;
+
+/** The folder that holds this machine's share of a network. */
+public final class SiteOption {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      order = 90,
+      defaultValue = "${env:KEELROW_DIR:-.keelrow}",
+      description = "This machine's network folder. Default: $KEELROW_DIR, or else .keelrow")
+  private Path folder;
+
+  /** It may not exist yet. */
+  public Site any() {
+    return new Site(folder);
+  }
+
+  public Site existing() {
+    Site site = any();
+    if (!site.exists()) {
+      throw Failure.refused(
+          "There is no network in %s. Start one with 'keelrow up', or name its folder with --dir."
+              .formatted(site.folder()));
+    }
+    return site;
+  }
+
+  public Home home(String process) {
+    return existing().homes().stream()
+        .filter(home -> home.name().equals(process))
+        .findAny()
+        .orElseThrow(
+            () -> Failure.refused(any().folder() + " has no process called " + process + "."));
+  }
+}

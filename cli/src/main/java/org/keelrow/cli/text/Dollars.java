@@ -1,0 +1,62 @@
+package org.keelrow.cli.text;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.Set;
+import org.keelrow.api.sheet.Numbers;
+import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.rules.LotUnit;
+import picocli.CommandLine.TypeConversionException;
+
+/** An amount or a price as it is typed: 1250.50, or $1,250.50. */
+public record Dollars(BigDecimal amount) {
+  public static Dollars parse(String text) {
+    try {
+      return new Dollars(Numbers.parse(text, Set.of(Numbers.Mark.POINT)));
+    } catch (SheetException e) {
+      throw new TypeConversionException("'" + text + "' " + e.getMessage());
+    }
+  }
+
+  public long cents() {
+    return times(1);
+  }
+
+  /** As a price for one day, tonne or container, in cents a lot. */
+  public long perLot(Forward.Unit unit) {
+    return times(unitsPerLot(unit));
+  }
+
+  private long times(int factor) {
+    try {
+      return Numbers.whole(amount, 100L * factor, "cents");
+    } catch (SheetException e) {
+      throw Failure.usage("$" + amount.toPlainString() + " " + e.getMessage() + ".");
+    }
+  }
+
+  public static int unitsPerLot(Forward.Unit unit) {
+    return LotUnit.valueOf(unit.name()).perLot();
+  }
+
+  public static String of(long cents) {
+    return show(BigDecimal.valueOf(cents, 2));
+  }
+
+  /** With a sign, for a gain or a loss. */
+  public static String change(long cents) {
+    return (cents > 0 ? "+" : "") + of(cents);
+  }
+
+  /** A lot's price as a desk quotes it: for one day, tonne or container. */
+  public static String price(long centsPerLot, Forward.Unit unit) {
+    return show(BigDecimal.valueOf(centsPerLot, 2).divide(BigDecimal.valueOf(unitsPerLot(unit))));
+  }
+
+  private static String show(BigDecimal dollars) {
+    int decimals = Math.max(2, dollars.stripTrailingZeros().scale());
+    String digits = String.format(Locale.US, "%,." + decimals + "f", dollars.abs());
+    return (dollars.signum() < 0 ? "-$" : "$") + digits;
+  }
+}

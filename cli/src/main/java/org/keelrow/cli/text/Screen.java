@@ -1,0 +1,70 @@
+package org.keelrow.cli.text;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.util.JsonFormat;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command's standard output. */
+public final class Screen {
+  private static final JsonFormat.Printer JSON =
+      JsonFormat.printer().alwaysPrintFieldsWithNoPresence().omittingInsignificantWhitespace();
+
+  @Spec private CommandSpec command;
+
+  public void say(String line) {
+    out().println(Words.plain(line));
+    out().flush();
+  }
+
+  public void blank() {
+    say("");
+  }
+
+  public void show(Table table) {
+    table.lines().forEach(out()::println);
+    out().flush();
+  }
+
+  public void show(Table table, String ifEmpty) {
+    if (table.isEmpty()) {
+      say(ifEmpty);
+    } else {
+      show(table);
+    }
+  }
+
+  /** One line, as the HTTP API would send it. */
+  public void json(MessageOrBuilder message) {
+    try {
+      raw(JSON.print(message) + "\n");
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Text that is already in a format of its own. */
+  public void raw(String text) {
+    out().print(text);
+    out().flush();
+  }
+
+  /** Goes to standard error, so that it is never taken for a result. */
+  public void note(String line) {
+    PrintWriter err = command.commandLine().getErr();
+    err.println(Words.plain(line));
+    err.flush();
+  }
+
+  /** What the user typed after {@code keelrow}. */
+  public List<String> arguments() {
+    return command.root().commandLine().getParseResult().originalArgs();
+  }
+
+  private PrintWriter out() {
+    return command.commandLine().getOut();
+  }
+}

@@ -1,0 +1,49 @@
+package org.keelrow.cli.text;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.keelrow.api.v1.PartyRef;
+
+/** Small pieces of text. */
+public final class Words {
+  private static final int SHORT_ID = 10;
+  private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
+  private Words() {}
+
+  /** Keeps what another party wrote from moving the cursor or starting a line of its own. */
+  public static String plain(String text) {
+    return CONTROLS.matcher(text).replaceAll("?");
+  }
+
+  public static String number(long number) {
+    return String.format(Locale.US, "%,d", number);
+  }
+
+  /** "1 lot", "2 lots". */
+  public static String count(long number, String noun) {
+    return number(number) + " " + noun + (number == 1 ? "" : "s");
+  }
+
+  /** HANDED_OFF is "handed off". */
+  public static String of(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  /** The start of an id, which commands take in place of the whole. */
+  public static String id(String id) {
+    return id.substring(0, Math.min(id.length(), SHORT_ID));
+  }
+
+  public static String path(List<PartyRef> parties) {
+    return parties.stream().map(PartyRef::getName).collect(joining(" > "));
+  }
+
+  /** As one word of a shell command. */
+  public static String quoted(String word) {
+    return word.matches("[\\w@%+=:,./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+}

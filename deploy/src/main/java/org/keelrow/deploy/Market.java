@@ -1,0 +1,67 @@
+package org.keelrow.deploy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.keelrow.deploy.Blueprint.Party;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.doc.Amounts;
+
+/**
+ * The founders of a new network: hub-0, hub-1, ..., trader-0, ..., and a publisher. Every hub has a
+ * channel to each core hub, and every trader to two hubs, so any two are at most three hubs apart.
+ *
+ * @param balance cents in each ledger account
+ * @param deposit cents on each side of a trader's channel
+ * @param hubDeposit cents on each side of a channel between hubs
+ */
+public record Market(int hubs, int traders, int hubNodes, int traderNodes, long ratePpm, long balance, long deposit, long hubDeposit) {
+  private static final int CORE_HUBS = 16;
+
+  /** The names of its processes. Hubs and traders never share one. */
+  public List<String> nodes() {
+    List<String> nodes = new ArrayList<>();
+    for (int i = 0; i < hubNodes; i++) {
+      nodes.add(hubNode(i));
+    }
+    for (int i = 0; i < traderNodes; i++) {
+      nodes.add(traderNode(i));
+    }
+    return nodes;
+  }
+
+  public List<Party> parties() {
+    List<Party> parties = new ArrayList<>();
+    for (int hub = 0; hub < hubs; hub++) {
+      parties.add(new Party("hub-" + hub, hubNode(hub), balance, new Profile.Offer(ratePpm, 1, hubDeposit)));
+    }
+    for (int trader = 0; trader < traders; trader++) {
+      parties.add(new Party("trader-" + trader, traderNode(trader), balance, null));
+    }
+    parties.add(new Party("publisher", traderNode(0), balance, null));
+    return parties;
+  }
+
+  public List<Genesis.Channel> channels() {
+    List<Genesis.Channel> channels = new ArrayList<>();
+    for (int hub = 0; hub < hubs; hub++) {
+      for (int core = 0; core < Math.min(hub, CORE_HUBS); core++) {
+        channels.add(new Genesis.Channel(core, hub, new Amounts(hubDeposit, hubDeposit)));
+      }
+    }
+    for (int trader = 0; trader < traders; trader++) {
+      for (int hub = trader; hub < trader + Math.min(2, hubs); hub++) {
+        channels.add(new Genesis.Channel(hubs + trader, hub % hubs, new Amounts(deposit, deposit)));
+      }
+    }
+    return channels;
+  }
+
+  private String hubNode(int hub) {
+    return "hubs-" + hub % hubNodes;
+  }
+
+  private String traderNode(int trader) {
+    return "traders-" + trader % traderNodes;
+  }
+}
