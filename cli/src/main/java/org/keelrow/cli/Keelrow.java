@@ -40,6 +40,7 @@ import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.DeployException;
+import org.keelrow.drill.DrillCommand;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Endpoint;
@@ -78,9 +79,15 @@ public final class Keelrow {
           TokenCommands.class,
           PlanCommand.class,
           RunCommands.class,
-          JoinCommands.class);
+          JoinCommands.class,
+          DrillCommand.class);
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, order = 99, description = "Show this help")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      order = 99,
+      description = "Show this help")
   boolean help;
 
   public static void main(String[] args) {
@@ -124,13 +131,19 @@ public final class Keelrow {
   }
 
   private static void keepOrder(CommandLine command) {
-    command.getCommandSpec().usageMessage().sortOptions(false).abbreviateSynopsis(true).requiredOptionMarker('*');
+    command
+        .getCommandSpec()
+        .usageMessage()
+        .sortOptions(false)
+        .abbreviateSynopsis(true)
+        .requiredOptionMarker('*');
     command.getSubcommands().values().forEach(Keelrow::keepOrder);
   }
 
   private static int explainUsage(ParameterException wrong) {
     CommandLine command = wrong.getCommandLine();
-    if (!command.getSubcommands().isEmpty() && "Missing required subcommand".equals(wrong.getMessage())) {
+    if (!command.getSubcommands().isEmpty()
+        && "Missing required subcommand".equals(wrong.getMessage())) {
       command.usage(command.getErr());
     } else {
       command.getErr().println(wrong.getMessage());
@@ -176,7 +189,8 @@ public final class Keelrow {
     return text -> {
       E constant = byWord.get(text.toLowerCase(Locale.ROOT));
       if (constant == null) {
-        throw new TypeConversionException("'" + text + "' is not one of " + String.join(", ", byWord.keySet()));
+        throw new TypeConversionException(
+            "'" + text + "' is not one of " + String.join(", ", byWord.keySet()));
       }
       return constant;
     };

@@ -15,7 +15,15 @@ import org.keelrow.protocol.doc.Amounts;
  * @param deposit cents on each side of a trader's channel
  * @param hubDeposit cents on each side of a channel between hubs
  */
-public record Market(int hubs, int traders, int hubNodes, int traderNodes, long ratePpm, long balance, long deposit, long hubDeposit) {
+public record Market(
+    int hubs,
+    int traders,
+    int hubNodes,
+    int traderNodes,
+    long ratePpm,
+    long balance,
+    long deposit,
+    long hubDeposit) {
   private static final int CORE_HUBS = 16;
 
   /** The names of its processes. Hubs and traders never share one. */
@@ -33,7 +41,9 @@ public record Market(int hubs, int traders, int hubNodes, int traderNodes, long 
   public List<Party> parties() {
     List<Party> parties = new ArrayList<>();
     for (int hub = 0; hub < hubs; hub++) {
-      parties.add(new Party("hub-" + hub, hubNode(hub), balance, new Profile.Offer(ratePpm, 1, hubDeposit)));
+      parties.add(
+          new Party(
+              "hub-" + hub, hubNode(hub), balance, new Profile.Offer(ratePpm, 1, hubDeposit)));
     }
     for (int trader = 0; trader < traders; trader++) {
       parties.add(new Party("trader-" + trader, traderNode(trader), balance, null));

@@ -24,28 +24,48 @@ public final class ChannelCommands {
   void list(@Mixin Pages pages, @Mixin Session session) {
     var query = ChannelQuery.newBuilder().setParty(session.party()).build();
     ChannelPage page = pages.fetch(query, session.calls()::listChannels);
-    Table table = Table.of(">channel", "with", ">yours, free", ">theirs, free", ">holds", ">proxies", "stage");
+    Table table =
+        Table.of(
+            ">channel", "with", ">yours, free", ">theirs, free", ">holds", ">proxies", "stage");
     for (Channel channel : page.getChannelsList()) {
-      table.row(channel.getId(), channel.getPeer().getName(), Dollars.of(channel.getFree()), Dollars.of(channel.getPeerFree()),
-          Dollars.of(channel.getHolds()), Words.number(channel.getProxies()), Words.of(channel.getStage()));
+      table.row(
+          channel.getId(),
+          channel.getPeer().getName(),
+          Dollars.of(channel.getFree()),
+          Dollars.of(channel.getPeerFree()),
+          Dollars.of(channel.getHolds()),
+          Words.number(channel.getProxies()),
+          Words.of(channel.getStage()));
     }
     session.print(page, screen -> screen.show(table, "No channels."));
   }
 
   @Command(description = "Show a channel")
-  void show(@Parameters(paramLabel = "CHANNEL", description = Lookup.CHANNEL) String name, @Mixin Session session) {
+  void show(
+      @Parameters(paramLabel = "CHANNEL", description = Lookup.CHANNEL) String name,
+      @Mixin Session session) {
     Channel channel = Lookup.channel(session, name);
-    Table facts = Table.facts().row("Channel", channel.getId() + ", with " + channel.getPeer().getName());
+    Table facts =
+        Table.facts().row("Channel", channel.getId() + ", with " + channel.getPeer().getName());
     facts.row("Stage", Words.of(channel.getStage())).any("Reason", channel.getReason());
-    facts.row("Version", channel.getVersion() + (channel.getPendingVersions() > 0 ? ", and a later one is pending" : ""));
-    facts.row("Proxies", Words.number(channel.getProxies())).row("The ledger holds", Dollars.of(channel.getHolds()));
+    facts.row(
+        "Version",
+        channel.getVersion()
+            + (channel.getPendingVersions() > 0 ? ", and a later one is pending" : ""));
+    facts
+        .row("Proxies", Words.number(channel.getProxies()))
+        .row("The ledger holds", Dollars.of(channel.getHolds()));
     if (channel.hasDispute()) {
       facts.row("Dispute", LeaseText.dispute(channel.getDispute(), session.times()));
     }
     Table sides = Table.of("", ">you", ">" + channel.getPeer().getName());
     addSplit(sides, channel, "Deposited", channel.getDeposited());
     addSplit(sides, channel, "Withdrawn", channel.getWithdrawn());
-    addSplit(sides, channel, "Transferred", Split.newBuilder().setFirst(channel.getNet()).setSecond(-channel.getNet()).build());
+    addSplit(
+        sides,
+        channel,
+        "Transferred",
+        Split.newBuilder().setFirst(channel.getNet()).setSecond(-channel.getNet()).build());
     addSplit(sides, channel, "Locked or handed off", channel.getLocked());
     sides.row("Free", Dollars.of(channel.getFree()), Dollars.of(channel.getPeerFree()));
     session.print(
@@ -63,8 +83,11 @@ public final class ChannelCommands {
       @Parameters(paramLabel = "DOLLARS", description = "Your deposit") Dollars deposit,
       @Mixin Order order) {
     order.send(
-        Request.newBuilder().setOpenChannel(OpenChannel.newBuilder().setPeer(peer).setDeposit(deposit.cents())),
-        result -> "Opened channel %d with %s. It carries contracts once they deposit too.".formatted(result.getNumber(), peer));
+        Request.newBuilder()
+            .setOpenChannel(OpenChannel.newBuilder().setPeer(peer).setDeposit(deposit.cents())),
+        result ->
+            "Opened channel %d with %s. It carries contracts once they deposit too."
+                .formatted(result.getNumber(), peer));
   }
 
   @Command(description = "Move money from your ledger account into a channel")
@@ -72,7 +95,9 @@ public final class ChannelCommands {
       @Parameters(paramLabel = "CHANNEL", description = Lookup.CHANNEL) String name,
       @Parameters(paramLabel = "DOLLARS", description = "How much") Dollars amount,
       @Mixin Order order) {
-    order.send(Request.newBuilder().setDeposit(amount(order, name, amount)), _ -> "Deposited " + Dollars.of(amount.cents()) + ".");
+    order.send(
+        Request.newBuilder().setDeposit(amount(order, name, amount)),
+        _ -> "Deposited " + Dollars.of(amount.cents()) + ".");
   }
 
   @Command(description = "Move free money from a channel to your ledger account")
@@ -80,28 +105,44 @@ public final class ChannelCommands {
       @Parameters(paramLabel = "CHANNEL", description = Lookup.CHANNEL) String name,
       @Parameters(paramLabel = "DOLLARS", description = "How much") Dollars amount,
       @Mixin Order order) {
-    order.send(Request.newBuilder().setWithdraw(amount(order, name, amount)), _ -> "Withdrew " + Dollars.of(amount.cents()) + ".");
+    order.send(
+        Request.newBuilder().setWithdraw(amount(order, name, amount)),
+        _ -> "Withdrew " + Dollars.of(amount.cents()) + ".");
   }
 
   @Command(description = "Close a channel, and hand off every contract that it carries")
   void close(
       @Parameters(paramLabel = "CHANNEL", description = Lookup.CHANNEL) String name,
-      @Option(names = "--reason", paramLabel = "TEXT", defaultValue = "closed by its owner", description = "Kept with the channel") String reason,
+      @Option(
+              names = "--reason",
+              paramLabel = "TEXT",
+              defaultValue = "closed by its owner",
+              description = "Kept with the channel")
+          String reason,
       @Mixin Order order) {
     Session session = order.session();
     int channel = Lookup.channel(session, name).getId();
     String window = session.times().blocks(session.status().getParams().getWindowBlocks());
     order.send(
-        Request.newBuilder().setCloseChannel(CloseChannel.newBuilder().setChannel(channel).setReason(reason)),
-        _ -> "Channel %d is closing. It pays both ledger accounts in %s.".formatted(channel, window));
+        Request.newBuilder()
+            .setCloseChannel(CloseChannel.newBuilder().setChannel(channel).setReason(reason)),
+        _ ->
+            "Channel %d is closing. It pays both ledger accounts in %s."
+                .formatted(channel, window));
   }
 
   private static ChannelAmount amount(Order order, String name, Dollars amount) {
-    return ChannelAmount.newBuilder().setChannel(Lookup.channel(order.session(), name).getId()).setAmount(amount.cents()).build();
+    return ChannelAmount.newBuilder()
+        .setChannel(Lookup.channel(order.session(), name).getId())
+        .setAmount(amount.cents())
+        .build();
   }
 
   private static void addSplit(Table table, Channel channel, String name, Split split) {
     boolean first = channel.getEnd() == End.FIRST;
-    table.row(name, Dollars.of(first ? split.getFirst() : split.getSecond()), Dollars.of(first ? split.getSecond() : split.getFirst()));
+    table.row(
+        name,
+        Dollars.of(first ? split.getFirst() : split.getSecond()),
+        Dollars.of(first ? split.getSecond() : split.getFirst()));
   }
 }

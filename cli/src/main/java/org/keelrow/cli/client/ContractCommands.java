@@ -33,34 +33,75 @@ public final class ContractCommands {
   @Command(description = "Open a freight forward. You pay the hubs' interest")
   void open(
       @Mixin ForwardOptions forward,
-      @Option(names = "--ref", paramLabel = "TEXT", defaultValue = "", description = "A label that both ends see, such as a trade id") String reference,
+      @Option(
+              names = "--ref",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "A label that both ends see, such as a trade id")
+          String reference,
       @Mixin RouteOptions route,
       @Mixin Order order) {
     Terms terms = forward.terms(order.session().times());
     if (!forward.hasCutOff()) {
       order.pin("--cut-off", terms.getForward().getCutOff());
     }
-    var open = OpenContract.newBuilder().setPeer(forward.peer()).setTerms(terms).setReference(reference).setRoute(route.choice());
-    order.send(Request.newBuilder().setOpen(open), result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
+    var open =
+        OpenContract.newBuilder()
+            .setPeer(forward.peer())
+            .setTerms(terms)
+            .setReference(reference)
+            .setRoute(route.choice());
+    order.send(
+        Request.newBuilder().setOpen(open),
+        result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
   }
 
   @Command(description = "List contracts")
   void list(
-      @Option(names = "--with", paramLabel = "PARTY", defaultValue = "", description = "Only with this party") String peer,
-      @Option(names = "--index", paramLabel = "NAME", defaultValue = "", description = "Only on this index") String index,
-      @Option(names = "--month", paramLabel = "YYYY-MM", defaultValue = "", description = "Only for this month") String month,
-      @Option(names = "--phase", paramLabel = "PHASE", description = "invited, opening, live, settled, disputed, frozen, ended or failed") Optional<Contract.Phase> phase,
-      @Option(names = "--waiting", description = "Only those that wait for your approval") boolean waiting,
+      @Option(
+              names = "--with",
+              paramLabel = "PARTY",
+              defaultValue = "",
+              description = "Only with this party")
+          String peer,
+      @Option(
+              names = "--index",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description = "Only on this index")
+          String index,
+      @Option(
+              names = "--month",
+              paramLabel = "YYYY-MM",
+              defaultValue = "",
+              description = "Only for this month")
+          String month,
+      @Option(
+              names = "--phase",
+              paramLabel = "PHASE",
+              description = "invited, opening, live, settled, disputed, frozen, ended or failed")
+          Optional<Contract.Phase> phase,
+      @Option(names = "--waiting", description = "Only those that wait for your approval")
+          boolean waiting,
       @Mixin Pages pages,
       @Mixin Session session) {
-    var query = ContractQuery.newBuilder().setParty(session.party()).setPeer(peer).setIndex(index).setMonth(month).setNeedsDecision(waiting);
+    var query =
+        ContractQuery.newBuilder()
+            .setParty(session.party())
+            .setPeer(peer)
+            .setIndex(index)
+            .setMonth(month)
+            .setNeedsDecision(waiting);
     phase.ifPresent(query::addPhases);
     ContractPage page = pages.fetch(query.build(), session.calls()::listContracts);
-    session.print(page, screen -> screen.show(ContractText.list(page.getContractsList()), "No contracts."));
+    session.print(
+        page, screen -> screen.show(ContractText.list(page.getContractsList()), "No contracts."));
   }
 
   @Command(description = "Show a contract, and the lease that backs it")
-  void show(@Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name, @Mixin Session session) {
+  void show(
+      @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
+      @Mixin Session session) {
     Contract contract = Lookup.contract(session, name);
     session.print(
         contract,
@@ -76,7 +117,8 @@ public final class ContractCommands {
   @Command(description = "Mark a forward to market. It moves no cash")
   void mark(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
-      @Parameters(paramLabel = "PRICE", description = "Dollars a day, tonne or container") Dollars price,
+      @Parameters(paramLabel = "PRICE", description = "Dollars a day, tonne or container")
+          Dollars price,
       @Mixin Order order) {
     Contract contract = forward(order, name);
     update(order, contract, Operation.newBuilder().setMark(price.perLot(unit(contract))));
@@ -85,8 +127,18 @@ public final class ContractCommands {
   @Command(description = "Settle some of a forward's lots now, and free their collateral")
   void unwind(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
-      @Option(names = "--lots", paramLabel = "N", required = true, description = "How many; at least one must remain") long lots,
-      @Option(names = "--price", paramLabel = "DOLLARS", required = true, description = "For one day, tonne or container") Dollars price,
+      @Option(
+              names = "--lots",
+              paramLabel = "N",
+              required = true,
+              description = "How many; at least one must remain")
+          long lots,
+      @Option(
+              names = "--price",
+              paramLabel = "DOLLARS",
+              required = true,
+              description = "For one day, tonne or container")
+          Dollars price,
       @Mixin Order order) {
     Contract contract = forward(order, name);
     var unwind = Operation.Unwind.newBuilder().setLots(lots).setPrice(price.perLot(unit(contract)));
@@ -96,21 +148,37 @@ public final class ContractCommands {
   @Command(name = "top-up", description = "Change the collateral behind a forward")
   void topUp(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
-      @Option(names = "--to", paramLabel = "DOLLARS", required = true, description = "Your collateral afterwards") Dollars own,
-      @Option(names = "--theirs-to", paramLabel = "DOLLARS", description = "Theirs afterwards. Default: as it is") Optional<Dollars> theirs,
+      @Option(
+              names = "--to",
+              paramLabel = "DOLLARS",
+              required = true,
+              description = "Your collateral afterwards")
+          Dollars own,
+      @Option(
+              names = "--theirs-to",
+              paramLabel = "DOLLARS",
+              description = "Theirs afterwards. Default: as it is")
+          Optional<Dollars> theirs,
       @Mixin Order order) {
     Contract contract = forward(order, name);
     ForwardPosition now = contract.getState().getForward();
     boolean buying = ContractText.isBuyer(contract);
-    long others = theirs.map(Dollars::cents).orElse(buying ? now.getSellerCollateral() : now.getBuyerCollateral());
-    var collateral = Operation.Collateral.newBuilder().setBuyer(buying ? own.cents() : others).setSeller(buying ? others : own.cents());
+    long others =
+        theirs
+            .map(Dollars::cents)
+            .orElse(buying ? now.getSellerCollateral() : now.getBuyerCollateral());
+    var collateral =
+        Operation.Collateral.newBuilder()
+            .setBuyer(buying ? own.cents() : others)
+            .setSeller(buying ? others : own.cents());
     update(order, contract, Operation.newBuilder().setCollateral(collateral));
   }
 
   @Command(description = "Approve what the other end has asked for")
   void approve(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
-      @Option(names = "--ask", paramLabel = "ID", description = "Which, if several wait") Optional<Long> ask,
+      @Option(names = "--ask", paramLabel = "ID", description = "Which, if several wait")
+          Optional<Long> ask,
       @Mixin Order order) {
     decide(order, name, ask, true);
   }
@@ -118,7 +186,8 @@ public final class ContractCommands {
   @Command(description = "Reject what the other end has asked for")
   void reject(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
-      @Option(names = "--ask", paramLabel = "ID", description = "Which, if several wait") Optional<Long> ask,
+      @Option(names = "--ask", paramLabel = "ID", description = "Which, if several wait")
+          Optional<Long> ask,
       @Mixin Order order) {
     decide(order, name, ask, false);
   }
@@ -126,38 +195,62 @@ public final class ContractCommands {
   @Command(description = "Settle early, by agreement")
   void settle(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
-      @Option(names = "--price", paramLabel = "DOLLARS", description = "For one day, tonne or container. Default: the last mark") Optional<Dollars> price,
+      @Option(
+              names = "--price",
+              paramLabel = "DOLLARS",
+              description = "For one day, tonne or container. Default: the last mark")
+          Optional<Dollars> price,
       @Mixin Order order) {
-    Contract contract = price.isPresent() ? forward(order, name) : Lookup.contract(order.session(), name);
+    Contract contract =
+        price.isPresent() ? forward(order, name) : Lookup.contract(order.session(), name);
     var settle = SettleContract.newBuilder().setContract(contract.getId());
     price.ifPresent(given -> settle.setGain(gainAt(contract, given.perLot(unit(contract)))));
     order.send(
         Request.newBuilder().setSettle(settle),
-        _ -> "Settled. Your gain is " + Dollars.change(Lookup.contract(order.session(), contract.getId()).getValue()) + ".");
+        _ ->
+            "Settled. Your gain is "
+                + Dollars.change(Lookup.contract(order.session(), contract.getId()).getValue())
+                + ".");
   }
 
-  @Command(name = "settle-alone", description = "Freeze a contract whose other end is silent; it pays at maturity, by the index")
-  void settleAlone(@Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name, @Mixin Order order) {
+  @Command(
+      name = "settle-alone",
+      description =
+          "Freeze a contract whose other end is silent; it pays at maturity, by the index")
+  void settleAlone(
+      @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
+      @Mixin Order order) {
     Contract contract = Lookup.contract(order.session(), name);
     order.send(
         Request.newBuilder().setFreeze(FreezeContract.newBuilder().setContract(contract.getId())),
-        _ -> "The claim is on the ledger. Your node collects at maturity, " + order.session().times().when(contract.getMaturity()) + ".");
+        _ ->
+            "The claim is on the ledger. Your node collects at maturity, "
+                + order.session().times().when(contract.getMaturity())
+                + ".");
   }
 
   @Command(description = "Move a contract, also a handed-off one, to other hubs")
-  void reroute(@Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name, @Mixin RouteOptions route, @Mixin Order order) {
+  void reroute(
+      @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
+      @Mixin RouteOptions route,
+      @Mixin Order order) {
     Session session = order.session();
     String id = Lookup.contract(session, name).getId();
     order.send(
-        Request.newBuilder().setReroute(RerouteContract.newBuilder().setContract(id).setRoute(route.choice())),
+        Request.newBuilder()
+            .setReroute(RerouteContract.newBuilder().setContract(id).setRoute(route.choice())),
         _ -> {
           String lease = Lookup.contract(session, id).getState().getLease();
           return "It now runs " + Words.path(Lookup.lease(session, lease).getPathList()) + ".";
         });
   }
 
-  @Command(name = "hand-off", description = "Put a contract's collateral on the ledger, and repay its hubs")
-  void handOff(@Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name, @Mixin Order order) {
+  @Command(
+      name = "hand-off",
+      description = "Put a contract's collateral on the ledger, and repay its hubs")
+  void handOff(
+      @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
+      @Mixin Order order) {
     LeaseCommands.handOff(order, Lookup.contract(order.session(), name).getId());
   }
 
@@ -165,13 +258,18 @@ public final class ContractCommands {
     var update = UpdateContract.newBuilder().setContract(contract.getId()).setOperation(operation);
     order.send(
         Request.newBuilder().setUpdate(update),
-        result -> "Both ends signed version %d: %s.".formatted(result.getNumber(), ContractText.operation(contract, update.getOperation())));
+        result ->
+            "Both ends signed version %d: %s."
+                .formatted(
+                    result.getNumber(), ContractText.operation(contract, update.getOperation())));
   }
 
   private static void decide(Order order, String name, Optional<Long> id, boolean approve) {
     Contract contract = Lookup.contract(order.session(), name);
     List<ContractAsk> asks =
-        contract.getAsksList().stream().filter(ask -> id.isPresent() ? ask.getId() == id.get() : ask.getNeedsDecision()).toList();
+        contract.getAsksList().stream()
+            .filter(ask -> id.isPresent() ? ask.getId() == id.get() : ask.getNeedsDecision())
+            .toList();
     if (asks.size() != 1) {
       throw Failure.refused(
           asks.isEmpty()
@@ -179,8 +277,14 @@ public final class ContractCommands {
               : "Several asks wait. Choose one with --ask; 'keelrow contract show' lists them.");
     }
     ContractAsk ask = asks.getFirst();
-    var decide = DecideAsk.newBuilder().setContract(contract.getId()).setAsk(ask.getId()).setApprove(approve);
-    order.send(Request.newBuilder().setDecide(decide), _ -> (approve ? "Approved: " : "Rejected: ") + ContractText.ask(contract, ask) + ".");
+    var decide =
+        DecideAsk.newBuilder()
+            .setContract(contract.getId())
+            .setAsk(ask.getId())
+            .setApprove(approve);
+    order.send(
+        Request.newBuilder().setDecide(decide),
+        _ -> (approve ? "Approved: " : "Rejected: ") + ContractText.ask(contract, ask) + ".");
   }
 
   private static Contract forward(Order order, String name) {
@@ -200,7 +304,12 @@ public final class ContractCommands {
     Forward terms = contract.getTerms().getForward();
     ForwardPosition now = contract.getState().getForward();
     long buyers =
-        new ForwardState(now.getLots(), now.getBuyerCollateral(), now.getSellerCollateral(), now.getRealised(), now.getMark())
+        new ForwardState(
+                now.getLots(),
+                now.getBuyerCollateral(),
+                now.getSellerCollateral(),
+                now.getRealised(),
+                now.getMark())
             .buyerGainAt(terms.getPrice(), price);
     return terms.getBuyer() == End.FIRST ? buyers : -buyers;
   }

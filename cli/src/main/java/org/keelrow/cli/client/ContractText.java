@@ -21,37 +21,78 @@ final class ContractText {
   }
 
   static Table list(List<Contract> contracts) {
-    Table table = Table.of("id", "reference", "with", "side", ">lots", "index", "month", ">price", ">mark", ">gain", "phase");
+    Table table =
+        Table.of(
+            "id",
+            "reference",
+            "with",
+            "side",
+            ">lots",
+            "index",
+            "month",
+            ">price",
+            ">mark",
+            ">gain",
+            "phase");
     for (Contract contract : contracts) {
       String id = Words.id(contract.getId());
       String gain = Dollars.change(contract.getValue());
       boolean waits = contract.getAsksList().stream().anyMatch(ContractAsk::getNeedsDecision);
       String phase = Words.of(contract.getPhase()) + (waits ? ", waits for you" : "");
       if (!contract.getTerms().hasForward()) {
-        table.row(id, contract.getReference(), peer(contract), "", "", rules(contract), "", "", "", gain, phase);
+        table.row(
+            id,
+            contract.getReference(),
+            peer(contract),
+            "",
+            "",
+            rules(contract),
+            "",
+            "",
+            "",
+            gain,
+            phase);
         continue;
       }
       Forward terms = contract.getTerms().getForward();
       ForwardPosition now = contract.getState().getForward();
       table.row(
-          id, contract.getReference(), peer(contract), isBuyer(contract) ? "buy" : "sell", Words.number(now.getLots()),
-          terms.getIndex(), terms.getMonth(), Dollars.price(terms.getPrice(), terms.getUnit()),
-          Dollars.price(now.getMark(), terms.getUnit()), gain, phase);
+          id,
+          contract.getReference(),
+          peer(contract),
+          isBuyer(contract) ? "buy" : "sell",
+          Words.number(now.getLots()),
+          terms.getIndex(),
+          terms.getMonth(),
+          Dollars.price(terms.getPrice(), terms.getUnit()),
+          Dollars.price(now.getMark(), terms.getUnit()),
+          gain,
+          phase);
     }
     return table;
   }
 
   static Table facts(Contract contract, Times times) {
-    Table facts = Table.facts().row("Contract", contract.getId()).any("Reference", contract.getReference());
-    facts.row("With", peer(contract) + (contract.getEnd() == End.FIRST ? "; you pay" : ", who pays") + " the hubs' interest");
+    Table facts =
+        Table.facts().row("Contract", contract.getId()).any("Reference", contract.getReference());
+    facts.row(
+        "With",
+        peer(contract)
+            + (contract.getEnd() == End.FIRST ? "; you pay" : ", who pays")
+            + " the hubs' interest");
     facts.row("Phase", Words.of(contract.getPhase())).any("Reason", contract.getReason());
-    facts.row("Version", contract.getState().getVersion() + (contract.getPending() ? ", and a later one is pending" : ""));
+    facts.row(
+        "Version",
+        contract.getState().getVersion()
+            + (contract.getPending() ? ", and a later one is pending" : ""));
     if (contract.getTerms().hasForward()) {
       addForward(facts, contract);
     } else {
       facts.row("Rules", rules(contract));
     }
-    facts.row(contract.getState().getSettled() ? "Your gain" : "Gain if settled now", Dollars.change(contract.getValue()));
+    facts.row(
+        contract.getState().getSettled() ? "Your gain" : "Gain if settled now",
+        Dollars.change(contract.getValue()));
     facts.row("Maturity", times.when(contract.getMaturity()));
     if (contract.getPhase() == Contract.Phase.ENDED) {
       facts.row("Paid to you", Dollars.of(contract.getPayout()));
@@ -63,7 +104,8 @@ final class ContractText {
       String stage = ask.getNeedsDecision() ? "waits for you" : Words.of(ask.getStage());
       facts.row(
           ask.getBy() == contract.getEnd() ? "You asked" : "They ask",
-          "%s; %s, expires %s (--ask=%d)".formatted(ask(contract, ask), stage, times.relative(ask.getExpiry()), ask.getId()));
+          "%s; %s, expires %s (--ask=%d)"
+              .formatted(ask(contract, ask), stage, times.relative(ask.getExpiry()), ask.getId()));
     }
     return facts;
   }
@@ -74,9 +116,21 @@ final class ContractText {
     boolean buyer = isBuyer(contract);
     facts.row("Terms", trade(contract));
     facts.row("Publisher", terms.getPublisher());
-    facts.row("Position", Words.count(now.getLots(), "lot") + ", marked at " + Dollars.price(now.getMark(), terms.getUnit()));
-    facts.row("Buyer's collateral", Dollars.of(now.getBuyerCollateral()) + ", " + runsOut(contract.getBuyerRunsOutAt(), terms.getUnit()));
-    facts.row("Seller's collateral", Dollars.of(now.getSellerCollateral()) + ", " + runsOut(contract.getSellerRunsOutAt(), terms.getUnit()));
+    facts.row(
+        "Position",
+        Words.count(now.getLots(), "lot")
+            + ", marked at "
+            + Dollars.price(now.getMark(), terms.getUnit()));
+    facts.row(
+        "Buyer's collateral",
+        Dollars.of(now.getBuyerCollateral())
+            + ", "
+            + runsOut(contract.getBuyerRunsOutAt(), terms.getUnit()));
+    facts.row(
+        "Seller's collateral",
+        Dollars.of(now.getSellerCollateral())
+            + ", "
+            + runsOut(contract.getSellerRunsOutAt(), terms.getUnit()));
     if (now.getRealised() != 0) {
       facts.row("Gain on unwinds", Dollars.change(buyer ? now.getRealised() : -now.getRealised()));
     }
@@ -88,7 +142,8 @@ final class ContractText {
 
   static String ask(Contract contract, ContractAsk ask) {
     if (ask.getKind() == ContractAsk.Kind.SETTLE) {
-      return "settle, with your gain at " + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain());
+      return "settle, with your gain at "
+          + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain());
     } else if (contract.getState().getVersion() == 0) {
       return "open; " + trade(contract);
     }
@@ -99,8 +154,16 @@ final class ContractText {
     Forward.Unit unit = contract.getTerms().getForward().getUnit();
     return switch (operation.getKindCase()) {
       case MARK -> "mark at " + Dollars.price(operation.getMark(), unit);
-      case UNWIND -> "unwind %s at %s".formatted(Words.count(operation.getUnwind().getLots(), "lot"), Dollars.price(operation.getUnwind().getPrice(), unit));
-      case COLLATERAL -> "collateral of %s from the buyer and %s from the seller".formatted(Dollars.of(operation.getCollateral().getBuyer()), Dollars.of(operation.getCollateral().getSeller()));
+      case UNWIND ->
+          "unwind %s at %s"
+              .formatted(
+                  Words.count(operation.getUnwind().getLots(), "lot"),
+                  Dollars.price(operation.getUnwind().getPrice(), unit));
+      case COLLATERAL ->
+          "collateral of %s from the buyer and %s from the seller"
+              .formatted(
+                  Dollars.of(operation.getCollateral().getBuyer()),
+                  Dollars.of(operation.getCollateral().getSeller()));
       case PAY -> "pay " + Dollars.of(operation.getPay());
       case RAW -> "an operation of " + rules(contract);
       case KIND_NOT_SET -> "move to another path";
@@ -113,12 +176,19 @@ final class ContractText {
     }
     Forward terms = contract.getTerms().getForward();
     return "you %s %s of %s for %s at %s a %s"
-        .formatted(isBuyer(contract) ? "buy" : "sell", Words.count(terms.getLots(), "lot"), terms.getIndex(), terms.getMonth(),
-            Dollars.price(terms.getPrice(), terms.getUnit()), Words.of(terms.getUnit()));
+        .formatted(
+            isBuyer(contract) ? "buy" : "sell",
+            Words.count(terms.getLots(), "lot"),
+            terms.getIndex(),
+            terms.getMonth(),
+            Dollars.price(terms.getPrice(), terms.getUnit()),
+            Words.of(terms.getUnit()));
   }
 
   private static String rules(Contract contract) {
-    return contract.getTerms().hasBalance() ? "running balance" : contract.getTerms().getRaw().getRules();
+    return contract.getTerms().hasBalance()
+        ? "running balance"
+        : contract.getTerms().getRaw().getRules();
   }
 
   private static String peer(Contract contract) {

@@ -20,21 +20,51 @@ public final class DeskCommands {
   void quote(@Mixin ForwardOptions forward, @Mixin RouteOptions route, @Mixin Session session) {
     Times times = session.times();
     Terms terms = forward.terms(times);
-    var query = QuoteQuery.newBuilder().setParty(session.party()).setPeer(forward.peer()).setTerms(terms).setRoute(route.choice());
+    var query =
+        QuoteQuery.newBuilder()
+            .setParty(session.party())
+            .setPeer(forward.peer())
+            .setTerms(terms)
+            .setRoute(route.choice());
     Quote quote = session.calls().getQuote(query.build());
     Table hubs = Table.of("hub", ">rate", ">each term", ">whole life");
     for (Quote.Hub hub : quote.getPathList()) {
-      hubs.row(hub.getHub().getName(), Percent.of(hub.getRatePpm()), Dollars.of(hub.getInterestPerTerm()), Dollars.of(hub.getInterestForLife()));
+      hubs.row(
+          hub.getHub().getName(),
+          Percent.of(hub.getRatePpm()),
+          Dollars.of(hub.getInterestPerTerm()),
+          Dollars.of(hub.getInterestForLife()));
     }
-    hubs.row("Interest in all", "", Dollars.of(quote.getInterestPerTerm()), Dollars.of(quote.getInterestForLife()));
+    hubs.row(
+        "Interest in all",
+        "",
+        Dollars.of(quote.getInterestPerTerm()),
+        Dollars.of(quote.getInterestForLife()));
     Forward asked = terms.getForward();
     Table facts =
         Table.facts()
             .row("Maturity", times.when(quote.getMaturity()))
-            .row("Terms", Words.number(quote.getTerms()) + " of up to " + times.blocks(quote.getTermBlocks()) + "; a hub may reprice at each renewal")
-            .row("A hand-off costs", "%s at most, and a bond of %s that comes back".formatted(Dollars.of(quote.getHandOffFees()), Dollars.of(quote.getHandOffBond())))
-            .row("Buyer's collateral", Dollars.of(asked.getBuyerCollateral()) + ", " + ContractText.runsOut(quote.getBuyerRunsOutAt(), asked.getUnit()))
-            .row("Seller's collateral", Dollars.of(asked.getSellerCollateral()) + ", " + ContractText.runsOut(quote.getSellerRunsOutAt(), asked.getUnit()));
+            .row(
+                "Terms",
+                Words.number(quote.getTerms())
+                    + " of up to "
+                    + times.blocks(quote.getTermBlocks())
+                    + "; a hub may reprice at each renewal")
+            .row(
+                "A hand-off costs",
+                "%s at most, and a bond of %s that comes back"
+                    .formatted(
+                        Dollars.of(quote.getHandOffFees()), Dollars.of(quote.getHandOffBond())))
+            .row(
+                "Buyer's collateral",
+                Dollars.of(asked.getBuyerCollateral())
+                    + ", "
+                    + ContractText.runsOut(quote.getBuyerRunsOutAt(), asked.getUnit()))
+            .row(
+                "Seller's collateral",
+                Dollars.of(asked.getSellerCollateral())
+                    + ", "
+                    + ContractText.runsOut(quote.getSellerRunsOutAt(), asked.getUnit()));
     session.print(
         quote,
         screen -> {
@@ -47,23 +77,43 @@ public final class DeskCommands {
   @Command(description = "Show open forwards by index and month, and how near each is to its cap")
   void positions(@Mixin Session session) {
     Positions positions = session.calls().getPositions(session.query());
-    Table table = Table.of("index", "month", ">bought", ">sold", ">price", ">mark", ">fixing", ">unrealised", ">realised", ">collateral", "nearest its cap");
+    Table table =
+        Table.of(
+            "index",
+            "month",
+            ">bought",
+            ">sold",
+            ">price",
+            ">mark",
+            ">fixing",
+            ">unrealised",
+            ">realised",
+            ">collateral",
+            "nearest its cap");
     for (Position position : positions.getPositionsList()) {
       Forward.Unit unit = position.getUnit();
       table.row(
-          position.getIndex(), position.getMonth(), Words.number(position.getLotsBought()), Words.number(position.getLotsSold()),
-          Dollars.price(position.getAveragePrice(), unit), Dollars.price(position.getAverageMark(), unit),
+          position.getIndex(),
+          position.getMonth(),
+          Words.number(position.getLotsBought()),
+          Words.number(position.getLotsSold()),
+          Dollars.price(position.getAveragePrice(), unit),
+          Dollars.price(position.getAverageMark(), unit),
           position.hasLatestFixing() ? Dollars.price(position.getLatestFixing(), unit) : "",
-          Dollars.change(position.getUnrealised()), Dollars.change(position.getRealised()), Dollars.of(position.getOwnCollateral()),
+          Dollars.change(position.getUnrealised()),
+          Dollars.change(position.getRealised()),
+          Dollars.of(position.getOwnCollateral()),
           nearestCap(position));
     }
     session.print(positions, screen -> screen.show(table, "No open forwards."));
   }
 
   private static String nearestCap(Position position) {
-    String nearest = position.getNearestCapPpm() / 10_000 + "% " + Words.id(position.getNearestCap());
+    String nearest =
+        position.getNearestCapPpm() / 10_000 + "% " + Words.id(position.getNearestCap());
     return position.getNearCap() == 0
         ? nearest
-        : "%s; %d past 80%%, %d at the cap".formatted(nearest, position.getNearCap(), position.getAtCap());
+        : "%s; %d past 80%%, %d at the cap"
+            .formatted(nearest, position.getNearCap(), position.getAtCap());
   }
 }

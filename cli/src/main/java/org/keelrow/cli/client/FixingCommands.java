@@ -23,16 +23,27 @@ import picocli.CommandLine.Parameters;
 public final class FixingCommands {
   @Command(description = "Post a CSV file's values. A new value for a date revises the old one")
   void post(
-      @Parameters(paramLabel = "FILE", description = "With the columns index, date, value (dollars) and perhaps unit") Path file,
-      @Option(names = "--unit", paramLabel = "UNIT", description = "For rows with none: day, tonne or container") Optional<Forward.Unit> unit,
-      @Option(names = "--dry-run", description = "Show how the file reads, and post nothing") boolean dryRun,
+      @Parameters(
+              paramLabel = "FILE",
+              description = "With the columns index, date, value (dollars) and perhaps unit")
+          Path file,
+      @Option(
+              names = "--unit",
+              paramLabel = "UNIT",
+              description = "For rows with none: day, tonne or container")
+          Optional<Forward.Unit> unit,
+      @Option(names = "--dry-run", description = "Show how the file reads, and post nothing")
+          boolean dryRun,
       @Mixin Order order) {
     List<IndexValue> values = FixingsFile.read(file, unit);
     Session session = order.session();
     if (dryRun) {
       Table table = Table.of("index", "date", ">value of a lot");
-      values.forEach(value -> table.row(value.getIndex(), value.getDate(), Dollars.of(value.getValue())));
-      session.print(FixingPage.newBuilder().addAllFixings(values), screen -> screen.show(table, "The file has no values."));
+      values.forEach(
+          value -> table.row(value.getIndex(), value.getDate(), Dollars.of(value.getValue())));
+      session.print(
+          FixingPage.newBuilder().addAllFixings(values),
+          screen -> screen.show(table, "The file has no values."));
       return;
     }
     List<List<IndexValue>> parts = Lists.partition(values, PostFixings.MAX_VALUES);
@@ -48,17 +59,48 @@ public final class FixingCommands {
 
   @Command(description = "List the latest value for each date")
   void list(
-      @Option(names = "--index", paramLabel = "NAME", defaultValue = "", description = "Only this index") String index,
-      @Option(names = "--publisher", paramLabel = "PARTY", defaultValue = "", description = "Only this publisher") String publisher,
-      @Option(names = "--from", paramLabel = "YYYY-MM-DD", defaultValue = "", description = "The first date") String from,
-      @Option(names = "--to", paramLabel = "YYYY-MM-DD", defaultValue = "", description = "The last date") String to,
+      @Option(
+              names = "--index",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description = "Only this index")
+          String index,
+      @Option(
+              names = "--publisher",
+              paramLabel = "PARTY",
+              defaultValue = "",
+              description = "Only this publisher")
+          String publisher,
+      @Option(
+              names = "--from",
+              paramLabel = "YYYY-MM-DD",
+              defaultValue = "",
+              description = "The first date")
+          String from,
+      @Option(
+              names = "--to",
+              paramLabel = "YYYY-MM-DD",
+              defaultValue = "",
+              description = "The last date")
+          String to,
       @Mixin Pages pages,
       @Mixin Session session) {
-    var query = FixingQuery.newBuilder().setIndex(index).setPublisher(publisher).setFrom(from).setTo(to).build();
+    var query =
+        FixingQuery.newBuilder()
+            .setIndex(index)
+            .setPublisher(publisher)
+            .setFrom(from)
+            .setTo(to)
+            .build();
     FixingPage page = pages.fetch(query, session.ofAnyNode().calls()::listFixings);
     Table table = Table.of("publisher", "index", "date", ">value of a lot", "posted");
     for (IndexValue value : page.getFixingsList()) {
-      table.row(value.getPublisher().getName(), value.getIndex(), value.getDate(), Dollars.of(value.getValue()), session.times().when(value.getHeight()));
+      table.row(
+          value.getPublisher().getName(),
+          value.getIndex(),
+          value.getDate(),
+          Dollars.of(value.getValue()),
+          session.times().when(value.getHeight()));
     }
     session.print(page, screen -> screen.show(table, "No values."));
   }

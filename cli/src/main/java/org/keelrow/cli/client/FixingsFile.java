@@ -36,7 +36,9 @@ final class FixingsFile {
         IndexValue value = value(row, usualUnit);
         IndexValue earlier = values.putIfAbsent(List.of(value.getIndex(), value.getDate()), value);
         if (earlier != null && !earlier.equals(value)) {
-          problems.add("line %d: a second, different value of %s for %s".formatted(row.line(), value.getIndex(), value.getDate()));
+          problems.add(
+              "line %d: a second, different value of %s for %s"
+                  .formatted(row.line(), value.getIndex(), value.getDate()));
         }
       } catch (SheetException e) {
         problems.add(String.valueOf(e.getMessage()));
@@ -45,15 +47,21 @@ final class FixingsFile {
     if (!problems.isEmpty()) {
       throw Failure.refused(
           "Nothing was posted. %s has %s:%n%s"
-              .formatted(file, Words.count(problems.size(), "bad row"),
-                  problems.stream().limit(PROBLEMS_SHOWN).map(problem -> "  " + Words.plain(problem)).collect(joining("\n"))));
+              .formatted(
+                  file,
+                  Words.count(problems.size(), "bad row"),
+                  problems.stream()
+                      .limit(PROBLEMS_SHOWN)
+                      .map(problem -> "  " + Words.plain(problem))
+                      .collect(joining("\n"))));
     }
     return List.copyOf(values.values());
   }
 
   private static List<Row> rows(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
-      return Sheet.read(in.readNBytes(Sheet.MAX_BYTES + 1), List.of("index", "date", "value"), List.of("value"));
+      return Sheet.read(
+          in.readNBytes(Sheet.MAX_BYTES + 1), List.of("index", "date", "value"), List.of("value"));
     } catch (SheetException e) {
       throw Failure.refused(file + ": " + Words.plain(String.valueOf(e.getMessage())));
     } catch (IOException e) {
@@ -64,9 +72,15 @@ final class FixingsFile {
   private static IndexValue value(Row row, Optional<Forward.Unit> usualUnit) {
     // A tonne's price posted as a lot's would be out by a thousand, so no unit is assumed.
     if (row.optional("unit").isEmpty() && usualUnit.isEmpty()) {
-      throw Failure.usage("Line " + row.line() + " has no unit. Add a unit column, or give --unit day, tonne or container.");
+      throw Failure.usage(
+          "Line "
+              + row.line()
+              + " has no unit. Add a unit column, or give --unit day, tonne or container.");
     }
-    Forward.Unit unit = row.optional("unit").isEmpty() ? usualUnit.orElseThrow() : row.read("unit", FixingsFile::unit);
+    Forward.Unit unit =
+        row.optional("unit").isEmpty()
+            ? usualUnit.orElseThrow()
+            : row.read("unit", FixingsFile::unit);
     return IndexValue.newBuilder()
         .setIndex(row.text("index"))
         .setDate(row.date("date").toString())

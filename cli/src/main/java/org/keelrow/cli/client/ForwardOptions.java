@@ -33,31 +33,64 @@ final class ForwardOptions {
   @Option(names = "--index", paramLabel = "NAME", required = true, description = "The index")
   private String index;
 
-  @Option(names = "--month", paramLabel = "YYYY-MM", required = true, description = "It settles on the average of this month's weekdays")
+  @Option(
+      names = "--month",
+      paramLabel = "YYYY-MM",
+      required = true,
+      description = "It settles on the average of this month's weekdays")
   private YearMonth month;
 
-  @Option(names = "--publisher", paramLabel = "PARTY", required = true, description = "Whose index values count")
+  @Option(
+      names = "--publisher",
+      paramLabel = "PARTY",
+      required = true,
+      description = "Whose index values count")
   private String publisher;
 
-  @Option(names = "--lots", paramLabel = "N", required = true, description = "A lot is one day, 1,000 tonnes or one container")
+  @Option(
+      names = "--lots",
+      paramLabel = "N",
+      required = true,
+      description = "A lot is one day, 1,000 tonnes or one container")
   private long lots;
 
-  @Option(names = "--unit", paramLabel = "UNIT", required = true, description = "day, tonne or container")
+  @Option(
+      names = "--unit",
+      paramLabel = "UNIT",
+      required = true,
+      description = "day, tonne or container")
   private Forward.Unit unit;
 
-  @Option(names = "--price", paramLabel = "DOLLARS", required = true, description = "For one day, tonne or container")
+  @Option(
+      names = "--price",
+      paramLabel = "DOLLARS",
+      required = true,
+      description = "For one day, tonne or container")
   private Dollars price;
 
-  @Option(names = "--collateral", paramLabel = "DOLLARS", required = true, description = "Yours: the most that you can lose")
+  @Option(
+      names = "--collateral",
+      paramLabel = "DOLLARS",
+      required = true,
+      description = "Yours: the most that you can lose")
   private Dollars own;
 
-  @Option(names = "--their-collateral", paramLabel = "DOLLARS", description = "Default: the same as yours")
+  @Option(
+      names = "--their-collateral",
+      paramLabel = "DOLLARS",
+      description = "Default: the same as yours")
   private @Nullable Dollars theirs;
 
-  @Option(names = "--matures-in", paramLabel = "TIME", description = "Such as 90s or 45d. Default: three days after the month")
+  @Option(
+      names = "--matures-in",
+      paramLabel = "TIME",
+      description = "Such as 90s or 45d. Default: three days after the month")
   private @Nullable Duration life;
 
-  @Option(names = "--cut-off", paramLabel = "BLOCK", description = "The maturity as a height; it overrides --matures-in")
+  @Option(
+      names = "--cut-off",
+      paramLabel = "BLOCK",
+      description = "The maturity as a height; it overrides --matures-in")
   private long cutOff;
 
   String peer() {
@@ -90,7 +123,8 @@ final class ForwardOptions {
     if (life != null) {
       return now.plus(life);
     }
-    Instant usual = month.plusMonths(1).atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().plus(GRACE);
+    Instant usual =
+        month.plusMonths(1).atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().plus(GRACE);
     if (usual.isBefore(now)) {
       throw Failure.usage(month + " is over. Choose a later month, or give --matures-in.");
     }

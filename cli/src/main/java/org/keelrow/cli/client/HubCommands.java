@@ -33,10 +33,17 @@ public final class HubCommands {
       report = session.calls().getInterest(session.query());
     }
     Table neighbours = Table.of("neighbour", ">received", ">passed on", ">kept");
-    report.getByNeighbourList().forEach(line -> addLine(neighbours, line.getNeighbour().getName(), line.getEarned(), line.getPaid()));
+    report
+        .getByNeighbourList()
+        .forEach(
+            line ->
+                addLine(
+                    neighbours, line.getNeighbour().getName(), line.getEarned(), line.getPaid()));
     addLine(neighbours, "In all", report.getEarned(), report.getPaid());
     Table days = Table.of("day from (UTC)", ">received", ">passed on", ">kept");
-    report.getByDayList().forEach(line -> addLine(days, line.getBegan(), line.getEarned(), line.getPaid()));
+    report
+        .getByDayList()
+        .forEach(line -> addLine(days, line.getBegan(), line.getEarned(), line.getPaid()));
     session.print(
         report,
         screen -> {
@@ -56,7 +63,12 @@ public final class HubCommands {
     Calendar calendar = session.calls().getCalendar(session.query());
     Table table = Table.of("from (UTC)", "", ">due", ">due by then", ">the ledger can clear");
     for (Calendar.Span span : calendar.getSpansList()) {
-      table.row(times.clock(span.getFrom()), times.relative(span.getFrom()), Words.number(span.getDue()), Words.number(span.getDueByEnd()), Words.number(span.getClearableByEnd()));
+      table.row(
+          times.clock(span.getFrom()),
+          times.relative(span.getFrom()),
+          Words.number(span.getDue()),
+          Words.number(span.getDueByEnd()),
+          Words.number(span.getClearableByEnd()));
     }
     session.print(
         calendar,
@@ -71,9 +83,15 @@ public final class HubCommands {
 
   @Command(description = "Show or change the rate and sizes that the hub offers")
   void offer(
-      @Option(names = "--rate", paramLabel = "PERCENT", description = "A year, such as 8%%. It applies from each lease's next renewal") Optional<Percent> rate,
-      @Option(names = "--least", paramLabel = "DOLLARS", description = "The smallest lease") Optional<Dollars> least,
-      @Option(names = "--most", paramLabel = "DOLLARS", description = "The largest lease") Optional<Dollars> most,
+      @Option(
+              names = "--rate",
+              paramLabel = "PERCENT",
+              description = "A year, such as 8%%. It applies from each lease's next renewal")
+          Optional<Percent> rate,
+      @Option(names = "--least", paramLabel = "DOLLARS", description = "The smallest lease")
+          Optional<Dollars> least,
+      @Option(names = "--most", paramLabel = "DOLLARS", description = "The largest lease")
+          Optional<Dollars> most,
       @Option(names = "--withdraw", description = "Stop being listed as a hub") boolean withdraw,
       @Mixin Order order) {
     var offer = HubOffer.newBuilder();
@@ -94,17 +112,30 @@ public final class HubCommands {
   }
 
   private static String offerOf(PartySummary summary) {
-    return summary.getParty().getName() + (summary.hasOffer() ? " lends " + describe(summary.getOffer()) + "." : " is not listed as a hub.");
+    return summary.getParty().getName()
+        + (summary.hasOffer()
+            ? " lends " + describe(summary.getOffer()) + "."
+            : " is not listed as a hub.");
   }
 
   static String describe(HubOffer offer) {
-    return "%s to %s at %s a year".formatted(Dollars.of(offer.getLeast()), Dollars.of(offer.getMost()), Percent.of(offer.getRatePpm()));
+    return "%s to %s at %s a year"
+        .formatted(
+            Dollars.of(offer.getLeast()),
+            Dollars.of(offer.getMost()),
+            Percent.of(offer.getRatePpm()));
   }
 
   @Command(description = "Leave in good order: take no new lease, and move or hand off the rest")
-  void drain(@Option(names = "--stop", description = "Take leases again") boolean stop, @Mixin Order order) {
+  void drain(
+      @Option(names = "--stop", description = "Take leases again") boolean stop,
+      @Mixin Order order) {
     order.send(
         Request.newBuilder().setSetPolicy(PartyPolicy.newBuilder().setDraining(!stop)),
-        _ -> stop ? "Taking leases again." : "Draining %s. 'keelrow hub capital' shows what is left.".formatted(Words.count(order.session().summary().getLeases(), "lease")));
+        _ ->
+            stop
+                ? "Taking leases again."
+                : "Draining %s. 'keelrow hub capital' shows what is left."
+                    .formatted(Words.count(order.session().summary().getLeases(), "lease")));
   }
 }

@@ -19,9 +19,22 @@ import picocli.CommandLine.Parameters;
 public final class LeaseCommands {
   @Command(description = "List leases")
   void list(
-      @Option(names = "--through", paramLabel = "PARTY", defaultValue = "", description = "Only with this party on the path") String through,
-      @Option(names = "--stage", paramLabel = "STAGE", description = "installing, active, leaving, recovering or ended") Optional<Lease.Stage> stage,
-      @Option(names = "--due-in", paramLabel = "TIME", description = "Only with a deadline this near, such as 6h") Optional<Duration> due,
+      @Option(
+              names = "--through",
+              paramLabel = "PARTY",
+              defaultValue = "",
+              description = "Only with this party on the path")
+          String through,
+      @Option(
+              names = "--stage",
+              paramLabel = "STAGE",
+              description = "installing, active, leaving, recovering or ended")
+          Optional<Lease.Stage> stage,
+      @Option(
+              names = "--due-in",
+              paramLabel = "TIME",
+              description = "Only with a deadline this near, such as 6h")
+          Optional<Duration> due,
       @Mixin Pages pages,
       @Mixin Session session) {
     Times times = session.times();
@@ -29,25 +42,35 @@ public final class LeaseCommands {
     stage.ifPresent(query::addStages);
     due.ifPresent(span -> query.setDeadlineBefore(times.heightAt(times.now().plus(span))));
     LeasePage page = pages.fetch(query.build(), session.calls()::listLeases);
-    session.print(page, screen -> screen.show(LeaseText.list(page.getLeasesList(), times), "No leases."));
+    session.print(
+        page, screen -> screen.show(LeaseText.list(page.getLeasesList(), times), "No leases."));
   }
 
   @Command(description = "Show a lease")
-  void show(@Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name, @Mixin Session session) {
+  void show(
+      @Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name,
+      @Mixin Session session) {
     Lease lease = Lookup.lease(session, name);
     session.print(lease, screen -> LeaseText.show(lease, session.times(), screen));
   }
 
   @Command(description = "As a hub, decline a lease's next renewal")
-  void decline(@Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name, @Mixin Order order) {
+  void decline(
+      @Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name,
+      @Mixin Order order) {
     Lease lease = Lookup.lease(order.session(), name);
     order.send(
         Request.newBuilder().setDeclineRenewal(DeclineLease.newBuilder().setLease(lease.getId())),
-        _ -> "It will not be renewed. Its term ends " + order.session().times().when(lease.getDeadline()) + ".");
+        _ ->
+            "It will not be renewed. Its term ends "
+                + order.session().times().when(lease.getDeadline())
+                + ".");
   }
 
   @Command(name = "hand-off", description = "Leave a lease now, by putting its money on the ledger")
-  void handOffLease(@Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name, @Mixin Order order) {
+  void handOffLease(
+      @Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name,
+      @Mixin Order order) {
     handOff(order, Lookup.lease(order.session(), name).getId());
   }
 

@@ -18,14 +18,20 @@ final class LeaseText {
     Table table = Table.of("id", "path", ">size", ">term", "deadline", ">locked", "stage");
     for (Lease lease : leases) {
       table.row(
-          Words.id(lease.getId()), Words.path(lease.getPathList()), Dollars.of(size(lease)), lease.getTerm(),
-          isRunning(lease) ? times.relative(lease.getDeadline()) : "", Dollars.of(lease.getLocked()), stage(lease));
+          Words.id(lease.getId()),
+          Words.path(lease.getPathList()),
+          Dollars.of(size(lease)),
+          lease.getTerm(),
+          isRunning(lease) ? times.relative(lease.getDeadline()) : "",
+          Dollars.of(lease.getLocked()),
+          stage(lease));
     }
     return table;
   }
 
   static void show(Lease lease, Times times, Screen screen) {
-    Table facts = Table.facts().row("Lease", lease.getId()).row("Path", Words.path(lease.getPathList()));
+    Table facts =
+        Table.facts().row("Lease", lease.getId()).row("Path", Words.path(lease.getPathList()));
     facts.row("Stage", stage(lease)).any("Reason", lease.getReason());
     facts.row("Size", Dollars.of(size(lease)));
     if (isRunning(lease)) {
@@ -33,26 +39,38 @@ final class LeaseText {
     }
     if (lease.hasPot()) {
       int hop = lease.getPot().getHop();
-      facts.row("Handed off", times.when(lease.getPot().getHeight()) + ", from the channel " + Words.path(lease.getPathList().subList(hop, hop + 2)));
+      facts.row(
+          "Handed off",
+          times.when(lease.getPot().getHeight())
+              + ", from the channel "
+              + Words.path(lease.getPathList().subList(hop, hop + 2)));
     }
     if (lease.hasDispute()) {
       facts.row("Dispute", dispute(lease.getDispute(), times));
     }
     if (lease.getLocked() > 0) {
-      facts.row("Yours in it", Dollars.of(lease.getLocked())).any("Waiting for", lease.getWaitingFor());
+      facts
+          .row("Yours in it", Dollars.of(lease.getLocked()))
+          .any("Waiting for", lease.getWaitingFor());
       facts.row("Free at the latest", times.when(lease.getBackBy()));
     }
     for (int hub = 0; hub < lease.getRatesPpmCount(); hub++) {
       facts.row(
           "Hub " + lease.getPath(hub + 1).getName(),
-          Percent.of(lease.getRatesPpm(hub)) + " a year, " + Dollars.of(lease.getInterest(hub)) + " earned");
+          Percent.of(lease.getRatesPpm(hub))
+              + " a year, "
+              + Dollars.of(lease.getInterest(hub))
+              + " earned");
     }
     screen.show(facts);
   }
 
   static String dispute(Dispute dispute, Times times) {
     return "%s by %s; its window ends %s"
-        .formatted(dispute.getKind() == Dispute.Kind.HAND_OFF ? "hand-off" : "claim", dispute.getSender().getName(), times.when(dispute.getEnd()));
+        .formatted(
+            dispute.getKind() == Dispute.Kind.HAND_OFF ? "hand-off" : "claim",
+            dispute.getSender().getName(),
+            times.when(dispute.getEnd()));
   }
 
   private static boolean isRunning(Lease lease) {
@@ -64,6 +82,9 @@ final class LeaseText {
   }
 
   private static String stage(Lease lease) {
-    return Words.of(lease.getStage()) + (lease.getVerdict() == Lease.Verdict.NO_VERDICT ? "" : ", " + Words.of(lease.getVerdict()));
+    return Words.of(lease.getStage())
+        + (lease.getVerdict() == Lease.Verdict.NO_VERDICT
+            ? ""
+            : ", " + Words.of(lease.getVerdict()));
   }
 }

@@ -27,11 +27,21 @@ import picocli.CommandLine.Parameters;
 /** The ledger and its directory of parties. */
 public final class LedgerCommands {
   @Command(description = "List the network's parties, and what its hubs offer")
-  void parties(@Option(names = "--hubs", description = "Only hubs") boolean hubs, @Mixin Pages pages, @Mixin Session session) {
-    DirectoryPage page = pages.fetch(DirectoryQuery.newBuilder().setHubsOnly(hubs).build(), session.ofAnyNode().calls()::listParties);
+  void parties(
+      @Option(names = "--hubs", description = "Only hubs") boolean hubs,
+      @Mixin Pages pages,
+      @Mixin Session session) {
+    DirectoryPage page =
+        pages.fetch(
+            DirectoryQuery.newBuilder().setHubsOnly(hubs).build(),
+            session.ofAnyNode().calls()::listParties);
     Table table = Table.of(">account", "name", "node", "lends");
     for (PartyListing party : page.getPartiesList()) {
-      table.row(party.getId(), party.getName(), party.getAddress(), party.hasOffer() ? HubCommands.describe(party.getOffer()) : "");
+      table.row(
+          party.getId(),
+          party.getName(),
+          party.getAddress(),
+          party.hasOffer() ? HubCommands.describe(party.getOffer()) : "");
     }
     session.print(page, screen -> screen.show(table, "No parties."));
   }
@@ -41,41 +51,82 @@ public final class LedgerCommands {
     LedgerStatus ledger = session.ofAnyNode().calls().getLedger(LedgerQuery.getDefaultInstance());
     LedgerParams params = ledger.getParams();
     Times times = session.times();
-    var load = ledger.getRecentList().stream().mapToInt(BlockFullness::getTransactions).summaryStatistics();
+    var load =
+        ledger.getRecentList().stream()
+            .mapToInt(BlockFullness::getTransactions)
+            .summaryStatistics();
     Table facts =
         Table.facts()
             .row("Network", ledger.getNetwork())
             .row("Height", Words.number(ledger.getHeight()))
-            .row("Blocks", "every " + times.blocks(1) + ", of up to " + Words.count(params.getBlockCap(), "transaction"))
+            .row(
+                "Blocks",
+                "every "
+                    + times.blocks(1)
+                    + ", of up to "
+                    + Words.count(params.getBlockCap(), "transaction"))
             .row("Dispute window", times.blocks(params.getWindowBlocks()))
             .row("Longest lease term", times.blocks(params.getLeaseBlocks()))
-            .row("Fee and bond", Dollars.of(params.getFee()) + " and " + Dollars.of(params.getBond()))
-            .row("Last " + Words.count(load.getCount(), "block"), Words.count(load.getSum(), "transaction") + ", at most " + Math.max(0, load.getMax()) + " in one")
+            .row(
+                "Fee and bond",
+                Dollars.of(params.getFee()) + " and " + Dollars.of(params.getBond()))
+            .row(
+                "Last " + Words.count(load.getCount(), "block"),
+                Words.count(load.getSum(), "transaction")
+                    + ", at most "
+                    + Math.max(0, load.getMax())
+                    + " in one")
             .row("Open disputes", Words.number(ledger.getOpenDisputes()));
     for (Dispute dispute : ledger.getDisputesList()) {
-      facts.row("  " + Words.of(dispute.getKind()) + " " + Words.id(dispute.getId()), LeaseText.dispute(dispute, times));
+      facts.row(
+          "  " + Words.of(dispute.getKind()) + " " + Words.id(dispute.getId()),
+          LeaseText.dispute(dispute, times));
     }
     session.print(ledger, screen -> screen.show(facts));
   }
 
   @Command(description = "Register a newcomer's key, and fund it from your ledger account")
   void sponsor(
-      @Parameters(paramLabel = "REGISTRATION", description = "What 'keelrow join' printed") String text,
-      @Option(names = "--funds", paramLabel = "DOLLARS", required = true, description = "Its first balance") Dollars funds,
+      @Parameters(paramLabel = "REGISTRATION", description = "What 'keelrow join' printed")
+          String text,
+      @Option(
+              names = "--funds",
+              paramLabel = "DOLLARS",
+              required = true,
+              description = "Its first balance")
+          Dollars funds,
       @Mixin Order order) {
     Registration registration = Registration.parse(text);
-    if (!registration.network().toString().equals(order.session().calls().getLedger(LedgerQuery.getDefaultInstance()).getNetwork())) {
+    if (!registration
+        .network()
+        .toString()
+        .equals(order.session().calls().getLedger(LedgerQuery.getDefaultInstance()).getNetwork())) {
       throw Failure.refused("That registration is for another network.");
     }
     Profile profile = registration.profile();
-    var listing = PartyListing.newBuilder().setName(profile.name()).setKey(registration.key().toString()).setAddress(profile.address()).setNode(profile.node().toString());
+    var listing =
+        PartyListing.newBuilder()
+            .setName(profile.name())
+            .setKey(registration.key().toString())
+            .setAddress(profile.address())
+            .setNode(profile.node().toString());
     Profile.Offer offer = profile.offer();
     if (offer != null) {
-      listing.setOffer(HubOffer.newBuilder().setRatePpm(offer.ratePpm()).setLeast(offer.least()).setMost(offer.most()));
+      listing.setOffer(
+          HubOffer.newBuilder()
+              .setRatePpm(offer.ratePpm())
+              .setLeast(offer.least())
+              .setMost(offer.most()));
     }
-    var sponsor = SponsorParty.newBuilder().setListing(listing).setConsent(ByteString.copyFrom(registration.consent().encode())).setFunds(funds.cents());
+    var sponsor =
+        SponsorParty.newBuilder()
+            .setListing(listing)
+            .setConsent(ByteString.copyFrom(registration.consent().encode()))
+            .setFunds(funds.cents());
     order.send(
         Request.newBuilder().setSponsor(sponsor),
-        result -> "Registered %s as account %d, with %s.".formatted(profile.name(), result.getNumber(), Dollars.of(funds.cents())));
+        result ->
+            "Registered %s as account %d, with %s."
+                .formatted(profile.name(), result.getNumber(), Dollars.of(funds.cents())));
   }
 }

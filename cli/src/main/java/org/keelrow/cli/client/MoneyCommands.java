@@ -33,10 +33,17 @@ public final class MoneyCommands {
   @Command(description = "Where is my money? The totals, and every cent that is locked")
   void money(@Mixin Pages pages, @Mixin Session session) {
     Times times = session.times();
-    MoneyPage page = pages.fetch(MoneyQuery.newBuilder().setParty(session.party()).build(), session.calls()::listMoney);
+    MoneyPage page =
+        pages.fetch(
+            MoneyQuery.newBuilder().setParty(session.party()).build(), session.calls()::listMoney);
     Table locks = Table.of(">amount", "in", "why", "waiting for", "free at the latest");
     for (Lock lock : page.getLocksList()) {
-      locks.row(Dollars.of(lock.getAmount()), Words.of(lock.getKind()) + " " + Words.id(lock.getId()), lock.getWhy(), lock.getWaitingFor(), times.when(lock.getBackBy()));
+      locks.row(
+          Dollars.of(lock.getAmount()),
+          Words.of(lock.getKind()) + " " + Words.id(lock.getId()),
+          lock.getWhy(),
+          lock.getWaitingFor(),
+          times.when(lock.getBackBy()));
     }
     session.print(
         page,
@@ -52,26 +59,49 @@ public final class MoneyCommands {
     screen.show(
         Table.of(summary.getParty().getName(), ">", "")
             .row("Free on the ledger", Dollars.of(ledger.getFree()))
-            .row("Free in channels", Dollars.of(summary.getFree()), Words.count(summary.getChannels(), "channel"))
-            .row("Being installed", Dollars.of(summary.getInstalling()), Words.count(summary.getInstallingLeases(), "lease"))
-            .row(summary.hasOffer() ? "Lent" : "Collateral in leases", Dollars.of(summary.getLent()), Words.count(summary.getLeases(), "lease"))
-            .row("Being recovered", Dollars.of(summary.getRecovering()), Words.count(summary.getRecoveringLeases(), "lease"))
+            .row(
+                "Free in channels",
+                Dollars.of(summary.getFree()),
+                Words.count(summary.getChannels(), "channel"))
+            .row(
+                "Being installed",
+                Dollars.of(summary.getInstalling()),
+                Words.count(summary.getInstallingLeases(), "lease"))
+            .row(
+                summary.hasOffer() ? "Lent" : "Collateral in leases",
+                Dollars.of(summary.getLent()),
+                Words.count(summary.getLeases(), "lease"))
+            .row(
+                "Being recovered",
+                Dollars.of(summary.getRecovering()),
+                Words.count(summary.getRecoveringLeases(), "lease"))
             .row("Interest reserves", Dollars.of(summary.getReserved()))
             .row("Bonds", Dollars.of(ledger.getBonded())));
     if (ledger.getFree() < summary.getFeeReserve()) {
-      screen.say("Warning: handing off every lease would need " + Dollars.of(summary.getFeeReserve()) + " in the ledger account.");
+      screen.say(
+          "Warning: handing off every lease would need "
+              + Dollars.of(summary.getFeeReserve())
+              + " in the ledger account.");
     }
     if (summary.getAtRisk() > 0) {
-      screen.say(Words.count(summary.getAtRisk(), "lease") + " did not renew, and will be moved or handed off.");
+      screen.say(
+          Words.count(summary.getAtRisk(), "lease")
+              + " did not renew, and will be moved or handed off.");
     }
   }
 
   @Command(description = "Print every movement of money as CSV, with running balances")
   void statement(
-      @Option(names = "--after", paramLabel = "EVENT", defaultValue = "0", description = "Start after this event") long after,
+      @Option(
+              names = "--after",
+              paramLabel = "EVENT",
+              defaultValue = "0",
+              description = "Start after this event")
+          long after,
       @Mixin Session session) {
     var query = StatementQuery.newBuilder().setParty(session.party()).setAfter(after).build();
-    for (Iterator<StatementChunk> chunks = session.calls().withDeadline(null).getStatement(query); chunks.hasNext(); ) {
+    for (Iterator<StatementChunk> chunks = session.calls().withDeadline(null).getStatement(query);
+        chunks.hasNext(); ) {
       StatementChunk chunk = chunks.next();
       session.print(chunk, screen -> screen.raw(chunk.getCsv()));
     }
@@ -79,12 +109,20 @@ public final class MoneyCommands {
 
   @Command(description = "List what has happened to a party")
   void events(
-      @Option(names = "--after", paramLabel = "EVENT", description = "Start after this event. Default: the last 50") Optional<Long> after,
+      @Option(
+              names = "--after",
+              paramLabel = "EVENT",
+              description = "Start after this event. Default: the last 50")
+          Optional<Long> after,
       @Option(names = "--follow", description = "Go on printing new events") boolean follow,
       @Mixin Session session) {
     Times times = session.times();
     long last = session.summary().getLastEvent();
-    var query = EventQuery.newBuilder().setParty(session.party()).setPageSize(EVENTS_A_PAGE).setWaitMs(follow ? FOLLOW_WAIT_MS : 0);
+    var query =
+        EventQuery.newBuilder()
+            .setParty(session.party())
+            .setPageSize(EVENTS_A_PAGE)
+            .setWaitMs(follow ? FOLLOW_WAIT_MS : 0);
     query.setAfter(after.orElse(Math.max(0, last - EVENTS_SHOWN)));
     do {
       EventPage page = session.calls().listEvents(query.build());
@@ -103,7 +141,14 @@ public final class MoneyCommands {
     for (PartyEvent event : page.getEventsList()) {
       boolean moved = event.getChange() != 0;
       String place = event.hasChannel() ? "channel " + event.getChannel() : moved ? "ledger" : "";
-      table.row(event.getNumber(), times.clock(event.getHeight()), Words.of(event.getKind()), Words.id(event.getSubject()), place, moved ? Dollars.change(event.getChange()) : "", event.getText());
+      table.row(
+          event.getNumber(),
+          times.clock(event.getHeight()),
+          Words.of(event.getKind()),
+          Words.id(event.getSubject()),
+          place,
+          moved ? Dollars.change(event.getChange()) : "",
+          event.getText());
     }
     return table;
   }
@@ -114,7 +159,8 @@ public final class MoneyCommands {
       @Parameters(paramLabel = "DOLLARS", description = "How much") Dollars amount,
       @Mixin Order order) {
     order.send(
-        Request.newBuilder().setTransfer(TransferFunds.newBuilder().setTo(to).setAmount(amount.cents())),
+        Request.newBuilder()
+            .setTransfer(TransferFunds.newBuilder().setTo(to).setAmount(amount.cents())),
         _ -> "Paid " + Dollars.of(amount.cents()) + " to " + to + ".");
   }
 }

@@ -24,43 +24,86 @@ import picocli.CommandLine.Option;
 /** What a party does unprompted. */
 @Command(name = "policy", description = "Show or change what a party does unprompted")
 public final class PolicyCommand implements Runnable {
-  @Option(names = "--trust", paramLabel = "PARTY", split = ",", description = "Approve whatever these ask for, opens and settlements included")
+  @Option(
+      names = "--trust",
+      paramLabel = "PARTY",
+      split = ",",
+      description = "Approve whatever these ask for, opens and settlements included")
   private List<String> trust = new ArrayList<>();
 
-  @Option(names = "--distrust", paramLabel = "PARTY", split = ",", description = "Stop trusting these")
+  @Option(
+      names = "--distrust",
+      paramLabel = "PARTY",
+      split = ",",
+      description = "Stop trusting these")
   private List<String> distrust = new ArrayList<>();
 
-  @Option(names = "--trust-anyone", paramLabel = "true|false", arity = "1", description = "Approve everything; for tests")
+  @Option(
+      names = "--trust-anyone",
+      paramLabel = "true|false",
+      arity = "1",
+      description = "Approve everything; for tests")
   private Optional<Boolean> trustAnyone;
 
-  @Option(names = "--mark-band", paramLabel = "PERCENT", description = "Accept marks this near the published price")
+  @Option(
+      names = "--mark-band",
+      paramLabel = "PERCENT",
+      description = "Accept marks this near the published price")
   private Optional<Percent> markBand;
 
-  @Option(names = "--max-rate", paramLabel = "PERCENT", description = "The most to pay any one hub, a year")
+  @Option(
+      names = "--max-rate",
+      paramLabel = "PERCENT",
+      description = "The most to pay any one hub, a year")
   private Optional<Percent> maxRate;
 
-  @Option(names = "--reroute", paramLabel = "true|false", arity = "1", description = "Look for another path when a renewal fails")
+  @Option(
+      names = "--reroute",
+      paramLabel = "true|false",
+      arity = "1",
+      description = "Look for another path when a renewal fails")
   private Optional<Boolean> reroute;
 
-  @Option(names = "--renew", paramLabel = "true|false", arity = "1", description = "As a hub, renew leases")
+  @Option(
+      names = "--renew",
+      paramLabel = "true|false",
+      arity = "1",
+      description = "As a hub, renew leases")
   private Optional<Boolean> renew;
 
   @Option(names = "--budget", paramLabel = "DOLLARS", description = "The most to lend in all")
   private Optional<Dollars> budget;
 
-  @Option(names = "--neighbour-cap", paramLabel = "DOLLARS", description = "The most to lend across any one neighbour")
+  @Option(
+      names = "--neighbour-cap",
+      paramLabel = "DOLLARS",
+      description = "The most to lend across any one neighbour")
   private Optional<Dollars> neighbourCap;
 
-  @Option(names = "--cap", paramLabel = "PARTY=DOLLARS", description = "That cap, for one neighbour")
+  @Option(
+      names = "--cap",
+      paramLabel = "PARTY=DOLLARS",
+      description = "That cap, for one neighbour")
   private Map<String, Dollars> caps = new HashMap<>();
 
-  @Option(names = "--uncap", paramLabel = "PARTY", split = ",", description = "Give these the usual cap again")
+  @Option(
+      names = "--uncap",
+      paramLabel = "PARTY",
+      split = ",",
+      description = "Give these the usual cap again")
   private List<String> uncap = new ArrayList<>();
 
-  @Option(names = "--unarmed-cap", paramLabel = "N", description = "The most half-installed leases from one neighbour")
+  @Option(
+      names = "--unarmed-cap",
+      paramLabel = "N",
+      description = "The most half-installed leases from one neighbour")
   private Optional<Integer> unarmedCap;
 
-  @Option(names = "--rebalance", paramLabel = "DOLLARS", arity = "2", description = "Keep each channel's free balance between these two; 0 0 is off")
+  @Option(
+      names = "--rebalance",
+      paramLabel = "DOLLARS",
+      arity = "2",
+      description = "Keep each channel's free balance between these two; 0 0 is off")
   private List<Dollars> rebalance = new ArrayList<>();
 
   @Mixin private Order order;
@@ -106,7 +149,9 @@ public final class PolicyCommand implements Runnable {
       change.setCaps(all);
     }
     if (!rebalance.isEmpty()) {
-      change.setRebalanceLow(rebalance.getFirst().cents()).setRebalanceHigh(rebalance.getLast().cents());
+      change
+          .setRebalanceLow(rebalance.getFirst().cents())
+          .setRebalanceHigh(rebalance.getLast().cents());
     }
     return change.build();
   }
@@ -116,15 +161,31 @@ public final class PolicyCommand implements Runnable {
     List<String> trusted = policy.getTrusted().getPartiesList();
     Table facts =
         Table.facts()
-            .row("Approves unasked", policy.getTrustAnyone() ? "anyone" : trusted.isEmpty() ? "nobody" : String.join(", ", trusted))
+            .row(
+                "Approves unasked",
+                policy.getTrustAnyone()
+                    ? "anyone"
+                    : trusted.isEmpty() ? "nobody" : String.join(", ", trusted))
             .row("Accepts marks within", Percent.of(policy.getMarkBandPpm()))
             .row("Pays a hub at most", Percent.of(policy.getMaxRatePpm()) + " a year")
             .row("If a renewal fails", policy.getReroute() ? "looks for another path" : "hands off")
-            .row("Rebalances", policy.getRebalanceHigh() == 0 ? "no" : "to between " + Dollars.of(policy.getRebalanceLow()) + " and " + Dollars.of(policy.getRebalanceHigh()));
+            .row(
+                "Rebalances",
+                policy.getRebalanceHigh() == 0
+                    ? "no"
+                    : "to between "
+                        + Dollars.of(policy.getRebalanceLow())
+                        + " and "
+                        + Dollars.of(policy.getRebalanceHigh()));
     if (summary.hasOffer()) {
-      facts.row("Renews leases", policy.getDraining() ? "no, it is draining" : policy.getRenew() ? "yes" : "no");
-      facts.row("Lends in all", limit(policy.getBudget())).row("Lends a neighbour", limit(policy.getNeighbourCap()));
-      new TreeMap<>(policy.getCaps().getByNeighbourMap()).forEach((neighbour, cap) -> facts.row("Lends " + neighbour, limit(cap)));
+      facts.row(
+          "Renews leases",
+          policy.getDraining() ? "no, it is draining" : policy.getRenew() ? "yes" : "no");
+      facts
+          .row("Lends in all", limit(policy.getBudget()))
+          .row("Lends a neighbour", limit(policy.getNeighbourCap()));
+      new TreeMap<>(policy.getCaps().getByNeighbourMap())
+          .forEach((neighbour, cap) -> facts.row("Lends " + neighbour, limit(cap)));
       facts.row("Unarmed leases a neighbour", Words.number(policy.getUnarmedCap()));
     }
     return facts;

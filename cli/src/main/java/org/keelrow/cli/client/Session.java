@@ -137,7 +137,8 @@ public final class Session {
     if (!url.matches("https?://[\\w.:\\[\\]-]+/?")) {
       throw Failure.usage("--node must look like http://127.0.0.1:7401 or https://HOST:PORT.");
     }
-    if (url.startsWith("http:") && !url.matches("http://(localhost|127(\\.\\d+){3}|\\[::1])(:.*)?")) {
+    if (url.startsWith("http:")
+        && !url.matches("http://(localhost|127(\\.\\d+){3}|\\[::1])(:.*)?")) {
       throw Failure.usage("A token is sent off this machine only over https.");
     }
     return URI.create(url);

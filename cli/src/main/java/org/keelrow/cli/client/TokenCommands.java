@@ -16,29 +16,59 @@ import picocli.CommandLine.Parameters;
 public final class TokenCommands {
   @Command(description = "Make a token, and print it this once")
   void create(
-      @Option(names = "--role", paramLabel = "ROLE", defaultValue = "read-only", description = "read-only (the default), trading or admin") AccessToken.Role role,
-      @Option(names = "--label", paramLabel = "TEXT", defaultValue = "", description = "Who or what it is for") String label,
+      @Option(
+              names = "--role",
+              paramLabel = "ROLE",
+              defaultValue = "read-only",
+              description = "read-only (the default), trading or admin")
+          AccessToken.Role role,
+      @Option(
+              names = "--label",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "Who or what it is for")
+          String label,
       @Mixin Session session) {
-    AccessToken token = session.calls().createToken(AccessToken.newBuilder().setParty(session.party()).setRole(role).setLabel(label).build());
+    AccessToken token =
+        session
+            .calls()
+            .createToken(
+                AccessToken.newBuilder()
+                    .setParty(session.party())
+                    .setRole(role)
+                    .setLabel(label)
+                    .build());
     session.print(
         token,
         screen -> {
-          screen.note("Token %s gives %s access to %s at %s. It is shown only now:".formatted(token.getId(), Words.of(role), token.getParty(), session.address()));
+          screen.note(
+              "Token %s gives %s access to %s at %s. It is shown only now:"
+                  .formatted(token.getId(), Words.of(role), token.getParty(), session.address()));
           screen.say(token.getSecret());
         });
   }
 
   @Command(description = "List tokens")
   void list(@Mixin Session session) {
-    TokenList tokens = session.calls().listTokens(TokenQuery.newBuilder().setParty(session.party()).build());
+    TokenList tokens =
+        session.calls().listTokens(TokenQuery.newBuilder().setParty(session.party()).build());
     Table table = Table.of("id", "party", "role", "label");
-    tokens.getTokensList().forEach(token -> table.row(token.getId(), token.getParty(), Words.of(token.getRole()), token.getLabel()));
+    tokens
+        .getTokensList()
+        .forEach(
+            token ->
+                table.row(
+                    token.getId(), token.getParty(), Words.of(token.getRole()), token.getLabel()));
     session.print(tokens, screen -> screen.show(table, "No tokens."));
   }
 
   @Command(description = "Revoke a token at once")
-  void revoke(@Parameters(paramLabel = "ID", description = "From 'keelrow token list'") String id, @Mixin Session session) {
+  void revoke(
+      @Parameters(paramLabel = "ID", description = "From 'keelrow token list'") String id,
+      @Mixin Session session) {
     AccessToken token = session.calls().revokeToken(TokenId.newBuilder().setId(id).build());
-    session.print(token, screen -> screen.say("Revoked token " + token.getId() + " of " + token.getParty() + "."));
+    session.print(
+        token,
+        screen -> screen.say("Revoked token " + token.getId() + " of " + token.getParty() + "."));
   }
 }

@@ -27,7 +27,8 @@ record Actor(String name, KeelrowClient node) {
   static final Duration PATIENCE = Duration.ofSeconds(90);
 
   static Actor of(Site site, String name) {
-    Home home = site.homes().stream().filter(node -> node.parties().contains(name)).findAny().orElseThrow();
+    Home home =
+        site.homes().stream().filter(node -> node.parties().contains(name)).findAny().orElseThrow();
     return new Actor(name, new KeelrowClient(home.api(), home.operatorToken()));
   }
 
@@ -37,7 +38,8 @@ record Actor(String name, KeelrowClient node) {
     return switch (result.getOutcome()) {
       case DONE -> result;
       case FAILED -> throw Problems.of(result.getCode(), result.getDetail());
-      default -> throw new Failure(Failure.Exit.PENDING, name + " still waits: " + result.getDetail());
+      default ->
+          throw new Failure(Failure.Exit.PENDING, name + " still waits: " + result.getDetail());
     };
   }
 
@@ -46,7 +48,10 @@ record Actor(String name, KeelrowClient node) {
   }
 
   Result mark(String contract, long price) {
-    var mark = UpdateContract.newBuilder().setContract(contract).setOperation(Operation.newBuilder().setMark(price));
+    var mark =
+        UpdateContract.newBuilder()
+            .setContract(contract)
+            .setOperation(Operation.newBuilder().setMark(price));
     return run(Request.newBuilder().setUpdate(mark));
   }
 
@@ -73,8 +78,12 @@ record Actor(String name, KeelrowClient node) {
 
   /** Waits for the first such event that it has had, or will have. */
   PartyEvent awaitEvent(PartyEvent.Kind kind, String subject) {
-    Predicate<PartyEvent> wanted = event -> event.getKind() == kind && event.getSubject().equals(subject);
-    Background.await(() -> events().stream().anyMatch(wanted), PATIENCE, name + " never had the event " + kind + ".");
+    Predicate<PartyEvent> wanted =
+        event -> event.getKind() == kind && event.getSubject().equals(subject);
+    Background.await(
+        () -> events().stream().anyMatch(wanted),
+        PATIENCE,
+        name + " never had the event " + kind + ".");
     return events().stream().filter(wanted).findFirst().orElseThrow();
   }
 

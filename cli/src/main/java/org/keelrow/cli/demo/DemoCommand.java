@@ -23,7 +23,9 @@ import picocli.CommandLine.Option;
 /** Starts the local network on a fast clock, and tells the {@link Story} on it. */
 @Command(name = "demo", description = "Run one forward's whole life on a real local network")
 public final class DemoCommand implements Callable<Integer> {
-  @Option(names = "--keep", description = "Leave the network up in --dir, with made-up trading on it")
+  @Option(
+      names = "--keep",
+      description = "Leave the network up in --dir, with made-up trading on it")
   private boolean keep;
 
   /** How {@code --keep} starts the process that goes on trading. */
@@ -72,9 +74,20 @@ public final class DemoCommand implements Callable<Integer> {
     }
     tell(site, narrator);
     new Traffic(site).begin();
-    Background.detach(site.folder().resolve("trading.log"), "demo", "--only-trade", "--dir", site.folder().toString());
+    Background.detach(
+        site.folder().resolve("trading.log"),
+        "demo",
+        "--only-trade",
+        "--dir",
+        site.folder().toString());
     Table consoles = Table.of("console", "for");
-    site.homes().stream().filter(Home::isNode).forEach(home -> consoles.row(home.api() + "/#token=" + home.operatorToken(), String.join(", ", home.parties())));
+    site.homes().stream()
+        .filter(Home::isNode)
+        .forEach(
+            home ->
+                consoles.row(
+                    home.api() + "/#token=" + home.operatorToken(),
+                    String.join(", ", home.parties())));
     screen.blank();
     screen.say("The network stays up, and its desks go on trading.");
     screen.show(consoles);
@@ -84,13 +97,21 @@ public final class DemoCommand implements Callable<Integer> {
   private void prepare(Site site, Ports ports) {
     Params clock = LocalNetwork.FAST;
     LocalNetwork.write(site, clock, ports);
-    screen.say("Keelrow demo. The processes, signatures and disks are real; the money and index values are made up.");
-    screen.say("The clock is fast: a block takes %s and not %s, and hubs lock for %s at a time and not %s."
-        .formatted(length(clock, 1), length(Params.DEFAULT, 1), length(clock, clock.lease()), length(Params.DEFAULT, Params.DEFAULT.lease())));
+    screen.say(
+        "Keelrow demo. The processes, signatures and disks are real; the money and index values are made up.");
+    screen.say(
+        "The clock is fast: a block takes %s and not %s, and hubs lock for %s at a time and not %s."
+            .formatted(
+                length(clock, 1),
+                length(Params.DEFAULT, 1),
+                length(clock, clock.lease()),
+                length(Params.DEFAULT, Params.DEFAULT.lease())));
   }
 
   private static void tell(Site site, Narrator narrator) {
-    narrator.scene(site.homes().size() + " processes are up: the ledger's replicas, keepers, and nodes for the hubs and desks.");
+    narrator.scene(
+        site.homes().size()
+            + " processes are up: the ledger's replicas, keepers, and nodes for the hubs and desks.");
     new Story(site, narrator).tell();
   }
 

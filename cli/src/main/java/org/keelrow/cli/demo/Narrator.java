@@ -17,7 +17,8 @@ final class Narrator {
 
   void scene(String line) {
     screen.blank();
-    screen.say("%3d s  %s".formatted(Duration.ofNanos(System.nanoTime() - started).toSeconds(), line));
+    screen.say(
+        "%3d s  %s".formatted(Duration.ofNanos(System.nanoTime() - started).toSeconds(), line));
   }
 
   void say(String line) {

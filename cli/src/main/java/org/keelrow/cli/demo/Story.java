@@ -65,7 +65,8 @@ final class Story {
     this.buyer = Actor.of(site, "charterer");
     this.seller = Actor.of(site, "shipowner");
     this.publisher = Actor.of(site, "publisher");
-    this.hubs = List.of(Actor.of(site, "london"), Actor.of(site, "dubai"), Actor.of(site, "singapore"));
+    this.hubs =
+        List.of(Actor.of(site, "london"), Actor.of(site, "dubai"), Actor.of(site, "singapore"));
     everyone.add(buyer);
     everyone.addAll(hubs);
     everyone.add(seller);
@@ -75,41 +76,66 @@ final class Story {
     List<PartySummary> before = everyone.stream().map(Actor::summary).toList();
     open();
     // The clock does not wait, so the updates run beside the renewals.
-    var updating = CompletableFuture.runAsync(() -> update(UPDATES, PRICE, "Both ends mark it to market"));
+    var updating =
+        CompletableFuture.runAsync(() -> update(UPDATES, PRICE, "Both ends mark it to market"));
     renew();
     decline();
     updating.join();
     handOff();
-    update(LATER_UPDATES, buyer.contract(contract).getState().getForward().getMark(), "The contract has outlived its hubs' locks");
+    update(
+        LATER_UPDATES,
+        buyer.contract(contract).getState().getForward().getMark(),
+        "The contract has outlived its hubs' locks");
     settle();
     account(before);
   }
 
   private void open() {
     var forward =
-        Forward.newBuilder().setBuyer(End.FIRST).setIndex(INDEX).setPublisher(publisher.name()).setMonth(month.toString())
+        Forward.newBuilder()
+            .setBuyer(End.FIRST)
+            .setIndex(INDEX)
+            .setPublisher(publisher.name())
+            .setMonth(month.toString())
             .setCutOff(buyer.height() + (long) TERMS_TO_MATURITY * CLOCK.lease())
-            .setLots(LOTS).setUnit(Forward.Unit.DAY).setPrice(PRICE).setBuyerCollateral(COLLATERAL).setSellerCollateral(COLLATERAL);
+            .setLots(LOTS)
+            .setUnit(Forward.Unit.DAY)
+            .setPrice(PRICE)
+            .setBuyerCollateral(COLLATERAL)
+            .setSellerCollateral(COLLATERAL);
     var open =
-        OpenContract.newBuilder().setPeer(seller.name()).setTerms(Terms.newBuilder().setForward(forward)).setReference("demo")
+        OpenContract.newBuilder()
+            .setPeer(seller.name())
+            .setTerms(Terms.newBuilder().setForward(forward))
+            .setReference("demo")
             .setRoute(RouteChoice.newBuilder().setStay(true));
     var request = Request.newBuilder().setRequestId("demo-open").setOpen(open);
     Result asked = buyer.ask(request, Duration.ofMillis(1));
-    contract = asked.getId().isEmpty() ? buyer.ask(request, Duration.ofSeconds(5)).getId() : asked.getId();
+    contract =
+        asked.getId().isEmpty() ? buyer.ask(request, Duration.ofSeconds(5)).getId() : asked.getId();
     long ask = seller.awaitEvent(PartyEvent.Kind.APPROVAL_NEEDED, contract).getAmount();
-    seller.run(Request.newBuilder().setDecide(DecideAsk.newBuilder().setContract(contract).setAsk(ask).setApprove(true)));
+    seller.run(
+        Request.newBuilder()
+            .setDecide(DecideAsk.newBuilder().setContract(contract).setAsk(ask).setApprove(true)));
     buyer.run(request);
     lease = buyer.contract(contract).getState().getLease();
     Lease backing = buyer.lease(lease);
-    narrator.scene("The charterer buys %d days of %s for %s at %s a day, and the shipowner approves.".formatted(LOTS, INDEX, month, Dollars.of(PRICE)));
-    narrator.say("Each puts up %s. They share no channel, so the cheapest hubs carry it:".formatted(Dollars.of(COLLATERAL)));
+    narrator.scene(
+        "The charterer buys %d days of %s for %s at %s a day, and the shipowner approves."
+            .formatted(LOTS, INDEX, month, Dollars.of(PRICE)));
+    narrator.say(
+        "Each puts up %s. They share no channel, so the cheapest hubs carry it:"
+            .formatted(Dollars.of(COLLATERAL)));
     narrator.say("  " + Words.path(backing.getPathList()));
     Table table = Table.of("hub", ">lends", ">rate", ">a real 48-hour term would earn");
     for (int hub = 0; hub < hubs.size(); hub++) {
       long rate = backing.getRatesPpm(hub);
       long principal = backing.getStakes().getFirst() + backing.getStakes().getSecond();
-      long realTerm = Interest.fine(principal, rate, Params.DEFAULT.lease(), Params.DEFAULT.blockMs()) / Interest.FINE_PER_CENT;
-      table.row(hubs.get(hub).name(), Dollars.of(principal), Percent.of(rate), Dollars.of(realTerm));
+      long realTerm =
+          Interest.fine(principal, rate, Params.DEFAULT.lease(), Params.DEFAULT.blockMs())
+              / Interest.FINE_PER_CENT;
+      table.row(
+          hubs.get(hub).name(), Dollars.of(principal), Percent.of(rate), Dollars.of(realTerm));
     }
     narrator.show(table);
   }
@@ -120,26 +146,46 @@ final class Story {
     long started = System.nanoTime();
     try (var lanes = Executors.newFixedThreadPool(UPDATES_AT_ONCE)) {
       IntStream.range(0, count)
-          .mapToObj(i -> CompletableFuture.runAsync(() -> (i % 2 == 0 ? buyer : seller).mark(contract, around + 50L * i), lanes))
+          .mapToObj(
+              i ->
+                  CompletableFuture.runAsync(
+                      () -> (i % 2 == 0 ? buyer : seller).mark(contract, around + 50L * i), lanes))
           .toList()
           .forEach(CompletableFuture::join);
     }
     double seconds = (System.nanoTime() - started) / 1e9;
     Contract now = buyer.contract(contract);
     synchronized (narrator) {
-      narrator.scene(String.format(Locale.US, "%s: %s updates in %.1f s, with no hub and no ledger involved.", why, Words.number(count), seconds));
-      narrator.say("It went from version %s to %s, and is marked at %s.".formatted(Words.number(first), Words.number(now.getState().getVersion()), Dollars.of(now.getState().getForward().getMark())));
+      narrator.scene(
+          String.format(
+              Locale.US,
+              "%s: %s updates in %.1f s, with no hub and no ledger involved.",
+              why,
+              Words.number(count),
+              seconds));
+      narrator.say(
+          "It went from version %s to %s, and is marked at %s."
+              .formatted(
+                  Words.number(first),
+                  Words.number(now.getState().getVersion()),
+                  Dollars.of(now.getState().getForward().getMark())));
     }
   }
 
   private void renew() {
     for (int renewal = 1; renewal <= RENEWALS; renewal++) {
       int term = renewal + 1;
-      Background.await(() -> buyer.lease(lease).getTerm() >= term, Actor.PATIENCE, "The lease was not renewed.");
+      Background.await(
+          () -> buyer.lease(lease).getTerm() >= term, Actor.PATIENCE, "The lease was not renewed.");
       Lease now = buyer.lease(lease);
-      List<String> earned = IntStream.range(0, hubs.size()).mapToObj(hub -> hubs.get(hub).name() + " " + Dollars.of(now.getInterest(hub))).toList();
+      List<String> earned =
+          IntStream.range(0, hubs.size())
+              .mapToObj(hub -> hubs.get(hub).name() + " " + Dollars.of(now.getInterest(hub)))
+              .toList();
       synchronized (narrator) {
-        narrator.scene("Renewal %d, unprompted: the hubs lock until block %d.".formatted(renewal, now.getDeadline()));
+        narrator.scene(
+            "Renewal %d, unprompted: the hubs lock until block %d."
+                .formatted(renewal, now.getDeadline()));
         narrator.say("Interest earned so far: " + String.join(", ", earned) + ".");
       }
     }
@@ -148,25 +194,40 @@ final class Story {
   private void decline() {
     Actor leaver = hubs.get(1);
     leaver.run(Request.newBuilder().setDeclineRenewal(DeclineLease.newBuilder().setLease(lease)));
-    narrator.scene(leaver.name() + " wants its money back, and will decline the next renewal. The ends chose not to re-route.");
+    narrator.scene(
+        leaver.name()
+            + " wants its money back, and will decline the next renewal. The ends chose not to re-route.");
   }
 
   private void handOff() {
     int hop = (int) buyer.awaitEvent(PartyEvent.Kind.HANDED_OFF, lease).getAmount();
     Lease now = buyer.lease(lease);
-    narrator.scene("Hand-off in block %d, before the deadline of %d: one transaction.".formatted(now.getPot().getHeight(), now.getDeadline()));
-    narrator.say("%s moves from the channel %s into the contract's own pot on the ledger."
-        .formatted(Dollars.of(now.getStakes().getFirst() + now.getStakes().getSecond()), Words.path(now.getPathList().subList(hop, hop + 2))));
+    narrator.scene(
+        "Hand-off in block %d, before the deadline of %d: one transaction."
+            .formatted(now.getPot().getHeight(), now.getDeadline()));
+    narrator.say(
+        "%s moves from the channel %s into the contract's own pot on the ledger."
+            .formatted(
+                Dollars.of(now.getStakes().getFirst() + now.getStakes().getSecond()),
+                Words.path(now.getPathList().subList(hop, hop + 2))));
     Table table = Table.of("hub", ">repaid", "from", ">interest");
     for (Actor hub : hubs) {
-      Background.await(() -> hub.lease(lease).getStage() == Lease.Stage.ENDED, Actor.PATIENCE, hub.name() + " was not repaid.");
+      Background.await(
+          () -> hub.lease(lease).getStage() == Lease.Stage.ENDED,
+          Actor.PATIENCE,
+          hub.name() + " was not repaid.");
       Lease ended = hub.lease(lease);
       int position = ended.getPosition();
       for (PartyEvent event : hub.events()) {
-        if (event.getKind() == PartyEvent.Kind.UNLOCKED && event.getSubject().equals(lease) && event.getAmount() > 0) {
+        if (event.getKind() == PartyEvent.Kind.UNLOCKED
+            && event.getSubject().equals(lease)
+            && event.getAmount() > 0) {
           boolean left = event.getChannel() == ended.getChannels(position - 1);
-          table.row(hub.name(), Dollars.of(event.getAmount()),
-              (left ? "its left, " : "its right, ") + ended.getPath(left ? position - 1 : position + 1).getName(),
+          table.row(
+              hub.name(),
+              Dollars.of(event.getAmount()),
+              (left ? "its left, " : "its right, ")
+                  + ended.getPath(left ? position - 1 : position + 1).getName(),
               Dollars.of(ended.getInterest(position - 1)));
         }
       }
@@ -179,16 +240,29 @@ final class Story {
     var fixings = PostFixings.newBuilder();
     for (int date : PricingDates.weekdaysOf(month).all()) {
       long value = PRICE + 500_00 + 35_00L * fixings.getValuesCount();
-      fixings.addValuesBuilder().setIndex(INDEX).setDate(LocalDate.ofEpochDay(date).toString()).setValue(value);
+      fixings
+          .addValuesBuilder()
+          .setIndex(INDEX)
+          .setDate(LocalDate.ofEpochDay(date).toString())
+          .setValue(value);
     }
     publisher.run(Request.newBuilder().setPostFixings(fixings));
     long maturity = buyer.contract(contract).getMaturity();
-    narrator.scene("The publisher posts %d made-up index values, from %s to %s. Maturity is block %d."
-        .formatted(fixings.getValuesCount(), Dollars.of(fixings.getValues(0).getValue()), Dollars.of(fixings.getValuesList().getLast().getValue()), maturity));
+    narrator.scene(
+        "The publisher posts %d made-up index values, from %s to %s. Maturity is block %d."
+            .formatted(
+                fixings.getValuesCount(),
+                Dollars.of(fixings.getValues(0).getValue()),
+                Dollars.of(fixings.getValuesList().getLast().getValue()),
+                maturity));
     long buyers = buyer.awaitEvent(PartyEvent.Kind.CONTRACT_ENDED, contract).getAmount();
     long sellers = seller.awaitEvent(PartyEvent.Kind.CONTRACT_ENDED, contract).getAmount();
-    narrator.scene("At maturity it settles by itself, on the average: %s a day.".formatted(Dollars.of(PRICE + (buyers - COLLATERAL) / LOTS)));
-    narrator.say("The pot pays the charterer %s and the shipowner %s.".formatted(Dollars.of(buyers), Dollars.of(sellers)));
+    narrator.scene(
+        "At maturity it settles by itself, on the average: %s a day."
+            .formatted(Dollars.of(PRICE + (buyers - COLLATERAL) / LOTS)));
+    narrator.say(
+        "The pot pays the charterer %s and the shipowner %s."
+            .formatted(Dollars.of(buyers), Dollars.of(sellers)));
   }
 
   private void account(List<PartySummary> before) {
@@ -198,13 +272,19 @@ final class Story {
       PartySummary after = everyone.get(i).summary();
       long change = wealth(after) - wealth(before.get(i));
       long fees = after.getLedger().getFeesPaid() - before.get(i).getLedger().getFeesPaid();
-      table.row(everyone.get(i).name(), Dollars.of(wealth(before.get(i))), Dollars.of(wealth(after)), Dollars.change(change), Dollars.change(-fees));
+      table.row(
+          everyone.get(i).name(),
+          Dollars.of(wealth(before.get(i))),
+          Dollars.of(wealth(after)),
+          Dollars.change(change),
+          Dollars.change(-fees));
       sum += change + fees;
     }
     narrator.scene("Everyone's free money, in channels and on the ledger:");
     narrator.show(table);
     if (sum != 0) {
-      throw Failure.refused("Apart from fees, the changes add up to " + Dollars.of(sum) + " and not to zero.");
+      throw Failure.refused(
+          "Apart from fees, the changes add up to " + Dollars.of(sum) + " and not to zero.");
     }
     narrator.say("Apart from the ledger's fees, the changes add up to " + Dollars.of(sum) + ".");
   }

@@ -54,7 +54,11 @@ final class Traffic {
     trust(east, west);
     var fixings = PostFixings.newBuilder();
     for (Product product : PRODUCTS) {
-      fixings.addValuesBuilder().setIndex(product.index).setDate(LocalDate.now(ZoneOffset.UTC).toString()).setValue(product.price);
+      fixings
+          .addValuesBuilder()
+          .setIndex(product.index)
+          .setDate(LocalDate.now(ZoneOffset.UTC).toString())
+          .setValue(product.price);
     }
     publisher.run(Request.newBuilder().setPostFixings(fixings));
   }
@@ -82,7 +86,11 @@ final class Traffic {
     if (random.nextInt(40) == 0) {
       request.getHandOffBuilder().setId(trade.contract);
     } else {
-      request.getUpdateBuilder().setContract(trade.contract).getOperationBuilder().setMark(near(trade.product));
+      request
+          .getUpdateBuilder()
+          .setContract(trade.contract)
+          .getOperationBuilder()
+          .setMark(near(trade.product));
     }
     trade.opener.ask(request, BRIEFLY);
     LockSupport.parkNanos(PAUSE.toNanos());
@@ -97,11 +105,23 @@ final class Traffic {
     long collateral = lots * product.price / 5;
     long maturity = height + (long) LocalNetwork.FAST.lease() * random.nextInt(4, 30);
     var request = Request.newBuilder();
-    var open = request.getOpenBuilder().setPeer(any(eastward ? east : west).name()).setReference("T" + height + "-" + book.size());
-    open.getTermsBuilder().getForwardBuilder()
-        .setBuyer(random.nextBoolean() ? End.FIRST : End.SECOND).setIndex(product.index).setPublisher(publisher.name())
-        .setMonth(YearMonth.now(ZoneOffset.UTC).plusMonths(random.nextInt(2, 5)).toString()).setCutOff(maturity)
-        .setLots(lots).setUnit(product.unit).setPrice(near(product)).setBuyerCollateral(collateral).setSellerCollateral(collateral);
+    var open =
+        request
+            .getOpenBuilder()
+            .setPeer(any(eastward ? east : west).name())
+            .setReference("T" + height + "-" + book.size());
+    open.getTermsBuilder()
+        .getForwardBuilder()
+        .setBuyer(random.nextBoolean() ? End.FIRST : End.SECOND)
+        .setIndex(product.index)
+        .setPublisher(publisher.name())
+        .setMonth(YearMonth.now(ZoneOffset.UTC).plusMonths(random.nextInt(2, 5)).toString())
+        .setCutOff(maturity)
+        .setLots(lots)
+        .setUnit(product.unit)
+        .setPrice(near(product))
+        .setBuyerCollateral(collateral)
+        .setSellerCollateral(collateral);
     Result result = opener.ask(request, BRIEFLY);
     if (result.getOutcome() == Result.Outcome.DONE) {
       book.add(new Trade(opener, product, result.getId(), maturity));
@@ -113,7 +133,8 @@ final class Traffic {
   private static void trust(List<Actor> desks, List<Actor> others) {
     for (Actor desk : desks) {
       var request = Request.newBuilder();
-      others.forEach(other -> request.getSetPolicyBuilder().getTrustedBuilder().addParties(other.name()));
+      others.forEach(
+          other -> request.getSetPolicyBuilder().getTrustedBuilder().addParties(other.name()));
       desk.run(request);
     }
   }

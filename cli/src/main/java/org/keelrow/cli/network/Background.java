@@ -33,7 +33,8 @@ public final class Background {
   /** Starts the supervisor unless there is one, and waits until every process serves. */
   public static void start(Site site) {
     Path log = site.folder().resolve("run.log");
-    Optional<ProcessHandle> supervisor = RunLock.holder(site).or(() -> detach(log, "run", site.folder().toString()));
+    Optional<ProcessHandle> supervisor =
+        RunLock.holder(site).or(() -> detach(log, "run", site.folder().toString()));
     try (Readiness readiness = new Readiness(site)) {
       for (Home home : site.homes()) {
         var config = home.config();
@@ -54,7 +55,10 @@ public final class Background {
   static boolean stop(Site site) {
     Optional<ProcessHandle> supervisor = RunLock.holder(site);
     supervisor.ifPresent(ProcessHandle::destroy);
-    await(() -> RunLock.holder(site).isEmpty(), Supervisor.STOP_PATIENCE.multipliedBy(6), "The network has not stopped yet.");
+    await(
+        () -> RunLock.holder(site).isEmpty(),
+        Supervisor.STOP_PATIENCE.multipliedBy(6),
+        "The network has not stopped yet.");
     return supervisor.isPresent();
   }
 

@@ -2,7 +2,6 @@ package org.keelrow.cli.network;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,11 +27,25 @@ public final class LocalCommands {
   private static final int PARTIES_NAMED = 5;
 
   /** One line of the status. The pid is 0 while it is down, and only a replica has a height. */
-  record State(String name, String role, String state, boolean ready, long pid, long height, String card, String api, List<String> parties) {}
+  record State(
+      String name,
+      String role,
+      String state,
+      boolean ready,
+      long pid,
+      long height,
+      String card,
+      String api,
+      List<String> parties) {}
 
-  @Command(description = "Start a network in the background; if there is none, make a small one with play money")
+  @Command(
+      description =
+          "Start a network in the background; if there is none, make a small one with play money")
   void up(
-      @Option(names = "--fast", description = "Give a new network a fast clock: 200 ms blocks and terms of 20 s") boolean fast,
+      @Option(
+              names = "--fast",
+              description = "Give a new network a fast clock: 200 ms blocks and terms of 20 s")
+          boolean fast,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Site site = folder.any();
@@ -40,7 +53,8 @@ public final class LocalCommands {
       if (!site.exists()) {
         LocalNetwork.write(site, fast ? LocalNetwork.FAST : Params.DEFAULT, ports);
       } else if (fast && !site.genesis().params().equals(LocalNetwork.FAST)) {
-        throw Failure.refused("This network's clock was set when it was made. For a fast one, choose another --dir.");
+        throw Failure.refused(
+            "This network's clock was set when it was made. For a fast one, choose another --dir.");
       }
       screen.note("Starting the network in " + site.folder());
       Background.start(site);
@@ -50,12 +64,15 @@ public final class LocalCommands {
 
   @Command(description = "Stop this machine's processes. Their state is kept")
   void down(
-      @Option(names = "--delete", description = "Also delete a network that 'up' or 'demo' made") boolean delete,
+      @Option(names = "--delete", description = "Also delete a network that 'up' or 'demo' made")
+          boolean delete,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Site site = folder.existing();
     if (delete && !LocalNetwork.isIn(site)) {
-      throw Failure.refused(site.folder() + " may hold keys to real money, so it is left as it is. Leave out --delete.");
+      throw Failure.refused(
+          site.folder()
+              + " may hold keys to real money, so it is left as it is. Leave out --delete.");
     }
     screen.say(Background.stop(site) ? "Stopped." : "It was not running.");
     if (delete) {
@@ -76,7 +93,8 @@ public final class LocalCommands {
     } else {
       screen.show(table(states));
     }
-    return (states.stream().allMatch(State::ready) ? Failure.Exit.DONE : Failure.Exit.UNAVAILABLE).ordinal();
+    return (states.stream().allMatch(State::ready) ? Failure.Exit.DONE : Failure.Exit.UNAVAILABLE)
+        .ordinal();
   }
 
   private static List<State> states(Site site) {
@@ -89,11 +107,24 @@ public final class LocalCommands {
     ProcessConfig config = home.config();
     long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
     boolean ready = pid != 0 && readiness.isReady(config);
-    Optional<ReplicaState> replica = ready && config.role() == ProcessConfig.Role.LEDGER ? readiness.describe(config) : Optional.empty();
-    String state = replica.map(known -> Words.of(known.role())).orElse(ready ? "ready" : pid == 0 ? "down" : "starting");
+    Optional<ReplicaState> replica =
+        ready && config.role() == ProcessConfig.Role.LEDGER
+            ? readiness.describe(config)
+            : Optional.empty();
+    String state =
+        replica
+            .map(known -> Words.of(known.role()))
+            .orElse(ready ? "ready" : pid == 0 ? "down" : "starting");
     return new State(
-        home.name(), Words.of(config.role()), state, ready, pid, replica.map(ReplicaState::height).orElse(0L),
-        Cards.of(home.endpoint()), home.isNode() ? home.api().toString() : "", home.parties());
+        home.name(),
+        Words.of(config.role()),
+        state,
+        ready,
+        pid,
+        replica.map(ReplicaState::height).orElse(0L),
+        Cards.of(home.endpoint()),
+        home.isNode() ? home.api().toString() : "",
+        home.parties());
   }
 
   private static Table table(List<State> states) {
@@ -103,7 +134,9 @@ public final class LocalCommands {
       String detail =
           state.height > 0
               ? "block " + Words.number(state.height)
-              : parties.size() > PARTIES_NAMED ? Words.number(parties.size()) + " parties" : String.join(", ", parties);
+              : parties.size() > PARTIES_NAMED
+                  ? Words.number(parties.size()) + " parties"
+                  : String.join(", ", parties);
       table.row(state.name, state.state, state.pid == 0 ? "" : state.pid, state.api, detail);
     }
     return table;

@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Blueprint.Node;
+import org.keelrow.deploy.Blueprint.Party;
+import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.TextFiles;
-import org.keelrow.deploy.Blueprint.Node;
-import org.keelrow.deploy.Blueprint.Party;
-import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -31,7 +31,14 @@ import org.keelrow.protocol.doc.Amounts;
 public final class LocalNetwork {
   /** Five blocks a second, a window of 4 s and terms of 20 s. */
   public static final Params FAST =
-      new Params(200, Params.DEFAULT.blockCap(), 20, 100, Params.AS_MANY_AS_FIT, Params.DEFAULT.fee(), Params.DEFAULT.bond());
+      new Params(
+          200,
+          Params.DEFAULT.blockCap(),
+          20,
+          100,
+          Params.AS_MANY_AS_FIT,
+          Params.DEFAULT.fee(),
+          Params.DEFAULT.bond());
 
   private static final long MILLION = 100_000_000;
   private static final long BALANCE = 10 * MILLION;
@@ -71,16 +78,23 @@ public final class LocalNetwork {
     if (present != null && present.length > 0) {
       throw Failure.refused(
           site.exists()
-              ? site.folder() + " already holds a network. Remove it with 'keelrow down --delete', or choose another --dir."
+              ? site.folder()
+                  + " already holds a network. Remove it with 'keelrow down --delete', or choose another --dir."
               : site.folder() + " is not empty. Choose another --dir.");
     }
-    List<Server> replicas = IntStream.range(0, 3).mapToObj(i -> server("ledger-" + i, ports)).toList();
-    List<Server> keepers = IntStream.range(0, 3).mapToObj(i -> server("keeper-" + i, ports)).toList();
+    List<Server> replicas =
+        IntStream.range(0, 3).mapToObj(i -> server("ledger-" + i, ports)).toList();
+    List<Server> keepers =
+        IntStream.range(0, 3).mapToObj(i -> server("keeper-" + i, ports)).toList();
     List<String> keeperNames = keepers.stream().map(Server::name).toList();
     List<Node> nodes =
-        List.of(HUBS, WEST, EAST).stream().map(name -> new Node(server(name, ports), ports.next(), keeperNames, Map.of())).toList();
-    Layout.write(new Blueprint(params, null, replicas, keepers, nodes, PARTIES, CHANNELS), site.folder());
-    TextFiles.write(marker(site), "This network holds play money. 'keelrow down --delete' removes it.");
+        List.of(HUBS, WEST, EAST).stream()
+            .map(name -> new Node(server(name, ports), ports.next(), keeperNames, Map.of()))
+            .toList();
+    Layout.write(
+        new Blueprint(params, null, replicas, keepers, nodes, PARTIES, CHANNELS), site.folder());
+    TextFiles.write(
+        marker(site), "This network holds play money. 'keelrow down --delete' removes it.");
   }
 
   /** Whether {@link #write} made it, so that deleting it loses nobody's money. */
@@ -102,6 +116,7 @@ public final class LocalNetwork {
 
   private static Genesis.Channel channel(String first, String second) {
     List<String> names = PARTIES.stream().map(Party::name).toList();
-    return new Genesis.Channel(names.indexOf(first), names.indexOf(second), new Amounts(DEPOSIT, DEPOSIT));
+    return new Genesis.Channel(
+        names.indexOf(first), names.indexOf(second), new Amounts(DEPOSIT, DEPOSIT));
   }
 }

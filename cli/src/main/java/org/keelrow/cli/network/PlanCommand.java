@@ -12,13 +12,13 @@ import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Market;
 import org.keelrow.deploy.Placement;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.TextFiles;
-import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.protocol.chain.Params;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,15 +26,23 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** From a list of hosts to a folder for each. */
-@Command(name = "plan", description = "Write a new network's genesis, and a folder for each machine")
+@Command(
+    name = "plan",
+    description = "Write a new network's genesis, and a folder for each machine")
 public final class PlanCommand implements Runnable {
   private static final int MOST_HUBS = 10_000;
   private static final int MOST_TRADERS = 1_000_000;
 
-  @Parameters(paramLabel = "HOSTS", description = "A file with a line for each machine: HOST[:FIRST_PORT] [CORES GIB]")
+  @Parameters(
+      paramLabel = "HOSTS",
+      description = "A file with a line for each machine: HOST[:FIRST_PORT] [CORES GIB]")
   private Path hosts;
 
-  @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where the folders go")
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      description = "Where the folders go")
   private Path out;
 
   @Option(names = "--hubs", paramLabel = "N", required = true, description = "How many hubs")
@@ -43,43 +51,85 @@ public final class PlanCommand implements Runnable {
   @Option(names = "--traders", paramLabel = "N", required = true, description = "How many traders")
   private int traders;
 
-  @Option(names = "--hubs-per-process", paramLabel = "N", description = "Default: so that hubs take half of the machines")
+  @Option(
+      names = "--hubs-per-process",
+      paramLabel = "N",
+      description = "Default: so that hubs take half of the machines")
   private int hubsPerProcess;
 
-  @Option(names = "--traders-per-process", paramLabel = "N", description = "Default: so that traders take the rest")
+  @Option(
+      names = "--traders-per-process",
+      paramLabel = "N",
+      description = "Default: so that traders take the rest")
   private int tradersPerProcess;
 
-  @Option(names = "--replicas", paramLabel = "3|5", defaultValue = "3", description = "Of the ledger. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--replicas",
+      paramLabel = "3|5",
+      defaultValue = "3",
+      description = "Of the ledger. Default: ${DEFAULT-VALUE}")
   private int replicas;
 
-  @Option(names = "--cores", paramLabel = "N", defaultValue = "1", description = "Of a machine whose line has none. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Of a machine whose line has none. Default: ${DEFAULT-VALUE}")
   private int cores;
 
-  @Option(names = "--gib", paramLabel = "N", defaultValue = "4", description = "Its memory. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--gib",
+      paramLabel = "N",
+      defaultValue = "4",
+      description = "Its memory. Default: ${DEFAULT-VALUE}")
   private int gib;
 
-  @Option(names = "--rate", paramLabel = "PERCENT", description = "The hubs' first rate. Default: 8%%")
+  @Option(
+      names = "--rate",
+      paramLabel = "PERCENT",
+      description = "The hubs' first rate. Default: 8%%")
   private Percent rate = new Percent(80_000);
 
-  @Option(names = "--balance", paramLabel = "DOLLARS", defaultValue = "1,000,000", description = "In each ledger account. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--balance",
+      paramLabel = "DOLLARS",
+      defaultValue = "1,000,000",
+      description = "In each ledger account. Default: ${DEFAULT-VALUE}")
   private Dollars balance;
 
-  @Option(names = "--deposit", paramLabel = "DOLLARS", defaultValue = "10,000,000", description = "On each side of a trader's channel. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--deposit",
+      paramLabel = "DOLLARS",
+      defaultValue = "10,000,000",
+      description = "On each side of a trader's channel. Default: ${DEFAULT-VALUE}")
   private Dollars deposit;
 
-  @Option(names = "--hub-deposit", paramLabel = "DOLLARS", defaultValue = "500,000,000", description = "On each side of a channel between hubs. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--hub-deposit",
+      paramLabel = "DOLLARS",
+      defaultValue = "500,000,000",
+      description = "On each side of a channel between hubs. Default: ${DEFAULT-VALUE}")
   private Dollars hubDeposit;
 
   @Option(names = "--block-ms", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}")
   private int blockMs = Params.DEFAULT.blockMs();
 
-  @Option(names = "--block-cap", paramLabel = "N", description = "Transactions a block. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--block-cap",
+      paramLabel = "N",
+      description = "Transactions a block. Default: ${DEFAULT-VALUE}")
   private int blockCap = Params.DEFAULT.blockCap();
 
-  @Option(names = "--window-blocks", paramLabel = "N", description = "A dispute window. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--window-blocks",
+      paramLabel = "N",
+      description = "A dispute window. Default: ${DEFAULT-VALUE}")
   private int window = Params.DEFAULT.window();
 
-  @Option(names = "--lease-blocks", paramLabel = "N", description = "The longest term. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--lease-blocks",
+      paramLabel = "N",
+      description = "The longest term. Default: ${DEFAULT-VALUE}")
   private int lease = Params.DEFAULT.lease();
 
   @Mixin private Screen screen;
@@ -93,9 +143,16 @@ public final class PlanCommand implements Runnable {
       Params usual = Params.DEFAULT;
       Blueprint blueprint =
           new Blueprint(
-              new Params(blockMs, blockCap, window, lease, usual.itemsPerTx(), usual.fee(), usual.bond()),
-              null, placement.replicas(), placement.keepers(), placement.nodes(Map.of()), market.parties(), market.channels());
-      Layout.write(blueprint, server -> new Site(out.resolve(placement.machineOf(server.name()).name())));
+              new Params(
+                  blockMs, blockCap, window, lease, usual.itemsPerTx(), usual.fee(), usual.bond()),
+              null,
+              placement.replicas(),
+              placement.keepers(),
+              placement.nodes(Map.of()),
+              market.parties(),
+              market.channels());
+      Layout.write(
+          blueprint, server -> new Site(out.resolve(placement.machineOf(server.name()).name())));
       report(machines, blueprint, placement);
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
@@ -114,19 +171,34 @@ public final class PlanCommand implements Runnable {
     if (hubs < 1 || hubs > MOST_HUBS || traders < 1 || traders > MOST_TRADERS) {
       throw Failure.usage("A market has 1 to 10,000 hubs and 1 to 1,000,000 traders.");
     }
-    int hubNodes = hubsPerProcess > 0 ? Math.ceilDiv(hubs, hubsPerProcess) : Math.min(hubs, machines / 2);
+    int hubNodes =
+        hubsPerProcess > 0 ? Math.ceilDiv(hubs, hubsPerProcess) : Math.min(hubs, machines / 2);
     int traderNodes =
-        tradersPerProcess > 0 ? Math.ceilDiv(traders, tradersPerProcess) : Math.min(traders, Math.max(2, machines - hubNodes));
-    return new Market(hubs, traders, hubNodes, traderNodes, rate.ppm(), balance.cents(), deposit.cents(), hubDeposit.cents());
+        tradersPerProcess > 0
+            ? Math.ceilDiv(traders, tradersPerProcess)
+            : Math.min(traders, Math.max(2, machines - hubNodes));
+    return new Market(
+        hubs,
+        traders,
+        hubNodes,
+        traderNodes,
+        rate.ppm(),
+        balance.cents(),
+        deposit.cents(),
+        hubDeposit.cents());
   }
 
   private void report(List<Machine> machines, Blueprint blueprint, Placement placement) {
-    Map<Machine, List<Server>> shares = blueprint.servers().stream().collect(groupingBy(server -> placement.machineOf(server.name())));
+    Map<Machine, List<Server>> shares =
+        blueprint.servers().stream()
+            .collect(groupingBy(server -> placement.machineOf(server.name())));
     Table table = Table.of("folder", "processes, with their ports");
     for (Machine machine : machines) {
       table.row(
           out.resolve(machine.name()),
-          shares.getOrDefault(machine, List.of()).stream().map(server -> server.name() + " " + server.address().port()).collect(joining(", ")));
+          shares.getOrDefault(machine, List.of()).stream()
+              .map(server -> server.name() + " " + server.address().port())
+              .collect(joining(", ")));
     }
     screen.show(table);
     screen.blank();

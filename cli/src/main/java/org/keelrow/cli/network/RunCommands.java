@@ -16,13 +16,16 @@ import picocli.CommandLine.Parameters;
 /** Keeping a machine's share running. */
 public final class RunCommands {
   @Command(description = "Run a machine's processes in the foreground, and restart what dies")
-  void run(@Parameters(paramLabel = "DIR", description = "The machine's folder") Path folder) throws InterruptedException {
+  void run(@Parameters(paramLabel = "DIR", description = "The machine's folder") Path folder)
+      throws InterruptedException {
     Supervisor supervisor = new Supervisor(new Site(folder));
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stop));
     supervisor.run();
   }
 
-  @Command(description = "Restart one process, so that it reads its config again, and wait until it serves")
+  @Command(
+      description =
+          "Restart one process, so that it reads its config again, and wait until it serves")
   void restart(
       @Parameters(paramLabel = "PROCESS", description = "As 'keelrow status' names it") String name,
       @Mixin SiteOption folder,
@@ -43,7 +46,9 @@ public final class RunCommands {
     try (Readiness readiness = new Readiness(site)) {
       var config = home.config();
       Background.await(
-          () -> RunLock.process(site, home).filter(now -> !now.equals(old.get())).isPresent() && readiness.isReady(config),
+          () ->
+              RunLock.process(site, home).filter(now -> !now.equals(old.get())).isPresent()
+                  && readiness.isReady(config),
           Background.START_PATIENCE,
           home.name() + " is not serving yet, and goes on trying. See " + home.log() + ".");
     }

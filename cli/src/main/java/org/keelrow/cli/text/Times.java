@@ -18,7 +18,8 @@ public record Times(Instant now, long height, int blockMs) {
   public static Duration parseSpan(String text) {
     Matcher span = SPAN.matcher(text);
     if (!span.matches()) {
-      throw new TypeConversionException("'" + text + "' is not a time such as 90s, 15m, 48h or 30d");
+      throw new TypeConversionException(
+          "'" + text + "' is not a time such as 90s, 15m, 48h or 30d");
     }
     long count = Long.parseLong(span.group(1));
     return switch (span.group(2)) {
