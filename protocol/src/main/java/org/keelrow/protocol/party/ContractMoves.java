@@ -27,7 +27,7 @@ final class ContractMoves {
 
   private ContractMoves() {}
 
-  /** The move that the first end is carrying out: the one it began, or else the first granted. */
+  /** The move that the first end is carrying out: the first that was granted. */
   static @Nullable Ask current(ContractState contract) {
     for (Ask ask : contract.asks) {
       if (ask.step().kind() == Step.Kind.MOVE && ask.stage() == Ask.Stage.GRANTED) {

@@ -169,8 +169,8 @@ final class ContractState extends Stored {
     k.scheduled = in.count();
     k.payout = in.cents();
     k.reason = in.text(Event.MAX_TEXT);
-    if (k.versions.awaiting) {
-      k.versions.pending.getLast().changes().forEach(step -> k.queue.put(StepId.of(step), step));
+    for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
+      signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
     }
     k.tallied = k.phase();
     return k;
@@ -239,8 +239,10 @@ final class ContractState extends Stored {
     return null;
   }
 
+  /** Also moves it to the end, so that granted asks are in the order in which they were granted. */
   void setStage(Ask ask, Ask.Stage stage) {
-    asks.set(asks.indexOf(ask), ask.at(stage));
+    asks.remove(ask);
+    asks.add(ask.at(stage));
   }
 
   @Nullable Recent recent(StepId id) {
