@@ -21,6 +21,18 @@
       <artifactId>keelrow-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-net</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-ledger-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -39,6 +51,22 @@
     <dependency>
       <groupId>org.keelrow</groupId>
       <artifactId>keelrow-rules</artifactId>
+    </dependency>
+    <!-- The tests start these as processes. -->
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-ledger</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-keeper</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-node</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

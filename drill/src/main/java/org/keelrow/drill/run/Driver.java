@@ -51,11 +51,11 @@ public final class Driver {
   private List<Consumer<Observer>> entries = new ArrayList<>();
   private long lastTag;
 
-  Driver(Access access, Share share, Recorder recorder) {
+  Driver(List<NodeApi> hosts, Share share, Recorder recorder) {
     this.recorder = recorder;
     this.idPrefix = share.index() + "-";
     this.pipeByAccount =
-        access.hosts().stream()
+        hosts.stream()
             .map(host -> pipes.computeIfAbsent(host, node -> new Pipe(this, node)))
             .toList();
   }
@@ -120,6 +120,16 @@ public final class Driver {
       recorder.record(entries);
       entries = new ArrayList<>();
     }
+  }
+
+  /** For other threads. */
+  void awaitRecorded() {
+    call(
+        () -> {
+          flushRecord();
+          return true;
+        });
+    recorder.call(() -> true);
   }
 
   void loop() {

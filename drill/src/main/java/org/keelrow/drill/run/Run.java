@@ -44,7 +44,7 @@ public final class Run {
     this.threads = threads;
     this.log = log;
     this.recorder = new Recorder(threads);
-    this.driver = new Driver(access, share, recorder);
+    this.driver = new Driver(access.hosts(), share, recorder);
     this.chain = new Chain(recorder);
     this.contracts = new Contracts(market.scenario().random("ranks " + share.index()));
   }
@@ -189,12 +189,7 @@ public final class Run {
 
   /** Returns once the observers have heard of every reply so far. */
   public void flushRecord() {
-    driver.call(
-        () -> {
-          driver.flushRecord();
-          return true;
-        });
-    recorder.call(() -> true);
+    driver.awaitRecorded();
   }
 
   /** Long enough for anything that needs the ledger: a bare hand-off, a claim, and a payout. */

@@ -1,0 +1,88 @@
+package org.keelrow.drill.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.protocol.chain.Params;
+
+class ScenarioFileTest {
+  @Test
+  void anEmptyFileHasTheDefaults() {
+    Scenario scenario = ScenarioFile.parse("", "empty", 1);
+
+    assertThat(scenario.name()).isEqualTo("empty");
+    assertThat(scenario.ledger()).isEqualTo(Params.DEFAULT);
+    assertThat(scenario.network())
+        .isEqualTo(new Scenario.Parties(20, 1000, 3, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0));
+    assertThat(scenario.book().contracts()).isEqualTo(10_000);
+  }
+
+  /** A semicolon stands for the end of a line. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          seed = 1;sed = 2                                         | line 2: sed is not a key here
+          seed = ;                                                 | line 1:
+          [ledger];;replicas = 4                                   | line 3: replicas must be 3 or 5
+          [ledger];block_ms = "fast"                               | line 2: block_ms must be a whole
+          [ledger];window_blocks = 30;lease_blocks = 100           | line 3: lease_blocks must be at
+          [network];hubs = 3                                       | line 1: hubs_per_path is [2, 3, 4]
+          [book];collateral = [9, 1]                               | line 2: collateral must be [least
+          [book];through_hub = { hub = 20, contracts = 1 }         | line 2: hub must be from 0 to 19
+          [book];shared_deadline = { contracts = 1, at = 9 }       | line 2: at is not a key here
+          [[phase]];updates_per_s = nan                            | line 2: updates_per_s must be from
+          [[phase]];name = "a";[[phase]];name = "a"                | line 4: name is that of an earlier
+          [phase];seconds = 1                                      | line 1: phase must be written as
+          [[phase]];[[fault]];at_s = 1;do = "wipe";target = "all"  | line 5: target cannot be all
+          [[phase]];[[fault]];at_s = 1;do = "kill";target = "hub"  | line 5: target must be hub:N
+          [[phase]];[[fault]];do = "kill";target = "keeper:3"      | line 4: target does not exist
+          [[phase]];[[fault]];at_s = 60;do = "kill";target = "any" | line 3: at_s must be before
+          [[phase]];;[[act]];at_s = 1;do = "dispute_all"           | line 3: hub is missing
+          [[phase]];[[act]];at_s = 1;do = "dance"                  | line 4: do must be one of
+          """)
+  void refusesWithTheLineAndTheReason(String text, String message) {
+    assertThatThrownBy(() -> ScenarioFile.parse(text.replace(';', '\n'), "bad", 1))
+        .isInstanceOf(ScenarioException.class)
+        .hasMessageStartingWith(message);
+  }
+
+  @Test
+  void scalingKeepsEveryPartyThatIsNamed() {
+    String text =
+        """
+        network = { hubs = 200, traders = 30000 }
+        book = { contracts = 120000, through_hub = { hub = 7, contracts = 12000 } }
+        phase = [{ updates_per_s = 20000 }]
+        fault = [{ at_s = 1, do = "kill", target = "trader:500" }]
+        """;
+
+    Scenario small = ScenarioFile.parse(text, "small", 0.01);
+
+    assertThat(small.network().hubs()).isEqualTo(8);
+    assertThat(small.network().traders()).isEqualTo(501);
+    assertThat(small.book().contracts()).isEqualTo(1200);
+    assertThat(small.book().throughHub()).isEqualTo(new Scenario.ThroughHub(7, 120));
+    assertThat(small.phases().getFirst().updates()).isEqualTo(200);
+    assertThat(ScenarioFile.parse("", "default", 0.01).network().hubs()).isEqualTo(6);
+  }
+
+  @Test
+  void everyFileInTheRepositoryIsValid() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("../scenarios"))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".toml")).toList()) {
+        Scenario scenario = ScenarioFile.parse(Files.readString(file), "unnamed", 1);
+        assertThat(file).hasFileName(scenario.name() + ".toml");
+      }
+    }
+  }
+}
