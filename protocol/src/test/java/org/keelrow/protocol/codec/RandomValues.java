@@ -10,7 +10,9 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +26,25 @@ final class RandomValues {
   private static final int ATTEMPTS = 2000;
 
   private final SplittableRandom random;
+  private final Map<Type, Type> bindings = new HashMap<>();
 
   RandomValues(SplittableRandom random) {
     this.random = random;
   }
 
   Object of(Type type) {
-    if (type instanceof ParameterizedType generic) {
-      Type argument = generic.getActualTypeArguments()[0];
-      return generic.getRawType() == List.class
-          ? Stream.generate(() -> of(argument)).limit(random.nextInt(5)).toList()
-          : record((Class<?>) generic.getRawType(), argument);
+    if (type instanceof TypeVariable<?>) {
+      return of(requireNonNull(bindings.get(type)));
+    } else if (type instanceof ParameterizedType generic) {
+      Class<?> raw = (Class<?>) generic.getRawType();
+      Type[] arguments = generic.getActualTypeArguments();
+      if (raw == List.class) {
+        return Stream.generate(() -> of(arguments[0])).limit(random.nextInt(5)).toList();
+      }
+      for (int i = 0; i < arguments.length; i++) {
+        bindings.put(raw.getTypeParameters()[i], arguments[i]);
+      }
+      return record(raw);
     }
     Class<?> plain = (Class<?>) type;
     if (plain == int.class || plain == Integer.class) {
@@ -57,7 +67,7 @@ final class RandomValues {
       return of(
           plain.getPermittedSubclasses()[random.nextInt(plain.getPermittedSubclasses().length)]);
     }
-    Object value = record(plain, Object.class);
+    Object value = record(plain);
     // Only a move has a lease.
     return value instanceof Step step && step.kind() != Step.Kind.MOVE
         ? step.onto(Hash.ZERO)
@@ -69,15 +79,14 @@ final class RandomValues {
     return type.getTypeParameters().length == 0 && (type.isRecord() || type.isSealed());
   }
 
-  private Object record(Class<?> type, Type argument) {
+  private Object record(Class<?> type) {
     RecordComponent[] parts = requireNonNull(type.getRecordComponents(), type.getName());
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       Object[] values = new Object[parts.length];
       for (int i = 0; i < parts.length; i++) {
         if (!parts[i].getAnnotatedType().isAnnotationPresent(Nullable.class)
             || random.nextBoolean()) {
-          Type part = parts[i].getGenericType();
-          values[i] = of(part instanceof TypeVariable<?> ? argument : part);
+          values[i] = of(parts[i].getGenericType());
         }
       }
       try {
