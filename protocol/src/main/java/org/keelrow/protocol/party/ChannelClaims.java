@@ -101,8 +101,12 @@ final class ChannelClaims {
   /** Makes the records show the version that stood, and drops every other. */
   private static void closed(Context c, ChannelState channel) {
     long stood = channel.status.shown();
-    Proposal<ChannelVersion, Change> signed = channel.versions.signed(stood);
-    if (signed != null) {
+    Proposal<ChannelVersion, Change> signed =
+        channel.proposalsThatCouldStand().stream()
+            .filter(proposal -> proposal.version().number() == stood)
+            .findAny()
+            .orElse(null);
+    if (signed != null && stood != channel.versions.held.number()) {
       channel.versions.adopt(signed.version());
       channel.unapplied =
           signed.changes().stream()
@@ -114,6 +118,7 @@ final class ChannelClaims {
     }
     channel.versions.adopt(channel.applied);
     channel.unapplied = List.of();
+    channel.overtaken = List.of();
     if (channel.applied.number() != stood) {
       channel.reason += "; the stale version stood";
     }

@@ -40,6 +40,7 @@ final class ChannelProxies {
     channel.slots.tree.apply(ProxySlots.leaves(channel.unapplied));
     channel.applied = channel.versions.held;
     channel.unapplied = List.of();
+    channel.overtaken = List.of();
     c.changed(channel);
   }
 

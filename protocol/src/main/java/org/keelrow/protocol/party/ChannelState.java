@@ -33,6 +33,9 @@ final class ChannelState extends Stored {
   /** What leads from there to the held version. Its removal signatures are the neighbour's. */
   List<Change> unapplied = List.of();
 
+  /** This party's proposals below the held version. Until that counts, any of them could stand. */
+  List<Proposal<ChannelVersion, Change>> overtaken = List.of();
+
   /** The removal signatures that went with this party's acceptance of the held version. */
   List<Signature> removalsGiven = List.of();
 
@@ -108,6 +111,8 @@ final class ChannelState extends Stored {
     if (in.flag()) {
       channel.applied = ChannelVersion.read(in);
       channel.unapplied = in.list(Proposal.MAX_CHANGES, Change::read);
+      channel.overtaken =
+          in.list(Integer.MAX_VALUE, i -> Proposal.read(i, ChannelVersion::read, Change::read));
     }
     channel.removalsGiven = in.list(Proposal.MAX_CHANGES, Signature::read);
     channel.ownWithdrawal = in.maybe(Withdrawal::read);
@@ -126,7 +131,7 @@ final class ChannelState extends Stored {
     versions.write(out);
     out.flag(!isCurrent());
     if (!isCurrent()) {
-      out.put(applied).list(unapplied);
+      out.put(applied).list(unapplied).list(overtaken);
     }
     out.list(removalsGiven).maybe(ownWithdrawal).maybe(peerWithdrawal).signed(withdrawalRequest);
     return out.flag(claimed).count(troubleAt).text(reason).count(proxies).toBytes();
@@ -175,7 +180,7 @@ final class ChannelState extends Stored {
   /** The least that a side has free in any version that could still stand. */
   long leastFree(Side of) {
     long least = Math.min(free(applied).of(of), free(versions.held).of(of));
-    for (Proposal<ChannelVersion, Change> proposal : versions.pending) {
+    for (Proposal<ChannelVersion, Change> proposal : proposalsThatCouldStand()) {
       least = Math.min(least, free(proposal.version()).of(of));
     }
     return least;
@@ -184,7 +189,14 @@ final class ChannelState extends Stored {
   /** Whether a version that could still stand changes this lease's proxy. */
   boolean mayChange(Hash lease) {
     return unapplied.stream().anyMatch(change -> change.lease().equals(lease))
-        || versions.anyPending(change -> change.lease().equals(lease));
+        || proposalsThatCouldStand().stream()
+            .flatMap(proposal -> proposal.changes().stream())
+            .anyMatch(change -> change.lease().equals(lease));
+  }
+
+  /** What this party has proposed on top of the last version that counts. */
+  List<Proposal<ChannelVersion, Change>> proposalsThatCouldStand() {
+    return isCurrent() ? versions.pending : overtaken;
   }
 
   private long withdrawn(Side of, @Nullable Withdrawal signed) {

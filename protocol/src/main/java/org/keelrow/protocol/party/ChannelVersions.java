@@ -71,6 +71,7 @@ final class ChannelVersions {
       }
       changes.add(new Change(change.slot(), change.proxy(), change.pays(), removal));
     }
+    channel.overtaken = channel.versions.pending;
     channel.versions.complete(mine.version(), mine.signature(), accept.signature());
     hold(c, channel, changes, List.of());
   }
@@ -204,6 +205,7 @@ final class ChannelVersions {
           .forEach(lost -> channel.wishes.add(lost.lease()));
     }
     ChannelVersion version = proposal.version();
+    channel.overtaken = channel.versions.pending;
     channel.versions.complete(version, c.sign(version.digest(c.network)), proposal.signature());
     hold(c, channel, proposal.changes(), removals);
     sendAcceptance(c, channel);
