@@ -54,12 +54,22 @@ public record ProcessConfig(
    * @param tokens the file of the API's access tokens
    * @param keys a private file with one hex Ed25519 seed a line, one for each hosted party
    * @param policy the starting policy of its parties, by field name; absent fields keep defaults
+   * @param tls required unless {@code api} is a loopback address
    */
   public record NodeSettings(
       @JsonProperty(required = true) Address api,
       @JsonProperty(required = true) Path tokens,
       @JsonProperty(required = true) Path keys,
-      Map<String, Object> policy) {}
+      Map<String, Object> policy,
+      @Nullable ApiTls tls) {
+    public NodeSettings(Address api, Path tokens, Path keys, Map<String, Object> policy) {
+      this(api, tokens, keys, policy, null);
+    }
+  }
+
+  /** The PEM files of the client API's certificate chain and its private key. */
+  public record ApiTls(
+      @JsonProperty(required = true) Path certificate, @JsonProperty(required = true) Path key) {}
 
   public ProcessConfig {
     require(threads >= 0 && threads <= 256, "threads must be between 1 and 256");

@@ -2,6 +2,7 @@ package org.keelrow.node;
 
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
+import org.keelrow.node.api.ApiServer;
 
 /** Runs a node from the config file that is its one argument. */
 public final class NodeMain {
@@ -17,7 +18,12 @@ public final class NodeMain {
   private static AutoCloseable start(ProcessConfig config) throws Exception {
     Node node = new Node(config);
     node.fenced().thenRun(() -> Runtime.getRuntime().halt(EXIT_FENCED));
+    ApiServer api = ApiServer.start(node);
     node.start();
-    return node;
+    return () -> {
+      try (api) {
+        node.close();
+      }
+    };
   }
 }

@@ -1,0 +1,39 @@
+# Prometheus alert rules for Keelrow nodes. monitoring.md says what to do about each.
+groups:
+  - name: keelrow
+    rules:
+      - alert: KeelrowNodeDown
+        expr: up{job="keelrow"} == 0 or keelrow_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is down or cannot carry out commands"
+      - alert: KeelrowLedgerLag
+        expr: keelrow_ledger_lag_seconds > keelrow_ledger_stale_seconds / 2
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not heard from the ledger for {{ $value }} s"
+      - alert: KeelrowKeeperLost
+        expr: keelrow_keepers_in_step < 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} of its 3 keepers, and needs 2 to save"
+      - alert: KeelrowFeeReserveLow
+        expr: keelrow_fee_shortfall_cents > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Parties on {{ $labels.instance }} lack {{ $value }} cents to hand off every lease"
+      - alert: KeelrowLeasesNotRenewed
+        expr: keelrow_leases_at_risk > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} leases on {{ $labels.instance }} failed to renew and wait for a hand-off"
+      - alert: KeelrowDeadlineAtRisk
+        expr: keelrow_leases_unclearable > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} leases on {{ $labels.instance }} could not be handed off by their deadlines"

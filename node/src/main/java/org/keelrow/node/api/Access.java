@@ -1,0 +1,69 @@
+package org.keelrow.node.api;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.node.Host;
+
+/** Decides which party a request is for, and whether its token may do that. */
+record Access(Host host, Names names) {
+  /** The account that the request names or implies. It is hosted here, and the token covers it. */
+  int party(Caller caller, String named, Role least) {
+    caller.require(least);
+    Integer account = caller.isNodeWide() ? anyParty(named) : ownParty(caller, named);
+    if (account == null || !host.accounts().contains(account)) {
+      requireServing();
+      Inputs.require(
+          !named.isEmpty() || !caller.isNodeWide() || host.accounts().isEmpty(),
+          "this node hosts several parties, so name one");
+      throw new ApiError(
+          ErrorCode.NOT_FOUND, "this node does not host the party " + Inputs.quoted(named));
+    }
+    return account;
+  }
+
+  /** The same for a query, which only a node that has caught up may answer. */
+  int reader(Caller caller, String named, Role least) {
+    int account = party(caller, named, least);
+    requireServing();
+    return account;
+  }
+
+  /** The hosted accounts that a token is for. */
+  Set<Integer> covered(Caller caller) {
+    if (caller.isNodeWide()) {
+      return host.accounts();
+    }
+    Integer own = names.find(caller.token().getParty());
+    return own != null && host.accounts().contains(own) ? Set.of(own) : Set.of();
+  }
+
+  boolean isServing() {
+    return host.health().state() == Host.State.SERVING;
+  }
+
+  void requireServing() {
+    if (!isServing()) {
+      throw new ApiError(
+          ErrorCode.NOT_READY, "the node waits for " + NodeReport.waitingFor(host.health()));
+    }
+  }
+
+  private @Nullable Integer anyParty(String named) {
+    if (!named.isEmpty()) {
+      return names.find(named);
+    }
+    requireServing();
+    return host.accounts().size() == 1 ? host.accounts().iterator().next() : null;
+  }
+
+  private @Nullable Integer ownParty(Caller caller, String named) {
+    String own = caller.token().getParty();
+    Integer account = names.find(own);
+    if (account != null && !named.isEmpty() && !account.equals(names.find(named))) {
+      throw new ApiError(ErrorCode.FORBIDDEN, "this token is only for " + own);
+    }
+    return account;
+  }
+}

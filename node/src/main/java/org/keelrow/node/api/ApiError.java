@@ -1,0 +1,62 @@
+package org.keelrow.node.api;
+
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import org.keelrow.api.Errors;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A refusal, as a client hears it. */
+final class ApiError extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(ApiError.class);
+
+  private final ErrorCode code;
+  private final String detail;
+
+  ApiError(ErrorCode code, String detail) {
+    super(detail, null, false, false);
+    this.code = code;
+    this.detail = detail;
+  }
+
+  static ApiError invalid(String detail) {
+    return new ApiError(ErrorCode.INVALID, detail);
+  }
+
+  /** Anything unforeseen is logged, and its details stay out of the answer. */
+  static ApiError of(Throwable failure) {
+    return switch (failure) {
+      case ApiError error -> error;
+      case Refused refused -> new ApiError(codeOf(refused.code()), refused.detail());
+      case Malformed malformed -> invalid(String.valueOf(malformed.getMessage()));
+      case CompletionException wrapper -> of(Objects.requireNonNull(wrapper.getCause()));
+      case TimeoutException _ -> new ApiError(ErrorCode.NOT_READY, "no answer came in time");
+      default -> {
+        LOG.error("An API call failed", failure);
+        yield new ApiError(ErrorCode.INTERNAL, "the node's log has the cause");
+      }
+    };
+  }
+
+  static ErrorCode codeOf(Refusal refusal) {
+    return ErrorCode.valueOf(refusal.name());
+  }
+
+  ErrorCode code() {
+    return code;
+  }
+
+  String detail() {
+    return detail;
+  }
+
+  io.grpc.Status toStatus() {
+    return Errors.toStatus(code, detail);
+  }
+}

@@ -1,0 +1,159 @@
+package org.keelrow.node.api;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.IndexValue;
+import org.keelrow.api.v1.OpenContract;
+import org.keelrow.api.v1.PostFixings;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RouteChoice;
+import org.keelrow.api.v1.SettleContract;
+import org.keelrow.api.v1.SponsorParty;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.rules.ForwardTerms;
+
+/** Turns a request into a party's command, and refuses whatever is out of range. */
+final class CommandMapping {
+  private static final int MAX_REASON = 200;
+
+  private CommandMapping() {}
+
+  static Role roleFor(Request.CommandCase command) {
+    return switch (command) {
+      case OPEN, UPDATE, SETTLE, REROUTE, DECIDE, FREEZE, HAND_OFF, POST_FIXINGS -> Role.TRADING;
+      case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
+      case TRANSFER, SPONSOR, PUBLISH, SET_POLICY -> Role.ADMIN;
+      case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
+    };
+  }
+
+  /** For a change of policy, gives the command that fetches the policy to be changed. */
+  static Command read(Request request, int account, Names names) {
+    return switch (request.getCommandCase()) {
+      case OPEN -> open(request.getOpen(), account, names);
+      case UPDATE ->
+          new Command.Update(
+              contract(request.getUpdate().getContract()),
+              TermsMapping.read(request.getUpdate().getOperation()));
+      case SETTLE -> settle(request.getSettle());
+      case REROUTE ->
+          new Command.Reroute(
+              contract(request.getReroute().getContract()),
+              route(request.getReroute().getRoute(), account, names));
+      case DECIDE ->
+          new Command.Decide(
+              contract(request.getDecide().getContract()),
+              request.getDecide().getAsk(),
+              request.getDecide().getApprove());
+      case FREEZE -> new Command.Freeze(contract(request.getFreeze().getContract()));
+      case HAND_OFF -> new Command.HandOff(Inputs.hash("id", request.getHandOff().getId()));
+      case DECLINE_RENEWAL ->
+          new Command.DeclineRenewal(Inputs.hash("lease", request.getDeclineRenewal().getLease()));
+      case OPEN_CHANNEL ->
+          new Command.OpenChannel(
+              other("peer", request.getOpenChannel().getPeer(), account, names),
+              Inputs.cents("deposit", request.getOpenChannel().getDeposit()));
+      case DEPOSIT ->
+          new Command.Deposit(
+              Inputs.index("channel", request.getDeposit().getChannel()),
+              Inputs.positive("amount", request.getDeposit().getAmount()));
+      case WITHDRAW ->
+          new Command.Withdraw(
+              Inputs.index("channel", request.getWithdraw().getChannel()),
+              Inputs.positive("amount", request.getWithdraw().getAmount()));
+      case CLOSE_CHANNEL ->
+          new Command.CloseChannel(
+              Inputs.index("channel", request.getCloseChannel().getChannel()),
+              Inputs.text("reason", request.getCloseChannel().getReason(), MAX_REASON));
+      case TRANSFER ->
+          new Command.Transfer(
+              other("to", request.getTransfer().getTo(), account, names),
+              Inputs.positive("amount", request.getTransfer().getAmount()));
+      case SPONSOR -> sponsor(request.getSponsor());
+      case PUBLISH ->
+          new Command.Publish(
+              PolicyMapping.change(
+                  Objects.requireNonNull(names.directory().listing(account)).profile(),
+                  request.getPublish()));
+      case POST_FIXINGS -> fixings(request.getPostFixings());
+      case SET_POLICY -> new Command.Summarise();
+      case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
+    };
+  }
+
+  static Route route(RouteChoice route, int account, Names names) {
+    Inputs.range("the number of hubs in via", route.getViaCount(), 0, LeaseTerms.MAX_HUBS);
+    List<Integer> via = names.accounts("via", route.getViaList());
+    Inputs.require(
+        !via.contains(account) && Set.copyOf(via).size() == via.size(),
+        "via: a path visits each party once");
+    return new Route(
+        via,
+        Inputs.cents("deadline", route.getDeadline()),
+        Inputs.cents("renew_at", route.getRenewAt()),
+        route.getStay());
+  }
+
+  static Command.Open open(OpenContract open, int account, Names names) {
+    int peer = other("peer", open.getPeer(), account, names);
+    TermsMapping.Checked terms = TermsMapping.read(open.getTerms(), names);
+    Route route = route(open.getRoute(), account, names);
+    Inputs.require(!route.via().contains(peer), "via: list only the hubs, not the peer");
+    String reference = Inputs.text("reference", open.getReference(), Command.Open.MAX_REFERENCE);
+    return new Command.Open(peer, terms.rules().name(), terms.params(), reference, route);
+  }
+
+  private static Command settle(SettleContract settle) {
+    Inputs.range("gain", settle.getGain(), -LeaseTerms.MAX_TOTAL, LeaseTerms.MAX_TOTAL);
+    return new Command.Settle(
+        contract(settle.getContract()), settle.hasGain() ? settle.getGain() : null);
+  }
+
+  private static Command sponsor(SponsorParty sponsor) {
+    return new Command.Sponsor(
+        new Item.Register(
+            new Blob(Inputs.hash("key", sponsor.getListing().getKey()).encode()),
+            PolicyMapping.read(sponsor.getListing()),
+            new Signature(sponsor.getConsent().toByteArray()),
+            Inputs.cents("funds", sponsor.getFunds())));
+  }
+
+  private static Command fixings(PostFixings post) {
+    Inputs.range("the number of values", post.getValuesCount(), 1, Command.PostFixings.MAX_VALUES);
+    List<Command.PostFixings.Value> values = new ArrayList<>();
+    Set<Map.Entry<String, Integer>> seen = new HashSet<>();
+    for (IndexValue value : post.getValuesList()) {
+      String index = Inputs.text("index", value.getIndex(), ForwardTerms.MAX_INDEX_BYTES);
+      int date = Inputs.date("date", value.getDate());
+      Inputs.require(!index.isEmpty(), "index is required");
+      Inputs.require(
+          seen.add(Map.entry(index, date)), index + " has two values for " + value.getDate());
+      values.add(
+          new Command.PostFixings.Value(index, date, Inputs.cents("value", value.getValue())));
+    }
+    return new Command.PostFixings(values);
+  }
+
+  private static int other(String field, String party, int account, Names names) {
+    int other = names.account(field, party);
+    if (other == account) {
+      throw ApiError.invalid(field + " must be another party");
+    }
+    return other;
+  }
+
+  private static Hash contract(String hex) {
+    return Inputs.hash("contract", hex);
+  }
+}

@@ -1,0 +1,188 @@
+package org.keelrow.node.api;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.keelrow.api.CommandStream;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RequestBatch;
+import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.ResultBatch;
+import org.keelrow.protocol.command.Reply;
+
+/**
+ * One stream of commands. All but {@link Waiting#accept} runs on the stream's event loop. A command
+ * costs no timer and no future: replies share a queue that one task drains, and one tick finds the
+ * waits that have elapsed.
+ */
+final class CommandStreamCall implements StreamObserver<RequestBatch> {
+  /** With this many results unsent, the stream is not read until some have gone. */
+  private static final int MAX_OUTSTANDING = 100_000;
+
+  private static final long TICK_MS = 100;
+
+  private final Commands commands;
+  private final Caller caller;
+  private final EventLoop loop;
+  private final ServerCallStreamObserver<ResultBatch> results;
+  private final ScheduledFuture<?> ticker;
+  private final Queue<Waiting> replied = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainDue = new AtomicBoolean();
+
+  private final Set<Waiting> waiting = new HashSet<>();
+  private final Queue<Result> unsent = new ArrayDeque<>();
+  private long nextExpiryNanos = System.nanoTime();
+  private boolean reading;
+  private boolean lastBatchSeen;
+  private boolean ended;
+
+  private final class Waiting implements Consumer<Reply> {
+    final Commands.Accepted accepted;
+    final long expiryNanos;
+    Reply reply = Commands.waitElapsed();
+
+    Waiting(Commands.Accepted accepted, long nowNanos) {
+      this.accepted = accepted;
+      this.expiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(accepted.waitMs());
+    }
+
+    @Override
+    public void accept(Reply answer) {
+      reply = answer;
+      replied.add(this);
+      if (!drainDue.get() && drainDue.compareAndSet(false, true) && !loop.isShuttingDown()) {
+        loop.execute(CommandStreamCall.this::drain);
+      }
+    }
+  }
+
+  CommandStreamCall(
+      Commands commands,
+      Caller caller,
+      EventLoop loop,
+      ServerCallStreamObserver<ResultBatch> results) {
+    this.commands = commands;
+    this.caller = caller;
+    this.loop = loop;
+    this.results = results;
+    this.ticker = loop.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    results.disableAutoRequest();
+    results.setOnReadyHandler(this::send);
+    results.setOnCancelHandler(this::end);
+    readMore();
+  }
+
+  @Override
+  public void onNext(RequestBatch batch) {
+    reading = false;
+    if (batch.getRequestsCount() > CommandStream.MAX_BATCH) {
+      fail(ApiError.invalid("a batch has at most " + CommandStream.MAX_BATCH + " requests"));
+      return;
+    }
+    long now = System.nanoTime();
+    for (Request request : batch.getRequestsList()) {
+      Waiting next;
+      try {
+        next = new Waiting(commands.accept(caller, request), now);
+      } catch (RuntimeException refused) {
+        unsent.add(commands.refusal(request, refused));
+        continue;
+      }
+      waiting.add(next);
+      if (next.expiryNanos - nextExpiryNanos < 0) {
+        nextExpiryNanos = next.expiryNanos;
+      }
+      commands.submit(next.accepted, next);
+    }
+    send();
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    end();
+  }
+
+  @Override
+  public void onCompleted() {
+    lastBatchSeen = true;
+    send();
+  }
+
+  private void drain() {
+    drainDue.set(false);
+    for (Waiting next = replied.poll(); next != null; next = replied.poll()) {
+      if (waiting.remove(next)) {
+        unsent.add(commands.result(next.accepted, next.reply));
+      }
+    }
+    send();
+  }
+
+  private void tick() {
+    try {
+      caller.requireValid();
+    } catch (ApiError revoked) {
+      fail(revoked);
+      return;
+    }
+    long now = System.nanoTime();
+    if (now - nextExpiryNanos < 0) {
+      return;
+    }
+    nextExpiryNanos = now + TimeUnit.HOURS.toNanos(1);
+    for (var all = waiting.iterator(); all.hasNext(); ) {
+      Waiting next = all.next();
+      if (now - next.expiryNanos >= 0) {
+        all.remove();
+        unsent.add(commands.result(next.accepted, Commands.waitElapsed()));
+      } else if (next.expiryNanos - nextExpiryNanos < 0) {
+        nextExpiryNanos = next.expiryNanos;
+      }
+    }
+    send();
+  }
+
+  /** One message at a time, so that results gather while the last one is on its way. */
+  private void send() {
+    if (!ended && !unsent.isEmpty() && results.isReady()) {
+      ResultBatch.Builder batch = ResultBatch.newBuilder();
+      while (!unsent.isEmpty() && batch.getResultsCount() < CommandStream.MAX_BATCH) {
+        batch.addResults(unsent.remove());
+      }
+      results.onNext(batch.build());
+    }
+    if (!ended && lastBatchSeen && waiting.isEmpty() && unsent.isEmpty()) {
+      end();
+      results.onCompleted();
+    }
+    readMore();
+  }
+
+  private void readMore() {
+    if (!ended && !reading && waiting.size() + unsent.size() < MAX_OUTSTANDING) {
+      reading = true;
+      results.request(1);
+    }
+  }
+
+  private void fail(ApiError error) {
+    end();
+    results.onError(error.toStatus().asRuntimeException());
+  }
+
+  private void end() {
+    ended = true;
+    ticker.cancel(false);
+    waiting.clear();
+    unsent.clear();
+  }
+}

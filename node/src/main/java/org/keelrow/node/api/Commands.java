@@ -1,0 +1,218 @@
+package org.keelrow.node.api;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.keelrow.api.Errors;
+import org.keelrow.api.v1.ContractState;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+
+/** Gives requests to their parties, and words the replies as results. */
+final class Commands {
+  private static final int MAX_REQUEST_ID = 100;
+  private static final int DEFAULT_WAIT_MS = 30_000;
+  private static final int MAX_WAIT_MS = 600_000;
+  private static final Duration SUMMARY_LIMIT = Duration.ofSeconds(5);
+
+  private final Host host;
+  private final Access access;
+  private final Names names;
+  private final Set<Change> changing = ConcurrentHashMap.newKeySet();
+
+  /** A change that reads a value first. One at a time, so that none undoes another. */
+  private record Change(int account, Request.CommandCase kind) {}
+
+  /**
+   * A request that has passed every check.
+   *
+   * @param id the contract that an open will make; otherwise empty
+   */
+  record Accepted(Request request, int account, Command command, String id) {
+    long waitMs() {
+      return request.getWaitMs() == 0 ? DEFAULT_WAIT_MS : request.getWaitMs();
+    }
+  }
+
+  Commands(Host host, Access access) {
+    this.host = host;
+    this.access = access;
+    this.names = access.names();
+  }
+
+  /** Throws for a request that is refused, which {@link #refusal} then words. */
+  Accepted accept(Caller caller, Request request) {
+    int account =
+        access.party(caller, request.getParty(), CommandMapping.roleFor(request.getCommandCase()));
+    String requestId = Inputs.text("request_id", request.getRequestId(), MAX_REQUEST_ID);
+    Inputs.require(!requestId.isEmpty(), "request_id is required, so that a retry is safe");
+    Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
+    Command command = CommandMapping.read(request, account, names);
+    String id =
+        command instanceof Command.Open open
+            ? open.terms(account, requestId).address().toString()
+            : "";
+    return new Accepted(request, account, command, id);
+  }
+
+  /** The callback gets one reply, on any thread. */
+  void submit(Accepted accepted, Consumer<Reply> callback) {
+    Request request = accepted.request();
+    if (!request.hasSetPolicy() && !request.hasPublish()) {
+      host.submit(accepted.account(), request.getRequestId(), accepted.command(), callback);
+      return;
+    }
+    Change change = new Change(accepted.account(), request.getCommandCase());
+    if (!changing.add(change)) {
+      callback.accept(new Reply.Failed(Refusal.OVERLOADED, "an earlier change is under way"));
+      return;
+    }
+    Consumer<Reply> finish =
+        reply -> {
+          changing.remove(change);
+          callback.accept(reply);
+        };
+    host.submit(
+        accepted.account(),
+        request.getRequestId(),
+        accepted.command(),
+        reply -> {
+          if (reply instanceof Summary summary) {
+            changePolicy(accepted, summary.policy(), finish);
+          } else {
+            finish.accept(reply);
+          }
+        });
+  }
+
+  CompletableFuture<Summary> summary(int account) {
+    CompletableFuture<Summary> summary = new CompletableFuture<>();
+    host.submit(
+        account,
+        "summary",
+        new Command.Summarise(),
+        reply -> {
+          switch (reply) {
+            case Summary found -> summary.complete(found);
+            case Reply.Failed failed ->
+                summary.completeExceptionally(failed.code().because(failed.detail()));
+            default -> summary.completeExceptionally(new TimeoutException());
+          }
+        });
+    return summary.orTimeout(SUMMARY_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Blocks, and leaves out the parties that do not answer. */
+  List<Summary> summaries(Collection<Integer> accounts) {
+    List<CompletableFuture<Optional<Summary>>> asked =
+        accounts.stream()
+            .map(account -> summary(account).handle((found, _) -> Optional.ofNullable(found)))
+            .toList();
+    return asked.stream().flatMap(one -> one.join().stream()).toList();
+  }
+
+  Result result(Accepted accepted, Reply reply) {
+    Result.Builder result =
+        Result.newBuilder().setTag(accepted.request().getTag()).setId(accepted.id());
+    return switch (reply) {
+      case Reply.Done done -> done(accepted, done, result);
+      case Reply.Pending pending ->
+          result.setOutcome(Result.Outcome.PENDING).setDetail(pending.waitingFor()).build();
+      case Reply.Failed failed when failed.code() == Refusal.OVERLOADED ->
+          refused(result, new ApiError(ErrorCode.OVERLOADED, failed.detail()));
+      case Reply.Failed failed ->
+          result
+              .setOutcome(Result.Outcome.FAILED)
+              .setCode(ApiError.codeOf(failed.code()))
+              .setDetail(failed.detail())
+              .build();
+      case Summary _ -> throw new IllegalStateException("a summary answered " + accepted);
+    };
+  }
+
+  static Reply waitElapsed() {
+    return new Reply.Pending("no outcome yet; repeat the request under the same id");
+  }
+
+  Result refusal(Request request, RuntimeException failure) {
+    return refused(Result.newBuilder().setTag(request.getTag()), ApiError.of(failure));
+  }
+
+  /** A node that is busy or starting cannot tell what became of an earlier try: that is pending. */
+  private Result refused(Result.Builder result, ApiError error) {
+    ErrorCode code = error.code();
+    if ((code == ErrorCode.NOT_FOUND || code == ErrorCode.OVERLOADED) && !access.isServing()) {
+      return refused(result, new ApiError(ErrorCode.NOT_READY, "the node is starting or stopping"));
+    }
+    return result
+        .setOutcome(Errors.isTransient(code) ? Result.Outcome.PENDING : Result.Outcome.FAILED)
+        .setCode(code)
+        .setDetail(error.detail())
+        .build();
+  }
+
+  private Result done(Accepted accepted, Reply.Done done, Result.Builder result) {
+    result.setOutcome(Result.Outcome.DONE).setNumber(done.number());
+    boolean update = accepted.request().hasUpdate();
+    if (!update && !done.subject().isZero()) {
+      result.setId(done.subject().toString());
+    }
+    ContractVersion version = done.version();
+    if (version != null) {
+      ContractState.Builder state = TermsMapping.show(rulesOf(accepted, version), version);
+      result.setState(update ? state : state.setLease(TermsMapping.hex(version.lease())));
+    }
+    return result.build();
+  }
+
+  /** Empty if they are not known, and then the state is shown as bytes. */
+  private String rulesOf(Accepted accepted, ContractVersion version) {
+    if (accepted.command() instanceof Command.Open open) {
+      return open.rules();
+    }
+    if (accepted.request().hasUpdate()) {
+      return TermsMapping.rulesOf(accepted.request().getUpdate().getOperation());
+    }
+    try {
+      // The record has just been written, so this does not wait for the disk.
+      ContractView view = host.views(accepted.account()).contract(version.contract());
+      return view == null ? "" : view.terms().rules();
+    } catch (Refused stopping) {
+      return "";
+    }
+  }
+
+  private void changePolicy(Accepted accepted, Policy policy, Consumer<Reply> callback) {
+    Policy next;
+    try {
+      next = PolicyMapping.change(policy, accepted.request().getSetPolicy(), names);
+    } catch (ApiError | Malformed refused) {
+      ApiError error = ApiError.of(refused);
+      callback.accept(new Reply.Failed(Refusal.valueOf(error.code().name()), error.detail()));
+      return;
+    }
+    host.submit(
+        accepted.account(),
+        accepted.request().getRequestId(),
+        new Command.SetPolicy(next),
+        callback);
+  }
+}

@@ -1,0 +1,62 @@
+package org.keelrow.node.api;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.EventQuery;
+import org.keelrow.node.Host;
+
+/** Reads a party's events after a cursor, and waits for new ones. Its methods block. */
+record EventFeed(Host host) {
+  private static final int MAX_WAIT_MS = 60_000;
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  EventPage page(int account, EventQuery query) {
+    long waitMs = Inputs.range("wait_ms", query.getWaitMs(), 0, MAX_WAIT_MS);
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    while (host.lastEvent(account) <= query.getAfter() && System.nanoTime() - endNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    return read(account, query.getAfter(), query.getPageSize());
+  }
+
+  /** Ends only by throwing, which the outlet does once the client is gone. */
+  void watch(int account, EventQuery query, Outlet<EventPage> outlet) {
+    long cursor = query.getAfter();
+    while (true) {
+      long known = host.lastEvent(account);
+      EventPage page = read(account, cursor, query.getPageSize());
+      cursor = page.getCursor();
+      if (page.getEventsCount() > 0) {
+        outlet.send(page);
+      }
+      while (page.getEventsCount() == 0 && host.lastEvent(account) == known) {
+        outlet.requireOpen();
+        Uninterruptibles.sleepUninterruptibly(POLL);
+      }
+    }
+  }
+
+  /** A cursor that would silently skip events is refused. */
+  static ApiError gone(long oldest) {
+    return new ApiError(ErrorCode.EXPIRED, "events before " + oldest + " are no longer kept");
+  }
+
+  private EventPage read(int account, long after, int pageSize) {
+    int size = Page.size(pageSize);
+    EventPage.Builder page = EventPage.newBuilder().setCursor(Inputs.cents("after", after));
+    host.views(account)
+        .events(
+            after,
+            event -> {
+              page.addEvents(ViewMapping.show(event)).setCursor(event.number());
+              return page.getEventsCount() < size;
+            });
+    if (after > 0 && page.getEventsCount() > 0 && page.getEvents(0).getNumber() > after + 1) {
+      throw gone(page.getEvents(0).getNumber());
+    }
+    return page.build();
+  }
+}

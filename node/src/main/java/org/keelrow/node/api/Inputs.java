@@ -1,0 +1,104 @@
+package org.keelrow.node.api;
+
+import com.google.protobuf.ByteString;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Checks of single fields. Each failure names its field. */
+final class Inputs {
+  private static final int LONGEST_ECHO = 70;
+  private static final int LAST_YEAR = 9999;
+
+  private Inputs() {}
+
+  static void require(boolean holds, String problem) {
+    if (!holds) {
+      throw ApiError.invalid(problem);
+    }
+  }
+
+  static long range(String field, long value, long least, long most) {
+    if (value < least || value > most) {
+      throw ApiError.invalid(field + " must be from " + least + " to " + most);
+    }
+    return value;
+  }
+
+  static long cents(String field, long value) {
+    return range(field, value, 0, In.MAX_CENTS);
+  }
+
+  static long positive(String field, long value) {
+    return range(field, value, 1, In.MAX_CENTS);
+  }
+
+  static int index(String field, int value) {
+    return (int) range(field, value, 0, Integer.MAX_VALUE);
+  }
+
+  static int number(String field, String text) {
+    require(text.matches("[0-9]{1,9}"), field + " must be a number");
+    return Integer.parseInt(text);
+  }
+
+  /** One line that survives encoding, which half of a surrogate pair from JSON would not. */
+  static String text(String field, String value, int mostBytes) {
+    int bytes = 0;
+    for (int at = 0; at < value.length() && bytes <= mostBytes; ) {
+      int point = value.codePointAt(at);
+      if (Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE) {
+        throw ApiError.invalid(field + " has a character that is not text");
+      }
+      bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
+      at += Character.charCount(point);
+    }
+    if (bytes > mostBytes) {
+      throw ApiError.invalid(field + " is longer than " + mostBytes + " bytes");
+    }
+    return value;
+  }
+
+  static Blob blob(String field, ByteString value, int mostBytes) {
+    range("the length of " + field, value.size(), 0, mostBytes);
+    return new Blob(value.toByteArray());
+  }
+
+  static Hash hash(String field, String hex) {
+    try {
+      return Hash.parse(hex);
+    } catch (Malformed _) {
+      throw ApiError.invalid(field + " must be 64 hex digits");
+    }
+  }
+
+  /** Days since 1970. */
+  static int date(String field, String text) {
+    try {
+      LocalDate date = LocalDate.parse(text);
+      range("the year of " + field, date.getYear(), LocalDate.EPOCH.getYear(), LAST_YEAR);
+      return (int) date.toEpochDay();
+    } catch (DateTimeException _) {
+      throw ApiError.invalid(field + " must be a date as YYYY-MM-DD, not " + quoted(text));
+    }
+  }
+
+  static YearMonth month(String text) {
+    try {
+      YearMonth month = YearMonth.parse(text);
+      range("the year of month", month.getYear(), LocalDate.EPOCH.getYear(), LAST_YEAR);
+      return month;
+    } catch (DateTimeException _) {
+      throw ApiError.invalid("month must be YYYY-MM, not " + quoted(text));
+    }
+  }
+
+  /** A client's text, cut short for use in a message. */
+  static String quoted(String text) {
+    return "'" + text.substring(0, Math.min(text.length(), LONGEST_ECHO)) + "'";
+  }
+}

@@ -1,0 +1,352 @@
+package org.keelrow.node.api;
+
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.Calendar;
+import org.keelrow.api.v1.Channel;
+import org.keelrow.api.v1.ChannelPage;
+import org.keelrow.api.v1.ChannelQuery;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractPage;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.DirectoryPage;
+import org.keelrow.api.v1.DirectoryQuery;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.EventQuery;
+import org.keelrow.api.v1.FixingPage;
+import org.keelrow.api.v1.FixingQuery;
+import org.keelrow.api.v1.InterestReport;
+import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.LeasePage;
+import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.LedgerQuery;
+import org.keelrow.api.v1.LedgerStatus;
+import org.keelrow.api.v1.MoneyPage;
+import org.keelrow.api.v1.MoneyQuery;
+import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.NodeStatus;
+import org.keelrow.api.v1.ObjectQuery;
+import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Positions;
+import org.keelrow.api.v1.Quote;
+import org.keelrow.api.v1.QuoteQuery;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RequestBatch;
+import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.ResultBatch;
+import org.keelrow.api.v1.StatementChunk;
+import org.keelrow.api.v1.StatementQuery;
+import org.keelrow.api.v1.TokenId;
+import org.keelrow.api.v1.TokenList;
+import org.keelrow.api.v1.TokenQuery;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Summary;
+
+/** Every call of the schema: who may make it, and where its work is done. */
+final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
+  private static final int MAX_QUERIES = 1024;
+  private static final int MAX_WATCHES = 4096;
+
+  private final Host host;
+  private final Tokens tokens;
+  private final Access access;
+  private final Names names;
+  private final Commands commands;
+  private final ViewMapping mapping;
+  private final Listings listings;
+  private final EventFeed events;
+  private final LedgerReport ledger;
+  private final NodeReport node;
+  private final Map<Integer, InterestBook> interest = new ConcurrentHashMap<>();
+  private final Workers queries = new Workers(MAX_QUERIES);
+  private final Workers watches = new Workers(MAX_WATCHES);
+
+  KeelrowService(Access access, Commands commands, Tokens tokens) {
+    this.host = access.host();
+    this.tokens = tokens;
+    this.access = access;
+    this.names = access.names();
+    this.commands = commands;
+    this.mapping = new ViewMapping(host, names);
+    this.listings = new Listings(host, names, mapping);
+    this.events = new EventFeed(host);
+    this.ledger = new LedgerReport(host, names, mapping);
+    this.node = new NodeReport(host);
+  }
+
+  @Override
+  public void execute(Request request, StreamObserver<Result> out) {
+    ServiceRequestContext context = untimed();
+    Commands.Accepted accepted;
+    try {
+      accepted = commands.accept(Gate.caller(), request);
+    } catch (RuntimeException refused) {
+      finish(out, commands.refusal(request, refused));
+      return;
+    }
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    commands.submit(accepted, reply::complete);
+    reply
+        .completeOnTimeout(Commands.waitElapsed(), accepted.waitMs(), TimeUnit.MILLISECONDS)
+        .thenAcceptAsync(
+            answer -> finish(out, commands.result(accepted, answer)), context.eventLoop());
+  }
+
+  @Override
+  public StreamObserver<RequestBatch> executeStream(StreamObserver<ResultBatch> out) {
+    ServiceRequestContext context = untimed();
+    context.setMaxRequestLength(0);
+    return new CommandStreamCall(
+        commands,
+        Gate.caller(),
+        context.eventLoop().withoutContext(),
+        (ServerCallStreamObserver<ResultBatch>) out);
+  }
+
+  @Override
+  public void getSummary(PartyQuery query, StreamObserver<PartySummary> out) {
+    read(out, query.getParty(), false, account -> mapping.show(account, summary(account)));
+  }
+
+  @Override
+  public void getChannel(ObjectQuery query, StreamObserver<Channel> out) {
+    read(out, query.getParty(), query.getWithDocuments(), id -> listings.channel(id, query));
+  }
+
+  @Override
+  public void getLease(ObjectQuery query, StreamObserver<Lease> out) {
+    read(out, query.getParty(), query.getWithDocuments(), id -> listings.lease(id, query));
+  }
+
+  @Override
+  public void getContract(ObjectQuery query, StreamObserver<Contract> out) {
+    read(out, query.getParty(), query.getWithDocuments(), id -> listings.contract(id, query));
+  }
+
+  @Override
+  public void listChannels(ChannelQuery query, StreamObserver<ChannelPage> out) {
+    read(out, query.getParty(), query.getWithDocuments(), id -> listings.channels(id, query));
+  }
+
+  @Override
+  public void listLeases(LeaseQuery query, StreamObserver<LeasePage> out) {
+    read(out, query.getParty(), query.getWithDocuments(), id -> listings.leases(id, query));
+  }
+
+  @Override
+  public void listContracts(ContractQuery query, StreamObserver<ContractPage> out) {
+    read(out, query.getParty(), query.getWithDocuments(), id -> listings.contracts(id, query));
+  }
+
+  @Override
+  public void listEvents(EventQuery query, StreamObserver<EventPage> out) {
+    untimed();
+    answer(
+        watches,
+        out,
+        caller -> events.page(access.reader(caller, query.getParty(), Role.READ_ONLY), query));
+  }
+
+  @Override
+  public void watchEvents(EventQuery query, StreamObserver<EventPage> out) {
+    stream(watches, out, query.getParty(), (id, outlet) -> events.watch(id, query, outlet));
+  }
+
+  @Override
+  public void getQuote(QuoteQuery query, StreamObserver<Quote> out) {
+    read(out, query.getParty(), false, id -> new Quotes(host, names).quote(id, summary(id), query));
+  }
+
+  @Override
+  public void getPositions(PartyQuery query, StreamObserver<Positions> out) {
+    read(out, query.getParty(), false, id -> PositionBook.of(host.views(id), names));
+  }
+
+  @Override
+  public void getCalendar(PartyQuery query, StreamObserver<Calendar> out) {
+    Params params = host.network().params();
+    read(out, query.getParty(), false, id -> DeadlineCalendar.of(summary(id), params));
+  }
+
+  @Override
+  public void getInterest(PartyQuery query, StreamObserver<InterestReport> out) {
+    read(
+        out,
+        query.getParty(),
+        false,
+        id -> interest.computeIfAbsent(id, _ -> new InterestBook(host, id)).report(names));
+  }
+
+  @Override
+  public void listMoney(MoneyQuery query, StreamObserver<MoneyPage> out) {
+    read(
+        out,
+        query.getParty(),
+        false,
+        id -> {
+          MoneyReport report = new MoneyReport(host, names, id);
+          return query.getPageToken().isEmpty()
+              ? report.withTotals(mapping.show(id, summary(id))).page(query)
+              : report.page(query);
+        });
+  }
+
+  @Override
+  public void getStatement(StatementQuery query, StreamObserver<StatementChunk> out) {
+    stream(
+        queries,
+        out,
+        query.getParty(),
+        (id, outlet) ->
+            new Statement(host, names, id)
+                .write(
+                    query.getAfter(),
+                    summary(id),
+                    csv -> outlet.send(StatementChunk.newBuilder().setCsv(csv).build())));
+  }
+
+  @Override
+  public void listParties(DirectoryQuery query, StreamObserver<DirectoryPage> out) {
+    readPublic(out, caller -> ledger.parties(query, access.covered(caller)));
+  }
+
+  @Override
+  public void listFixings(FixingQuery query, StreamObserver<FixingPage> out) {
+    readPublic(out, _ -> ledger.fixings(query));
+  }
+
+  @Override
+  public void getLedger(LedgerQuery query, StreamObserver<LedgerStatus> out) {
+    readPublic(out, _ -> ledger.status());
+  }
+
+  @Override
+  public void getNode(NodeQuery query, StreamObserver<NodeStatus> out) {
+    answer(
+        queries,
+        out,
+        caller -> {
+          Set<Integer> counted = query.getWithRenewals() ? access.covered(caller) : Set.of();
+          return node.status(caller, commands.summaries(counted));
+        });
+  }
+
+  @Override
+  public void createToken(AccessToken wanted, StreamObserver<AccessToken> out) {
+    operate(
+        out,
+        operator -> {
+          boolean monitor = wanted.getRole() == Role.MONITOR;
+          Inputs.require(!monitor || wanted.getParty().isEmpty(), "a MONITOR token has no party");
+          String party =
+              monitor ? "" : names.nameOf(access.party(operator, wanted.getParty(), Role.OPERATOR));
+          return tokens.create(party, wanted.getRole(), wanted.getLabel());
+        });
+  }
+
+  @Override
+  public void listTokens(TokenQuery query, StreamObserver<TokenList> out) {
+    operate(
+        out,
+        _ -> {
+          Integer only = names.optional("party", query.getParty());
+          return TokenList.newBuilder()
+              .addAllTokens(
+                  tokens.all().stream()
+                      .filter(token -> only == null || token.getParty().equals(names.nameOf(only)))
+                      .toList())
+              .build();
+        });
+  }
+
+  @Override
+  public void revokeToken(TokenId token, StreamObserver<AccessToken> out) {
+    operate(out, _ -> tokens.revoke(token.getId()));
+  }
+
+  private Summary summary(int account) {
+    return commands.summary(account).join();
+  }
+
+  private <T> void read(
+      StreamObserver<T> out, String party, boolean withDocuments, Function<Integer, T> work) {
+    Role least = withDocuments ? Role.ADMIN : Role.READ_ONLY;
+    answer(queries, out, caller -> work.apply(access.reader(caller, party, least)));
+  }
+
+  private <T> void readPublic(StreamObserver<T> out, Function<Caller, T> work) {
+    answer(
+        queries,
+        out,
+        caller -> {
+          access.requireServing();
+          return work.apply(caller);
+        });
+  }
+
+  private <T> void operate(StreamObserver<T> out, Function<Caller, T> work) {
+    answer(
+        queries,
+        out,
+        caller -> {
+          caller.require(Role.OPERATOR);
+          return work.apply(caller);
+        });
+  }
+
+  private <T> void stream(
+      Workers workers, StreamObserver<T> out, String party, BiConsumer<Integer, Outlet<T>> work) {
+    untimed();
+    Caller caller = Gate.caller();
+    Outlet<T> outlet = new Outlet<>(caller, out);
+    workers.run(
+        () -> {
+          work.accept(access.reader(caller, party, Role.READ_ONLY), outlet);
+          out.onCompleted();
+        },
+        error -> fail(out, error));
+  }
+
+  private static <T> void answer(Workers workers, StreamObserver<T> out, Function<Caller, T> work) {
+    Caller caller = Gate.caller();
+    // With a handler, answering a call that the client has dropped is no error.
+    ((ServerCallStreamObserver<T>) out).setOnCancelHandler(() -> {});
+    workers.run(
+        () -> {
+          T answer = work.apply(caller);
+          caller.requireValid();
+          finish(out, answer);
+        },
+        error -> fail(out, error));
+  }
+
+  private static <T> void finish(StreamObserver<T> out, T answer) {
+    out.onNext(answer);
+    out.onCompleted();
+  }
+
+  private static void fail(StreamObserver<?> out, ApiError error) {
+    out.onError(error.toStatus().asRuntimeException());
+  }
+
+  /** For a call that has a time limit of its own, or none. */
+  private static ServiceRequestContext untimed() {
+    ServiceRequestContext context = ServiceRequestContext.current();
+    context.clearRequestTimeout();
+    return context;
+  }
+}

@@ -1,0 +1,139 @@
+package org.keelrow.node.api;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.keelrow.api.v1.BlockFullness;
+import org.keelrow.api.v1.DirectoryPage;
+import org.keelrow.api.v1.DirectoryQuery;
+import org.keelrow.api.v1.FixingPage;
+import org.keelrow.api.v1.FixingQuery;
+import org.keelrow.api.v1.IndexValue;
+import org.keelrow.api.v1.LedgerParams;
+import org.keelrow.api.v1.LedgerStatus;
+import org.keelrow.api.v1.PartyListing;
+import org.keelrow.ledger.client.Overview;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.FixingBook;
+import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+
+/** What anyone may know: the directory, the fixings and how busy the ledger is. */
+record LedgerReport(Host host, Names names, ViewMapping mapping) {
+  DirectoryPage parties(DirectoryQuery query, Set<Integer> covered) {
+    Integer only = names.optional("name", query.getName());
+    Page page = new Page(query.getPageSize());
+    DirectoryPage.Builder found = DirectoryPage.newBuilder();
+    Predicate<Status.Listing> visitor =
+        page.visitor(
+            Status.Listing::account,
+            listing ->
+                (!query.getHubsOnly() || listing.profile().offer() != null)
+                    && (!query.getHostedOnly() || covered.contains(listing.account())),
+            listing ->
+                found.addParties(show(listing).setHosted(covered.contains(listing.account()))));
+    int end = only == null ? host.directory().accounts() : only + 1;
+    for (int id = only == null ? Page.numberAt(query.getPageToken()) : only; id < end; id++) {
+      Status.Listing listing = host.directory().listing(id);
+      if (listing != null && !visitor.test(listing)) {
+        break;
+      }
+    }
+    return found.setNextPageToken(page.nextToken()).build();
+  }
+
+  FixingPage fixings(FixingQuery query) {
+    Integer publisher = names.optional("publisher", query.getPublisher());
+    int from = query.getFrom().isEmpty() ? 0 : Inputs.date("from", query.getFrom());
+    int to = query.getTo().isEmpty() ? Integer.MAX_VALUE : Inputs.date("to", query.getTo());
+    FixingBook book = host.directory().fixings();
+    List<Status.Fixing> latest =
+        book.all().stream()
+            .filter(one -> publisher == null || publisher == one.publisher())
+            .filter(one -> query.getIndex().isEmpty() || query.getIndex().equals(one.index()))
+            .filter(one -> one.date() >= from && one.date() <= to)
+            .filter(
+                one ->
+                    one.equals(
+                        book.before(one.publisher(), one.index(), one.date(), Long.MAX_VALUE)))
+            .toList();
+    // Fixings are never removed, so a new one can repeat an entry on the next page but not hide
+    // one.
+    int start = Math.min(Page.numberAt(query.getPageToken()), latest.size());
+    int end = Math.min(start + Page.size(query.getPageSize()), latest.size());
+    return FixingPage.newBuilder()
+        .addAllFixings(latest.subList(start, end).stream().map(this::show).toList())
+        .setNextPageToken(end < latest.size() ? Integer.toString(end) : "")
+        .build();
+  }
+
+  /** Blocks while it asks a replica. */
+  LedgerStatus status() {
+    Overview overview = host.ledger().overview().join();
+    LedgerStatus.Builder status =
+        LedgerStatus.newBuilder()
+            .setNetwork(host.network().id().toString())
+            .setHeight(overview.height())
+            .setParams(show(host.network().params()))
+            .addAllRecent(overview.recent().stream().map(LedgerReport::show).toList())
+            .setOpenDisputes(overview.openDisputes());
+    overview.endingFirst().forEach(open -> mapping.dispute(open).ifPresent(status::addDisputes));
+    return status.build();
+  }
+
+  static LedgerParams show(Params params) {
+    return LedgerParams.newBuilder()
+        .setBlockMs(params.blockMs())
+        .setBlockCap(params.blockCap())
+        .setWindowBlocks(params.window())
+        .setLeaseBlocks(params.lease())
+        .setItemsPerTx(params.itemsPerTx())
+        .setFee(params.fee())
+        .setBond(params.bond())
+        .build();
+  }
+
+  private static BlockFullness show(Block block) {
+    return BlockFullness.newBuilder()
+        .setHeight(block.height())
+        .setTransactions(block.transactions())
+        .setLastAnswers(count(block, Lane.LAST_ANSWERS))
+        .setAnswers(count(block, Lane.ANSWERS))
+        .setHandOffs(count(block, Lane.HAND_OFFS))
+        .setProofs(count(block, Lane.PROOFS))
+        .setClaims(count(block, Lane.CLAIMS))
+        .setRest(count(block, Lane.REST))
+        .build();
+  }
+
+  private static int count(Block block, Lane lane) {
+    return block.byLane().isEmpty() ? 0 : block.byLane().get(lane.ordinal());
+  }
+
+  private static PartyListing.Builder show(Status.Listing listing) {
+    Profile profile = listing.profile();
+    PartyListing.Builder shown =
+        PartyListing.newBuilder()
+            .setId(listing.account())
+            .setName(profile.name())
+            .setKey(listing.key().toString())
+            .setAddress(profile.address())
+            .setNode(TermsMapping.hex(profile.node()));
+    return profile.offer() == null ? shown : shown.setOffer(PolicyMapping.show(profile.offer()));
+  }
+
+  private IndexValue show(Status.Fixing fixing) {
+    return IndexValue.newBuilder()
+        .setIndex(fixing.index())
+        .setDate(LocalDate.ofEpochDay(fixing.date()).toString())
+        .setValue(fixing.value())
+        .setPublisher(names.ref(fixing.publisher()))
+        .setRevision(fixing.revision())
+        .setHeight(fixing.height())
+        .build();
+  }
+}

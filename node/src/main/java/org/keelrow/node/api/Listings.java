@@ -1,0 +1,140 @@
+package org.keelrow.node.api;
+
+import java.time.YearMonth;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.Channel;
+import org.keelrow.api.v1.ChannelPage;
+import org.keelrow.api.v1.ChannelQuery;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractPage;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.LeasePage;
+import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.ObjectQuery;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.rules.ForwardTerms;
+
+/** A party's channels, leases and contracts, one at a time or in pages. */
+record Listings(Host host, Names names, ViewMapping mapping) {
+  Channel channel(int account, ObjectQuery query) {
+    ChannelView view = host.views(account).channel(Inputs.number("id", query.getId()));
+    return mapping.show(found(view, "channel", query), query.getWithDocuments());
+  }
+
+  Lease lease(int account, ObjectQuery query) {
+    LeaseView view = host.views(account).lease(Inputs.hash("id", query.getId()));
+    return mapping.show(
+        found(view, "lease", query), host.health().height(), query.getWithDocuments());
+  }
+
+  Contract contract(int account, ObjectQuery query) {
+    ContractView view = host.views(account).contract(Inputs.hash("id", query.getId()));
+    return mapping.show(found(view, "contract", query), query.getWithDocuments());
+  }
+
+  ChannelPage channels(int account, ChannelQuery query) {
+    Integer peer = names.optional("peer", query.getPeer());
+    Predicate<Enum<?>> stages = among(query.getStagesList());
+    Page page = new Page(query.getPageSize());
+    ChannelPage.Builder found = ChannelPage.newBuilder();
+    host.views(account)
+        .channels(
+            Page.numberAt(query.getPageToken()),
+            page.visitor(
+                view -> view.status().id(),
+                view ->
+                    (peer == null || peer == view.peer())
+                        && stages.test(ViewMapping.stageOf(view.status())),
+                view -> found.addChannels(mapping.show(view, query.getWithDocuments()))));
+    return found.setNextPageToken(page.nextToken()).build();
+  }
+
+  LeasePage leases(int account, LeaseQuery query) {
+    long height = host.health().height();
+    Page page = new Page(query.getPageSize());
+    LeasePage.Builder found = LeasePage.newBuilder();
+    host.views(account)
+        .leases(
+            Page.hashAt(query.getPageToken()),
+            page.visitor(
+                LeaseView::address,
+                filter(query),
+                view -> found.addLeases(mapping.show(view, height, query.getWithDocuments()))));
+    return found.setNextPageToken(page.nextToken()).build();
+  }
+
+  ContractPage contracts(int account, ContractQuery query) {
+    Page page = new Page(query.getPageSize());
+    ContractPage.Builder found = ContractPage.newBuilder();
+    host.views(account)
+        .contracts(
+            Page.hashAt(query.getPageToken()),
+            page.visitor(
+                ContractView::address,
+                filter(query).and(forwardFilter(query)),
+                view -> found.addContracts(mapping.show(view, query.getWithDocuments()))));
+    return found.setNextPageToken(page.nextToken()).build();
+  }
+
+  private Predicate<LeaseView> filter(LeaseQuery query) {
+    Integer through = names.optional("through", query.getThrough());
+    Predicate<Enum<?>> stages = among(query.getStagesList());
+    long before = Inputs.cents("deadline_before", query.getDeadlineBefore());
+    return view -> {
+      LeaseVersion.Active term = ViewMapping.termOf(view);
+      return stages.test(view.stage())
+          && (through == null || view.terms().parties().contains(through))
+          && (!query.hasChannel() || view.terms().channels().contains(query.getChannel()))
+          && (before == 0 || (term != null && term.deadline() < before));
+    };
+  }
+
+  private Predicate<ContractView> filter(ContractQuery query) {
+    Integer peer = names.optional("peer", query.getPeer());
+    Predicate<Enum<?>> phases = among(query.getPhasesList());
+    return view ->
+        phases.test(view.phase())
+            && (peer == null || peer == view.terms().account(view.side().other()))
+            && (query.getReference().isEmpty() || query.getReference().equals(view.reference()))
+            && (!query.getNeedsDecision()
+                || view.asks().stream().anyMatch(ask -> ViewMapping.needsDecision(ask, view)));
+  }
+
+  private static Predicate<ContractView> forwardFilter(ContractQuery query) {
+    String index = query.getIndex();
+    YearMonth month = query.getMonth().isEmpty() ? null : Inputs.month(query.getMonth());
+    if (index.isEmpty() && month == null) {
+      return _ -> true;
+    }
+    return view -> {
+      ForwardTerms forward = TermsMapping.forwardOf(view.terms());
+      return forward != null
+          && (index.isEmpty() || index.equals(forward.index()))
+          && (month == null || month.equals(TermsMapping.monthOf(forward)));
+    };
+  }
+
+  /** The schema's enums have the protocol's names. An empty list means any. */
+  private static Predicate<Enum<?>> among(List<? extends Enum<?>> wanted) {
+    Set<String> names = wanted.stream().map(Enum::name).collect(Collectors.toSet());
+    Inputs.require(!names.contains("UNRECOGNIZED"), "the filter has an unknown stage or phase");
+    return value -> names.isEmpty() || names.contains(value.name());
+  }
+
+  private static <T> T found(@Nullable T view, String kind, ObjectQuery query) {
+    if (view == null) {
+      throw new ApiError(ErrorCode.NOT_FOUND, "this party has no " + kind + " " + query.getId());
+    }
+    return view;
+  }
+}

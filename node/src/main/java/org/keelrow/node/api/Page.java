@@ -1,0 +1,62 @@
+package org.keelrow.node.api;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * One page of a list. It ends when it is full or has taken its time, so that a filter which matches
+ * little cannot make a page slow.
+ */
+final class Page {
+  private static final int DEFAULT_SIZE = 100;
+  private static final int MAX_SIZE = 10_000;
+  private static final Duration TIME = Duration.ofMillis(400);
+
+  private final long endNanos = System.nanoTime() + TIME.toNanos();
+  private int room;
+  private boolean started;
+  private String nextToken = "";
+
+  Page(int size) {
+    room = size(size);
+  }
+
+  static int size(int asked) {
+    return asked == 0 ? DEFAULT_SIZE : (int) Inputs.range("page_size", asked, 0, MAX_SIZE);
+  }
+
+  static Hash hashAt(String token) {
+    return token.isEmpty() ? Hash.ZERO : Inputs.hash("page_token", token);
+  }
+
+  static int numberAt(String token) {
+    return token.isEmpty() ? 0 : Inputs.number("page_token", token);
+  }
+
+  /**
+   * A visitor for a scan.
+   *
+   * @param place an item's token, from which the scan can be resumed
+   */
+  <T> Predicate<T> visitor(Function<T, Object> place, Predicate<T> filter, Consumer<T> add) {
+    return item -> {
+      if (room == 0 || (started && System.nanoTime() - endNanos > 0)) {
+        nextToken = place.apply(item).toString();
+        return false;
+      }
+      started = true;
+      if (filter.test(item)) {
+        add.accept(item);
+        room--;
+      }
+      return true;
+    };
+  }
+
+  String nextToken() {
+    return nextToken;
+  }
+}

@@ -1,0 +1,133 @@
+package org.keelrow.node.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.HubOffer;
+import org.keelrow.api.v1.PartyListing;
+import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.api.v1.PublishProfile;
+import org.keelrow.net.Address;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
+
+/** Policies and profiles. A request changes only the fields that it has. */
+final class PolicyMapping {
+  private static final int MAX_ENTRIES = 10_000;
+  private static final long MAX_BAND_PPM = 1_000_000_000;
+  private static final int MAX_ADDRESS = 260;
+
+  private PolicyMapping() {}
+
+  static Policy change(Policy policy, PartyPolicy change, Names names) {
+    PartyPolicy next =
+        show(policy, names).toBuilder().clearTrusted().clearCaps().mergeFrom(change).build();
+    Inputs.range("the length of trusted", next.getTrusted().getPartiesCount(), 0, MAX_ENTRIES);
+    Inputs.range("the length of caps", next.getCaps().getByNeighbourCount(), 0, MAX_ENTRIES);
+    return new Policy(
+        new Policy.Trading(
+            next.getTrustAnyone(),
+            change.hasTrusted()
+                ? names.accounts("trusted", change.getTrusted().getPartiesList())
+                : policy.trading().trusted(),
+            Inputs.range("mark_band_ppm", next.getMarkBandPpm(), 0, MAX_BAND_PPM),
+            Inputs.range("max_rate_ppm", next.getMaxRatePpm(), 0, Interest.MAX_RATE_PPM),
+            next.getReroute()),
+        new Policy.Lending(
+            next.getRenew(),
+            next.getDraining(),
+            Inputs.cents("budget", next.getBudget()),
+            Inputs.cents("neighbour_cap", next.getNeighbourCap()),
+            change.hasCaps() ? caps(change.getCaps(), names) : policy.lending().caps(),
+            Inputs.index("unarmed_cap", next.getUnarmedCap())),
+        new Policy.Rebalancing(
+            Inputs.cents("rebalance_low", next.getRebalanceLow()),
+            Inputs.cents("rebalance_high", next.getRebalanceHigh())));
+  }
+
+  static PartyPolicy show(Policy policy, Names names) {
+    PartyPolicy.Builder shown =
+        PartyPolicy.newBuilder()
+            .setTrustAnyone(policy.trading().trustAnyone())
+            .setMarkBandPpm(policy.trading().markBandPpm())
+            .setMaxRatePpm(policy.trading().maxRatePpm())
+            .setReroute(policy.trading().reroute())
+            .setRenew(policy.lending().renew())
+            .setDraining(policy.lending().draining())
+            .setBudget(policy.lending().budget())
+            .setNeighbourCap(policy.lending().neighbourCap())
+            .setUnarmedCap(policy.lending().unarmedCap())
+            .setRebalanceLow(policy.rebalancing().low())
+            .setRebalanceHigh(policy.rebalancing().high());
+    shown
+        .getTrustedBuilder()
+        .addAllParties(policy.trading().trusted().stream().map(names::nameOf).toList());
+    PartyPolicy.Caps.Builder caps = shown.getCapsBuilder();
+    for (Policy.Cap cap : policy.lending().caps()) {
+      caps.putByNeighbour(names.nameOf(cap.neighbour()), cap.cents());
+    }
+    return shown.build();
+  }
+
+  static Profile change(Profile profile, PublishProfile change) {
+    Inputs.require(
+        !(change.getWithdrawOffer() && change.hasOffer()),
+        "give offer or withdraw_offer, not both");
+    Profile.Offer offer = change.getWithdrawOffer() ? null : profile.offer();
+    return new Profile(
+        profile.name(),
+        change.hasAddress() ? address(change.getAddress()) : profile.address(),
+        change.hasNode() ? Inputs.hash("node", change.getNode()) : profile.node(),
+        change.hasOffer() ? change(offer, change.getOffer()) : offer);
+  }
+
+  static Profile read(PartyListing listing) {
+    return new Profile(
+        listing.getName(),
+        address(listing.getAddress()),
+        listing.getNode().isEmpty() ? Hash.ZERO : Inputs.hash("node", listing.getNode()),
+        listing.hasOffer() ? change(null, listing.getOffer()) : null);
+  }
+
+  static HubOffer show(Profile.Offer offer) {
+    return HubOffer.newBuilder()
+        .setRatePpm(offer.ratePpm())
+        .setLeast(offer.least())
+        .setMost(offer.most())
+        .build();
+  }
+
+  private static Profile.Offer change(Profile.@Nullable Offer offer, HubOffer change) {
+    Inputs.require(offer != null || change.hasRatePpm(), "a first offer needs rate_ppm");
+    HubOffer next =
+        show(offer != null ? offer : new Profile.Offer(0, 0, LeaseTerms.MAX_TOTAL)).toBuilder()
+            .mergeFrom(change)
+            .build();
+    return new Profile.Offer(
+        Inputs.range("rate_ppm", next.getRatePpm(), 0, Interest.MAX_RATE_PPM),
+        Inputs.range("least", next.getLeast(), 0, Inputs.cents("most", next.getMost())),
+        next.getMost());
+  }
+
+  private static List<Policy.Cap> caps(PartyPolicy.Caps caps, Names names) {
+    return caps.getByNeighbourMap().entrySet().stream()
+        .map(
+            cap ->
+                new Policy.Cap(
+                    names.account("caps", cap.getKey()), Inputs.cents("caps", cap.getValue())))
+        .toList();
+  }
+
+  private static String address(String text) {
+    try {
+      if (!Inputs.text("address", text, MAX_ADDRESS).isEmpty()) {
+        Address.parse(text);
+      }
+      return text;
+    } catch (IllegalArgumentException _) {
+      throw ApiError.invalid("address must be host:port");
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.keelrow.node.api;
+
+import java.math.BigInteger;
+import java.time.YearMonth;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.Position;
+import org.keelrow.api.v1.Positions;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.rules.ForwardState;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+
+/** A desk's open forwards, summed by index and month. */
+final class PositionBook {
+  private static final long WHOLE_PPM = 1_000_000;
+  private static final long NEAR_CAP_PPM = 800_000;
+  private static final Set<ContractView.Phase> OPEN =
+      Set.of(ContractView.Phase.LIVE, ContractView.Phase.DISPUTED, ContractView.Phase.FROZEN);
+
+  private record Key(String index, YearMonth month, int publisher, LotUnit unit) {}
+
+  private final Map<Key, Sum> sums = new HashMap<>();
+
+  private PositionBook() {}
+
+  static Positions of(Views views, Names names) {
+    PositionBook book = new PositionBook();
+    views.contracts(Hash.ZERO, book::add);
+    Positions.Builder positions = Positions.newBuilder();
+    book.sums.entrySet().stream()
+        .sorted(
+            Map.Entry.comparingByKey(
+                Comparator.comparing(Key::index)
+                    .thenComparing(Key::month)
+                    .thenComparingInt(Key::publisher)
+                    .thenComparing(Key::unit)))
+        .forEach(entry -> positions.addPositions(entry.getValue().show(entry.getKey(), names)));
+    return positions.build();
+  }
+
+  private boolean add(ContractView view) {
+    ForwardTerms terms = TermsMapping.forwardOf(view.terms());
+    ContractVersion version = view.version();
+    if (terms != null
+        && OPEN.contains(view.phase())
+        && version.number() > 0
+        && !version.settled()) {
+      Key key =
+          new Key(terms.index(), TermsMapping.monthOf(terms), terms.publisher(), terms.unit());
+      sums.computeIfAbsent(key, _ -> new Sum()).add(view, terms, ForwardState.of(version.state()));
+    }
+    return true;
+  }
+
+  private static final class Sum {
+    private final Position.Builder position = Position.newBuilder().setNearestCapPpm(-1);
+    private BigInteger priced = BigInteger.ZERO;
+    private BigInteger marked = BigInteger.ZERO;
+
+    void add(ContractView view, ForwardTerms terms, ForwardState state) {
+      // The side that the desk is on, where FIRST stands for the buyer.
+      Side desk = view.side() == terms.buyer() ? Side.FIRST : Side.SECOND;
+      Amounts collateral = new Amounts(state.buyerCollateral(), state.sellerCollateral());
+      long firstsGain = state.gainAt(terms, state.mark());
+      long buyersOpenGain = terms.buyer().pick(firstsGain, -firstsGain) - state.realised();
+      position
+          .setContracts(position.getContracts() + 1)
+          .setLotsBought(position.getLotsBought() + desk.pick(state.lots(), 0))
+          .setLotsSold(position.getLotsSold() + desk.pick(0, state.lots()))
+          .setUnrealised(position.getUnrealised() + desk.pick(1, -1) * buyersOpenGain)
+          .setRealised(position.getRealised() + desk.pick(1, -1) * state.realised())
+          .setOwnCollateral(position.getOwnCollateral() + collateral.of(desk))
+          .setTheirCollateral(position.getTheirCollateral() + collateral.of(desk.other()));
+      priced = priced.add(BigInteger.valueOf(terms.price() * state.lots()));
+      marked = marked.add(BigInteger.valueOf(state.mark() * state.lots()));
+
+      long behindLoss = collateral.of(state.mark() < terms.price() ? Side.FIRST : Side.SECOND);
+      long usedPpm =
+          state.mark() == terms.price()
+              ? 0
+              : behindLoss == 0 ? WHOLE_PPM : Math.abs(buyersOpenGain) * WHOLE_PPM / behindLoss;
+      position.setNearCap(position.getNearCap() + (usedPpm >= NEAR_CAP_PPM ? 1 : 0));
+      position.setAtCap(position.getAtCap() + (usedPpm == WHOLE_PPM ? 1 : 0));
+      if (usedPpm > position.getNearestCapPpm()) {
+        position.setNearestCapPpm(usedPpm).setNearestCap(view.address().toString());
+      }
+    }
+
+    Position show(Key key, Names names) {
+      BigInteger lots = BigInteger.valueOf(position.getLotsBought() + position.getLotsSold());
+      names
+          .directory()
+          .fixings()
+          .latest(key.publisher(), key.index())
+          .ifPresent(position::setLatestFixing);
+      return position
+          .setIndex(key.index())
+          .setMonth(key.month().toString())
+          .setPublisher(names.ref(key.publisher()))
+          .setUnit(Forward.Unit.valueOf(key.unit().name()))
+          .setAveragePrice(priced.divide(lots).longValueExact())
+          .setAverageMark(marked.divide(lots).longValueExact())
+          .build();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.keelrow.node.api;
+
+import java.util.List;
+import org.keelrow.api.v1.OpenContract;
+import org.keelrow.api.v1.Quote;
+import org.keelrow.api.v1.QuoteQuery;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.party.Paths;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.StandardRules;
+
+/** What a contract would cost, from the directory alone. Nothing is signed or reserved. */
+record Quotes(Host host, Names names) {
+  /** One transaction hands off, one shows the lease's signatures, and one pays the pot. */
+  private static final int HAND_OFF_TRANSACTIONS = 3;
+
+  Quote quote(int account, Summary summary, QuoteQuery query) {
+    Command.Open open =
+        CommandMapping.open(
+            OpenContract.newBuilder()
+                .setPeer(query.getPeer())
+                .setTerms(query.getTerms())
+                .setRoute(query.getRoute())
+                .build(),
+            account,
+            names);
+    ContractRules rules = StandardRules.BOOK.named(open.rules());
+    Amounts stakes = rules.stakes(open.params(), rules.start(open.params()));
+    Params params = host.network().params();
+    long maturity = rules.maturity(open.params());
+    long life = maturity - summary.height();
+    Inputs.require(life > 0, "the maturity has passed: the height is " + summary.height());
+    long term = Math.min(life, params.lease());
+    Quote.Builder quote =
+        Quote.newBuilder()
+            .setStakes(TermsMapping.split(stakes))
+            .setMaturity(maturity)
+            .setTermBlocks(term)
+            .setTerms(Math.ceilDiv(life, term))
+            .setHandOffFees(HAND_OFF_TRANSACTIONS * params.fee())
+            .setHandOffBond(params.bond());
+    long maxRatePpm = summary.policy().trading().maxRatePpm();
+    for (int hub : path(account, open, stakes.total(), maxRatePpm)) {
+      long ratePpm = rateOf(hub, stakes.total(), maxRatePpm);
+      Quote.Hub.Builder line =
+          quote
+              .addPathBuilder()
+              .setHub(names.ref(hub))
+              .setRatePpm(ratePpm)
+              .setInterestPerTerm(interest(stakes.total(), ratePpm, term))
+              .setInterestForLife(interest(stakes.total(), ratePpm, life));
+      quote.setInterestPerTerm(quote.getInterestPerTerm() + line.getInterestPerTerm());
+      quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
+    }
+    if (open.rules().equals(ForwardRules.NAME)) {
+      ForwardTerms forward = ForwardTerms.of(open.params());
+      quote.setBuyerRunsOutAt(forward.opening().buyerRunsOutAt(forward));
+      quote.setSellerRunsOutAt(forward.opening().sellerRunsOutAt(forward));
+    }
+    return quote.build();
+  }
+
+  private List<Integer> path(int account, Command.Open open, long total, long maxRatePpm) {
+    List<Integer> hubs =
+        open.route().via().isEmpty()
+            ? Paths.cheapest(host.directory(), account, open.peer(), total, maxRatePpm, _ -> false)
+            : open.route().via();
+    Refusal.NO_PATH.unless(!hubs.isEmpty(), "no path of hubs can carry this contract");
+    for (int hop = 0; hop <= hubs.size(); hop++) {
+      int left = hop == 0 ? account : hubs.get(hop - 1);
+      int right = hop == hubs.size() ? open.peer() : hubs.get(hop);
+      Refusal.NO_PATH.unless(
+          host.directory().neighbours(left).containsKey(right),
+          names.nameOf(left) + " has no open channel with " + names.nameOf(right));
+    }
+    return hubs;
+  }
+
+  private long rateOf(int hub, long total, long maxRatePpm) {
+    Profile.Offer offer = host.directory().offer(hub);
+    if (offer == null || !offer.lends(total)) {
+      throw Refusal.NO_PATH.because(names.nameOf(hub) + " does not offer a lease of this size");
+    }
+    Refusal.DECLINED.unless(
+        offer.ratePpm() <= maxRatePpm,
+        names.nameOf(hub) + " asks for more than this party's max_rate_ppm");
+    return offer.ratePpm();
+  }
+
+  private long interest(long total, long ratePpm, long blocks) {
+    return Interest.fine(total, ratePpm, blocks, host.network().params().blockMs())
+        / Interest.FINE_PER_CENT;
+  }
+}

@@ -1,0 +1,158 @@
+package org.keelrow.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.keelrow.api.CommandStream;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.PartyPolicy;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.LotUnit;
+
+@Timeout(60)
+class ResultsTest extends ScriptedApiTestBase {
+  @Test
+  void anUnknownOutcomeIsPendingAndAnOpenHasItsId() {
+    Request open = open().setWaitMs(20).build();
+    host.script = _ -> null;
+    Result elapsed = operator.calls().execute(open);
+    Command.Open command = (Command.Open) host.submitted.remove().command();
+    host.script = _ -> new Reply.Failed(Refusal.OVERLOADED, "full");
+    Result overloaded = operator.calls().execute(open);
+    host.state = Host.State.LOADING;
+    Result starting = operator.calls().execute(open);
+
+    assertThat(List.of(elapsed, overloaded, starting))
+        .allSatisfy(
+            result -> {
+              assertThat(result.getOutcome()).isEqualTo(Result.Outcome.PENDING);
+              assertThat(result.getId())
+                  .isEqualTo(command.terms(ScriptedHost.ALICE, "r").address().toString());
+            })
+        .extracting(Result::getCode)
+        .containsExactly(ErrorCode.NO_ERROR, ErrorCode.OVERLOADED, ErrorCode.NOT_READY);
+    assertRefused(
+        ErrorCode.NOT_READY,
+        () -> operator.calls().listLeases(LeaseQuery.newBuilder().setParty("bob").build()));
+  }
+
+  @Test
+  void theClientRepeatsAPendingRequestUnderOneId() {
+    host.script =
+        _ -> host.submitted.size() < 3 ? new Reply.Pending("approval") : Reply.Done.with(4);
+    Result result = operator.execute(mark("bob").clearRequestId().build(), Duration.ofSeconds(30));
+    assertThat(result.getNumber()).isEqualTo(4);
+    assertThat(host.submitted.stream().map(ScriptedHost.Submitted::requestId).distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void aStreamAnswersEveryRequestOnceHoweverMuchItCarries() throws Exception {
+    Collector stream = new Collector();
+    int count = 150_000;
+    try (CommandStream commands = operator.stream(stream)) {
+      commands.send(
+          IntStream.range(0, count).mapToObj(i -> mark(i % 3 + "").setTag(i).build()).toList());
+    }
+    assertThat(stream.end.get()).isEqualTo(ErrorCode.NO_ERROR);
+    assertThat(stream.results.stream().mapToLong(Result::getTag).sorted().toArray())
+        .isEqualTo(LongStream.range(0, count).toArray());
+    assertThat(stream.results)
+        .allMatch(one -> (one.getOutcome() == Result.Outcome.DONE) == (one.getTag() % 3 != 2));
+  }
+
+  @Test
+  void aStreamSaysPendingWhenAWaitElapsesAndDropsTheLateReply() throws Exception {
+    host.script = _ -> null;
+    Collector stream = new Collector();
+    try (CommandStream commands = operator.stream(stream)) {
+      commands.send(
+          List.of(mark("bob").setTag(1).build(), mark("bob").setTag(2).setWaitMs(1).build()));
+      Result elapsed = stream.results.take();
+      assertThat(elapsed.getTag()).isEqualTo(2);
+      assertThat(elapsed.getOutcome()).isEqualTo(Result.Outcome.PENDING);
+    }
+    host.submitted.forEach(one -> one.callback().accept(Reply.Done.with(9)));
+    assertThat(stream.end.get()).isEqualTo(ErrorCode.NO_ERROR);
+    assertThat(stream.results).extracting(Result::getTag).containsExactly(1L);
+  }
+
+  @Test
+  void aChangeOfPolicyKeepsWhatItDoesNotName() {
+    PartyPolicy change = PartyPolicy.newBuilder().setRenew(false).setBudget(0).build();
+    operator.calls().execute(mark("bob").setSetPolicy(change).build());
+    Policy.Lending was = Policy.DEFAULT.lending();
+    assertThat(List.copyOf(host.submitted).getLast().command())
+        .isEqualTo(
+            new Command.SetPolicy(
+                new Policy(
+                    Policy.DEFAULT.trading(),
+                    new Policy.Lending(
+                        false, false, 0, was.neighbourCap(), was.caps(), was.unarmedCap()),
+                    Policy.DEFAULT.rebalancing())));
+  }
+
+  @Test
+  void theSchemaNamesEveryValueOfTheProtocolsEnums() {
+    assertThat(names(ErrorCode.values())).containsAll(names(Refusal.values()));
+    assertThat(names(PartyEvent.Kind.values())).containsAll(names(Event.Kind.values()));
+    assertThat(names(Contract.Phase.values())).containsAll(names(ContractView.Phase.values()));
+    assertThat(names(Lease.Stage.values())).containsAll(names(LeaseView.Stage.values()));
+    assertThat(names(ContractAsk.Stage.values())).containsAll(names(Ask.Stage.values()));
+    assertThat(names(ContractAsk.Kind.values())).containsAll(names(Step.Kind.values()));
+    assertThat(names(Forward.Unit.values())).containsAll(names(LotUnit.values()));
+  }
+
+  @Test
+  void theAlertRulesUseOnlyMetricsThatExist() throws Exception {
+    String scrape = http("/metrics", host.operatorToken(), null).body();
+    assertThat(scrape)
+        .contains("keelrow_signatures_made_total 7.0", "keelrow_fee_shortfall_cents 60.0");
+    assertThat(http("/metrics", token("bob", AccessToken.Role.READ_ONLY).getSecret(), null).body())
+        .contains("keelrow_fee_shortfall_cents 30.0");
+    List<String> used =
+        Pattern.compile("keelrow_\\w+")
+            .matcher(Files.readString(Path.of("../docs/alerts.yml")))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+    assertThat(used).isNotEmpty().allMatch(name -> scrape.contains("\n" + name + " "));
+  }
+
+  @Test
+  void theSchemasDocsAreServed() throws Exception {
+    assertThat(http("/docs/specification.json", "", null).body()).contains("ExecuteStream");
+  }
+
+  private static List<String> names(Enum<?>[] values) {
+    return Stream.of(values).map(Enum::name).toList();
+  }
+}

@@ -1,0 +1,127 @@
+package org.keelrow.node.api;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.StatusRuntimeException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.CommandStream;
+import org.keelrow.api.Errors;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+
+/** A real server on a real port, in front of a {@link ScriptedHost}. */
+abstract class ScriptedApiTestBase {
+  static final String CONTRACT = "ab".repeat(32);
+
+  @TempDir Path folder;
+  ScriptedHost host;
+  ApiServer server;
+  KeelrowClient operator;
+
+  @BeforeEach
+  void start() {
+    host = new ScriptedHost(folder);
+    server = ApiServer.start(host);
+    operator = client(host.operatorToken());
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  URI address() {
+    return URI.create("http://127.0.0.1:" + server.port());
+  }
+
+  KeelrowClient client(String token) {
+    return new KeelrowClient(address(), token);
+  }
+
+  AccessToken token(String party, AccessToken.Role role) {
+    return operator
+        .calls()
+        .createToken(AccessToken.newBuilder().setParty(party).setRole(role).build());
+  }
+
+  /** A GET if there is no body, or else a POST of JSON. */
+  HttpResponse<String> http(String path, String token, @Nullable String json) throws Exception {
+    HttpRequest.Builder request = HttpRequest.newBuilder(address().resolve(path));
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    if (json != null) {
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofString(json));
+    }
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  static Request.Builder mark(String party) {
+    Request.Builder request = Request.newBuilder().setParty(party).setRequestId("r");
+    request.getUpdateBuilder().setContract(CONTRACT).getOperationBuilder().setMark(100);
+    return request;
+  }
+
+  static Request.Builder open() {
+    Request.Builder request = Request.newBuilder().setParty("alice").setRequestId("r");
+    request
+        .getOpenBuilder()
+        .setPeer("carol")
+        .getTermsBuilder()
+        .getForwardBuilder()
+        .setBuyer(End.FIRST)
+        .setIndex("CAPE")
+        .setPublisher("bob")
+        .setMonth("2027-03")
+        .setCutOff(1000)
+        .setLots(10)
+        .setPrice(200_000)
+        .setBuyerCollateral(600_000)
+        .setSellerCollateral(600_000);
+    return request;
+  }
+
+  static void assertRefused(ErrorCode code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOf(StatusRuntimeException.class)
+        .extracting(Errors::codeOf)
+        .isEqualTo(code);
+  }
+
+  /** Gathers what a stream returns. */
+  static final class Collector implements CommandStream.Listener {
+    final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
+    final CompletableFuture<ErrorCode> end = new CompletableFuture<>();
+
+    @Override
+    public void onResults(List<Result> batch) {
+      results.addAll(batch);
+    }
+
+    @Override
+    public void onEnd(@Nullable Throwable failure) {
+      end.complete(failure == null ? ErrorCode.NO_ERROR : Errors.codeOf(failure));
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package org.keelrow.node.api;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Store;
+
+/** A host of alice and bob with no records, whose replies and state a test decides. */
+final class ScriptedHost implements Host {
+  static final int ALICE = 0;
+  static final int BOB = 1;
+
+  /** A command that got through the API. */
+  record Submitted(int account, String requestId, Command command, Consumer<Reply> callback) {}
+
+  final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
+  volatile State state = State.SERVING;
+
+  /** Returns null to leave a command unanswered. */
+  volatile Function<Command, @Nullable Reply> script = ScriptedHost::agree;
+
+  private final ProcessConfig config;
+  private final Genesis genesis = new Genesis(Hash.ZERO, Params.DEFAULT, List.of(), List.of());
+  private final Network network = genesis.network();
+  private final Directory directory = new Directory(Ed25519.SCHEME);
+
+  ScriptedHost(Path folder) {
+    this(folder, Address.loopback(0), null);
+  }
+
+  ScriptedHost(Path folder, Address api, ProcessConfig.@Nullable ApiTls tls) {
+    List<Endpoint> others =
+        Stream.generate(() -> new Endpoint(Address.loopback(1), Identity.generate().fingerprint()))
+            .limit(3)
+            .toList();
+    var settings =
+        new ProcessConfig.NodeSettings(api, folder.resolve("tokens"), folder, Map.of(), tls);
+    config =
+        new ProcessConfig(
+            ProcessConfig.Role.NODE,
+            "desk",
+            Address.loopback(0),
+            folder,
+            folder,
+            folder,
+            null,
+            2,
+            others,
+            others,
+            List.of(),
+            settings);
+    List<Status> listings = new ArrayList<>();
+    for (String name : List.of("alice", "bob", "carol")) {
+      Blob key = new Blob(Hash.of(name.getBytes(StandardCharsets.UTF_8)).encode());
+      listings.add(
+          new Status.Listing(listings.size(), key, 0, new Profile(name, "", Hash.ZERO, null)));
+    }
+    directory.apply(new Block(1, true, List.of(), listings));
+  }
+
+  static Reply agree(Command command) {
+    return command instanceof Command.Summarise
+        ? new Summary(
+            1,
+            new Status.Balance(ALICE, 70, 0, 0, 0, 0),
+            0,
+            0,
+            0,
+            0,
+            0,
+            100,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            new TreeMap<>(Map.of(0L, 5)),
+            0,
+            0,
+            Policy.DEFAULT)
+        : Reply.Done.with(1);
+  }
+
+  String operatorToken() {
+    return PrivateFiles.read(config.nodeSettings().tokens().resolveSibling(Tokens.OPERATOR_FILE))
+        .strip();
+  }
+
+  @Override
+  public void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
+    if (state != State.SERVING) {
+      callback.accept(new Reply.Failed(Refusal.OVERLOADED, "starting"));
+      return;
+    }
+    submitted.add(new Submitted(account, requestId, command, callback));
+    Reply reply = script.apply(command);
+    if (reply != null) {
+      callback.accept(reply);
+    }
+  }
+
+  @Override
+  public ProcessConfig config() {
+    return config;
+  }
+
+  @Override
+  public Genesis genesis() {
+    return genesis;
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Directory directory() {
+    return directory;
+  }
+
+  @Override
+  public LedgerClient ledger() {
+    throw Refusal.OVERLOADED.because("there is no ledger");
+  }
+
+  @Override
+  public Set<Integer> accounts() {
+    return Set.of(ALICE, BOB);
+  }
+
+  @Override
+  public Store store() {
+    return new Store() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return null;
+      }
+
+      @Override
+      public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {}
+    };
+  }
+
+  @Override
+  public Views views(int account) {
+    return new Views(account, network, directory, store());
+  }
+
+  @Override
+  public long lastEvent(int account) {
+    return 0;
+  }
+
+  @Override
+  public void onBlock(Consumer<Block> listener) {}
+
+  @Override
+  public Health health() {
+    return new Health(state, 1, Duration.ZERO, true, 3);
+  }
+
+  @Override
+  public Counters counters() {
+    return new Counters(7, 8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  }
+}
