@@ -31,8 +31,10 @@ import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.demo.DemoCommand;
 import org.keelrow.cli.network.Cards;
 import org.keelrow.cli.network.JoinCommands;
+import org.keelrow.cli.network.KeeperCommands;
 import org.keelrow.cli.network.LocalCommands;
 import org.keelrow.cli.network.PlanCommand;
+import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
@@ -80,6 +82,8 @@ public final class Keelrow {
           PlanCommand.class,
           RunCommands.class,
           JoinCommands.class,
+          KeeperCommands.class,
+          ReplicaCommands.class,
           DrillCommand.class);
 
   @Option(

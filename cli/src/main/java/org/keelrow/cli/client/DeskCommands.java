@@ -16,8 +16,12 @@ import picocli.CommandLine.Mixin;
 
 /** A freight desk's questions. */
 public final class DeskCommands {
+
+  private DeskCommands() {}
+
   @Command(description = "Say what a forward would cost, before anything is signed")
-  void quote(@Mixin ForwardOptions forward, @Mixin RouteOptions route, @Mixin Session session) {
+  static void quote(
+      @Mixin ForwardOptions forward, @Mixin RouteOptions route, @Mixin Session session) {
     Times times = session.times();
     Terms terms = forward.terms(times);
     var query =
@@ -75,7 +79,7 @@ public final class DeskCommands {
   }
 
   @Command(description = "Show open forwards by index and month, and how near each is to its cap")
-  void positions(@Mixin Session session) {
+  static void positions(@Mixin Session session) {
     Positions positions = session.calls().getPositions(session.query());
     Table table =
         Table.of(

@@ -26,8 +26,11 @@ import picocli.CommandLine.Parameters;
 
 /** The ledger and its directory of parties. */
 public final class LedgerCommands {
+
+  private LedgerCommands() {}
+
   @Command(description = "List the network's parties, and what its hubs offer")
-  void parties(
+  static void parties(
       @Option(names = "--hubs", description = "Only hubs") boolean hubs,
       @Mixin Pages pages,
       @Mixin Session session) {
@@ -47,7 +50,7 @@ public final class LedgerCommands {
   }
 
   @Command(description = "Show the ledger's settings, how full it is, and open disputes")
-  void ledger(@Mixin Session session) {
+  static void ledger(@Mixin Session session) {
     LedgerStatus ledger = session.ofAnyNode().calls().getLedger(LedgerQuery.getDefaultInstance());
     LedgerParams params = ledger.getParams();
     Times times = session.times();
@@ -86,7 +89,7 @@ public final class LedgerCommands {
   }
 
   @Command(description = "Register a newcomer's key, and fund it from your ledger account")
-  void sponsor(
+  static void sponsor(
       @Parameters(paramLabel = "REGISTRATION", description = "What 'keelrow join' printed")
           String text,
       @Option(

@@ -30,8 +30,10 @@ public final class MoneyCommands {
   private static final int EVENTS_A_PAGE = 10_000;
   private static final int FOLLOW_WAIT_MS = 30_000;
 
+  private MoneyCommands() {}
+
   @Command(description = "Where is my money? The totals, and every cent that is locked")
-  void money(@Mixin Pages pages, @Mixin Session session) {
+  static void money(@Mixin Pages pages, @Mixin Session session) {
     Times times = session.times();
     MoneyPage page =
         pages.fetch(
@@ -91,7 +93,7 @@ public final class MoneyCommands {
   }
 
   @Command(description = "Print every movement of money as CSV, with running balances")
-  void statement(
+  static void statement(
       @Option(
               names = "--after",
               paramLabel = "EVENT",
@@ -108,7 +110,7 @@ public final class MoneyCommands {
   }
 
   @Command(description = "List what has happened to a party")
-  void events(
+  static void events(
       @Option(
               names = "--after",
               paramLabel = "EVENT",
@@ -154,7 +156,7 @@ public final class MoneyCommands {
   }
 
   @Command(description = "Pay another party from your ledger account")
-  void transfer(
+  static void transfer(
       @Parameters(paramLabel = "PARTY", description = "Who is paid") String to,
       @Parameters(paramLabel = "DOLLARS", description = "How much") Dollars amount,
       @Mixin Order order) {

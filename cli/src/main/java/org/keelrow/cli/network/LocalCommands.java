@@ -38,10 +38,12 @@ public final class LocalCommands {
       String api,
       List<String> parties) {}
 
+  private LocalCommands() {}
+
   @Command(
       description =
           "Start a network in the background; if there is none, make a small one with play money")
-  void up(
+  static void up(
       @Option(
               names = "--fast",
               description = "Give a new network a fast clock: 200 ms blocks and terms of 20 s")
@@ -63,7 +65,7 @@ public final class LocalCommands {
   }
 
   @Command(description = "Stop this machine's processes. Their state is kept")
-  void down(
+  static void down(
       @Option(names = "--delete", description = "Also delete a network that 'up' or 'demo' made")
           boolean delete,
       @Mixin SiteOption folder,
@@ -82,7 +84,7 @@ public final class LocalCommands {
   }
 
   @Command(description = "Show this machine's processes. Exits with 4 unless all serve")
-  int status(
+  static int status(
       @Option(names = "--json", description = "Print JSON") boolean json,
       @Mixin SiteOption folder,
       @Mixin Screen screen)

@@ -1,22 +1,30 @@
 package org.keelrow.cli.network;
 
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Readiness;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.Supervisor;
+import org.keelrow.net.Endpoint;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Keeping a machine's share running. */
 public final class RunCommands {
+
+  private RunCommands() {}
+
   @Command(description = "Run a machine's processes in the foreground, and restart what dies")
-  void run(@Parameters(paramLabel = "DIR", description = "The machine's folder") Path folder)
+  static void run(@Parameters(paramLabel = "DIR", description = "The machine's folder") Path folder)
       throws InterruptedException {
     Supervisor supervisor = new Supervisor(new Site(folder));
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stop));
@@ -26,7 +34,7 @@ public final class RunCommands {
   @Command(
       description =
           "Restart one process, so that it reads its config again, and wait until it serves")
-  void restart(
+  static void restart(
       @Parameters(paramLabel = "PROCESS", description = "As 'keelrow status' names it") String name,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
@@ -34,6 +42,22 @@ public final class RunCommands {
       throw Failure.refused(name + " is not running. See 'keelrow status'.");
     }
     screen.say(name + " is serving again.");
+  }
+
+  @Command(
+      description =
+          "List the cards of this machine's processes, and of the keepers and replicas that they use")
+  static void cards(@Mixin SiteOption folder, @Mixin Screen screen) {
+    Map<Endpoint, String> known = new LinkedHashMap<>();
+    List<Home> homes = folder.existing().homes();
+    homes.forEach(home -> known.put(home.endpoint(), home.name()));
+    for (Home home : homes) {
+      home.config().ledger().forEach(replica -> known.putIfAbsent(replica, "(a replica)"));
+      home.config().keepers().forEach(keeper -> known.putIfAbsent(keeper, "(a keeper)"));
+    }
+    Table table = Table.facts();
+    known.forEach((endpoint, name) -> table.row(name, Cards.of(endpoint)));
+    screen.show(table);
   }
 
   /** Returns whether it was running, once its successor serves. */

@@ -1,0 +1,45 @@
+package org.keelrow.deploy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.TomlFiles;
+
+/** All that is needed to reach a network: its genesis and its replicas. It holds no secret. */
+public record Invitation(Path genesis, List<Endpoint> ledger) {
+  private static final String FILE = "invitation.toml";
+
+  public static Invitation of(Site site) {
+    List<Home> homes = site.homes();
+    if (homes.isEmpty()) {
+      throw new DeployException(site.folder() + " holds no process.");
+    }
+    return new Invitation(site.genesisFile(), homes.getFirst().config().ledger());
+  }
+
+  public static Invitation read(Path folder) {
+    return TomlFiles.read(folder.resolve(FILE), Invitation.class);
+  }
+
+  public void write(Path folder) {
+    Site copy = new Site(folder);
+    copyGenesisTo(copy);
+    TomlFiles.write(folder.resolve(FILE), new Invitation(copy.genesisFile(), ledger));
+  }
+
+  void copyGenesisTo(Site site) {
+    try {
+      if (!site.exists()) {
+        Files.createDirectories(site.folder());
+        Files.copy(genesis, site.genesisFile());
+      } else if (Files.mismatch(genesis, site.genesisFile()) >= 0) {
+        throw new DeployException(site.folder() + " belongs to another network.");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot copy " + genesis, e);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.keelrow.deploy;
+
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.deploy.Blueprint.Node;
+import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Adds processes to a machine, for a network that already runs. Their keys are made here. */
+public record Newcomers(Site site, Invitation invitation) {
+  /** A keeper that serves nobody yet. */
+  public Endpoint addKeeper(Server server) {
+    Endpoint keeper = admit(server);
+    Layout.writeConfig(site, Role.KEEPER, server, invitation.ledger(), List.of(), List.of(), null);
+    return keeper;
+  }
+
+  /** An empty replica, in the seat of an old one. */
+  public Endpoint addReplica(Server server, Endpoint old) {
+    if (!invitation.ledger().contains(old)) {
+      throw new DeployException("The ledger has no replica " + old + ".");
+    }
+    Endpoint replica = admit(server);
+    List<Endpoint> ledger = Rewiring.swapped(invitation.ledger(), old, replica);
+    Layout.writeConfig(site, Role.LEDGER, server, ledger, List.of(), List.of(), null);
+    return replica;
+  }
+
+  /** A node with one new party of the same name, which serves once a sponsor has registered it. */
+  public Registration addNode(
+      Server server, Address api, List<Endpoint> keepers, Profile.@Nullable Offer offer) {
+    Rewiring.checkKeepers(keepers);
+    // A name that the ledger would refuse is found before anything is written.
+    var _ = new Profile(server.name(), "", Hash.ZERO, offer);
+    Profile profile = Layout.profile(server.name(), admit(server), offer);
+    byte[] seed = Keys.random();
+    Node node = new Node(server, api, List.of(), Map.of());
+    Layout.writeNode(
+        site, node, invitation.ledger(), keepers, new LinkedHashMap<>(Map.of(server.name(), seed)));
+    Registration registration =
+        Registration.sign(site.genesis().network().id(), Ed25519.SCHEME.signer(seed), profile);
+    TextFiles.write(
+        site.home(server.name()).folder().resolve("registration.txt"), registration.toString());
+    return registration;
+  }
+
+  private Endpoint admit(Server server) {
+    if (Files.exists(site.home(server.name()).folder())) {
+      throw new DeployException(
+          site.folder() + " already has a process called " + server.name() + ".");
+    }
+    invitation.copyGenesisTo(site);
+    return Layout.writeIdentity(site, server);
+  }
+}

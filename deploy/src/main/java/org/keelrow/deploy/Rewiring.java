@@ -1,0 +1,118 @@
+package org.keelrow.deploy;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.net.ProcessConfig.Served;
+
+/** Edits who a machine's processes talk to. Each edit is safe to repeat. */
+public record Rewiring(Site site) {
+  /** Makes those of a node's keepers that run here serve it, and returns them. */
+  public List<Home> serve(Served node) {
+    checkKeepers(node.keepers());
+    List<Home> keepers =
+        site.homes().stream()
+            .filter(
+                home ->
+                    home.config().role() == Role.KEEPER && node.keepers().contains(home.endpoint()))
+            .toList();
+    for (Home keeper : keepers) {
+      ProcessConfig config = keeper.config();
+      List<Served> serves = new ArrayList<>(config.serves());
+      serves.removeIf(served -> served.fingerprint().equals(node.fingerprint()));
+      serves.add(node);
+      save(keeper, with(config, config.ledger(), config.keepers(), serves));
+    }
+    return keepers;
+  }
+
+  /** Puts a keeper or replica in an old one's place in every config, and returns those changed. */
+  public List<Home> replace(Endpoint old, Endpoint next) {
+    Map<Home, ProcessConfig> edits = new LinkedHashMap<>();
+    for (Home home : site.homes()) {
+      ProcessConfig config = home.config();
+      List<Served> serves =
+          config.serves().stream()
+              .map(node -> new Served(node.fingerprint(), swapped(node.keepers(), old, next)))
+              .toList();
+      ProcessConfig edited =
+          with(
+              config,
+              swapped(config.ledger(), old, next),
+              swapped(config.keepers(), old, next),
+              serves);
+      if (!edited.equals(config) && !home.endpoint().equals(old)) {
+        edits.put(home, edited);
+      }
+    }
+    edits.forEach(Rewiring::save);
+    return List.copyOf(edits.keySet());
+  }
+
+  /** Takes a process out of the site, if it is here, so that it is stopped. Its data stays. */
+  public Optional<Home> retire(Endpoint old) {
+    Optional<Home> retired =
+        site.homes().stream()
+            .filter(home -> !home.isNode() && home.endpoint().equals(old))
+            .findAny();
+    retired.ifPresent(home -> move(home.configFile(), home.folder().resolve("retired.toml")));
+    return retired;
+  }
+
+  static void checkKeepers(List<Endpoint> keepers) {
+    if (keepers.size() != 3 || keepers.stream().map(Endpoint::fingerprint).distinct().count() < 3) {
+      throw new DeployException("A node has three different keepers.");
+    }
+  }
+
+  static List<Endpoint> swapped(List<Endpoint> endpoints, Endpoint old, Endpoint next) {
+    if (endpoints.contains(old) && endpoints.contains(next)) {
+      throw new DeployException(
+          next + " already serves beside " + old + ", so it cannot replace it.");
+    }
+    return endpoints.stream().map(endpoint -> endpoint.equals(old) ? next : endpoint).toList();
+  }
+
+  private static ProcessConfig with(
+      ProcessConfig config, List<Endpoint> ledger, List<Endpoint> keepers, List<Served> serves) {
+    return new ProcessConfig(
+        config.role(),
+        config.name(),
+        config.listen(),
+        config.identity(),
+        config.genesis(),
+        config.data(),
+        config.proxy(),
+        config.threads(),
+        ledger,
+        keepers,
+        serves,
+        config.node());
+  }
+
+  /** In one step, since a running process may read the file at any moment. */
+  private static void save(Home home, ProcessConfig config) {
+    Path draft = home.folder().resolve("draft.toml");
+    config.write(draft);
+    move(draft, home.configFile());
+  }
+
+  private static void move(Path from, Path to) {
+    try {
+      Files.move(from, to, ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + to, e);
+    }
+  }
+}
