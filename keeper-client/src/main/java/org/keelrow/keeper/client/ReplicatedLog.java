@@ -38,11 +38,11 @@ final class ReplicatedLog implements KeeperLog {
 
   private static final long TICK_MILLIS = 100;
   private static final long COMPLAIN_MILLIS = 5000;
-  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int WINDOW_BYTES = 2 << 20;
   private static final int FULL_BYTES = 32 << 20;
 
   /** A group this large gains nothing by waiting. */
-  private static final int GROUP_BYTES = 1 << 20;
+  private static final int GROUP_BYTES = 512 << 10;
 
   private record Unsaved(long seq, long lastTicket) {}
 

@@ -24,6 +24,9 @@ public final class Writer {
   /** After this many ticks without an answer a keeper is taken to be away. */
   private static final int SILENT_TICKS = 20;
 
+  /** How many windows of saved entries are held for a keeper that lags. */
+  private static final int HELD_WINDOWS = 8;
+
   public enum Phase {
     /** Waits for two keepers to promise this epoch. */
     FENCING,
@@ -64,8 +67,8 @@ public final class Writer {
    * Starts fencing.
    *
    * @param epochAbove gives an epoch above its argument that no other writer will choose
-   * @param windowBytes how much may be on its way to one keeper, and how much that is already saved
-   *     is held for a keeper that lags
+   * @param windowBytes how much a keeper may be sent beyond what it has confirmed or what is saved.
+   *     This bounds the keeper's memory.
    */
   public Writer(Network network, LongUnaryOperator epochAbove, long windowBytes) {
     this.network = network;
@@ -103,9 +106,7 @@ public final class Writer {
       throw new IllegalStateException("cannot append while " + phase);
     }
     backlog.add(writes);
-    for (int index = 0; index < KEEPERS; index++) {
-      stream(index);
-    }
+    streamToAll();
     return backlog.head().seq();
   }
 
@@ -145,7 +146,7 @@ public final class Writer {
       adopt();
     } else {
       advance();
-      stream(index);
+      streamToAll();
     }
   }
 
@@ -209,7 +210,7 @@ public final class Writer {
       phase = Phase.WRITING;
     }
     long droppable = Math.max(Math.min(needed, saved), backlog.oldest() - 1);
-    while (backlog.bytesAfter(droppable) - unsavedBytes() > windowBytes) {
+    while (backlog.bytesAfter(droppable) - unsavedBytes() > HELD_WINDOWS * windowBytes) {
       droppable++;
     }
     backlog.dropUpTo(droppable);
@@ -228,13 +229,19 @@ public final class Writer {
         && (keeper.sent >= adopted.seq() || keeper.state.head().equals(adopted));
   }
 
+  private void streamToAll() {
+    for (int index = 0; index < KEEPERS; index++) {
+      stream(index);
+    }
+  }
+
   /** Sends a keeper what it lacks, as far as its window allows. */
   private void stream(int index) {
     Keeper keeper = keepers[index];
     if (keeper.sent + 1 < backlog.oldest()) {
       return;
     }
-    long unanswered = backlog.bytesAfter(keeper.state.matched());
+    long unanswered = backlog.bytesAfter(Math.min(keeper.state.matched(), saved));
     while (keeper.sent < backlog.head().seq()
         && unanswered - backlog.bytesAfter(keeper.sent) < windowBytes) {
       send(index, List.of(backlog.get(++keeper.sent)));

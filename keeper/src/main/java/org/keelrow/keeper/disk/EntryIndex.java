@@ -44,6 +44,13 @@ final class EntryIndex {
     addresses[size++] = address;
   }
 
+  /** The address of an entry, or -1 if it has none. */
+  long address(Position position) {
+    return position.seq() > before && holds(position)
+        ? addresses[(int) (position.seq() - before - 1)]
+        : -1;
+  }
+
   /** The addresses of the entries after {@code after} and up to {@code last}, which it holds. */
   long[] between(long after, long last) {
     return Arrays.copyOfRange(addresses, (int) (after - before), (int) (last - before));

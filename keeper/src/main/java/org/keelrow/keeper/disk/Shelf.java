@@ -22,6 +22,10 @@ final class Shelf implements Replica.Storage {
   private List<Entry> committed = new ArrayList<>();
   private List<Integer> dropped = new ArrayList<>();
   private boolean changed;
+
+  /** Where the tail starts, if the last checkpoint left it in the append log. */
+  private long tailAddress = Long.MAX_VALUE;
+
   private volatile int space;
 
   Shelf(Vault vault, long incarnation, Checkpoint start) {
@@ -87,14 +91,29 @@ final class Shelf implements Replica.Storage {
     }
   }
 
-  /** Hands over what has changed, if anything has. */
-  WriteBehind.@Nullable Update takeUpdate(long address) {
-    if (!changed) {
+  /**
+   * Hands over what has changed, if anything has.
+   *
+   * @param neededFrom the lowest address of the append log that a checkpoint may rely on
+   */
+  WriteBehind.@Nullable Update takeUpdate(long neededFrom, long logEnd) {
+    if (!changed && tailAddress >= neededFrom) {
       return null;
     }
-    var update =
-        new WriteBehind.Update(
-            new Checkpoint(node, address, space, replica.stored()), committed, dropped);
+    // A busy node's tail is read back from the log. Only one that outlasts its file is copied.
+    Replica.Stored state = replica.stored();
+    long first = state.tail().isEmpty() ? -1 : index.address(state.tail().getFirst().position());
+    boolean inLog = first >= neededFrom;
+    tailAddress = inLog ? first : Long.MAX_VALUE;
+    Checkpoint checkpoint =
+        inLog
+            ? new Checkpoint(
+                node,
+                first,
+                space,
+                new Replica.Stored(state.promised(), state.committed(), List.of()))
+            : new Checkpoint(node, logEnd, space, state);
+    var update = new WriteBehind.Update(checkpoint, committed, dropped);
     committed = new ArrayList<>();
     dropped = new ArrayList<>();
     changed = false;

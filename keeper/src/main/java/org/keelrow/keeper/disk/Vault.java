@@ -50,6 +50,10 @@ public final class Vault implements AutoCloseable {
   private final List<Observer> observers = new ArrayList<>();
   private boolean replaying = true;
   private long committedBytes;
+
+  /** The log below this address is released, or soon will be. */
+  private long neededFrom;
+
   private long nextCheckpointNanos = System.nanoTime();
 
   public Vault(Path folder, Limits limits) throws IOException {
@@ -162,6 +166,7 @@ public final class Vault implements AutoCloseable {
     replaying = false;
     checkpoint();
     writeBehind.awaitIdle();
+    log.release(writeBehind.durableBelow());
     for (Shelf shelf : shelves.values()) {
       spaces.add(shelf.space());
       database.accounts(shelf.space()).forEach(account -> noteAccount(account, shelf));
@@ -188,15 +193,19 @@ public final class Vault implements AutoCloseable {
   }
 
   private void checkpoint() {
+    boolean flush = log.wantsReleased() > neededFrom;
+    if (flush) {
+      neededFrom = log.end();
+    }
     List<WriteBehind.Update> updates = new ArrayList<>();
     for (Shelf shelf : shelves.values()) {
       shelf.index.forgetBelow(log.start());
-      WriteBehind.Update update = shelf.takeUpdate(log.end());
+      WriteBehind.Update update = shelf.takeUpdate(neededFrom, log.end());
       if (update != null) {
         updates.add(update);
       }
     }
-    writeBehind.add(updates, log.end(), log.wantsReleased());
+    writeBehind.add(updates, committedBytes, log.end(), flush);
     log.release(writeBehind.durableBelow());
     committedBytes = 0;
     nextCheckpointNanos = System.nanoTime() + CHECKPOINT_NANOS;

@@ -15,7 +15,7 @@ import org.keelrow.protocol.store.Write;
 /** Moves committed entries into the database on a thread of its own, each key's last write only. */
 final class WriteBehind implements AutoCloseable {
   /** Beyond this the keeper stops taking writes, which bounds its memory. */
-  private static final int MAX_JOBS = 4;
+  private static final int MAX_WAITING_MIB = 96;
 
   /**
    * One node's changes since its last checkpoint.
@@ -25,7 +25,7 @@ final class WriteBehind implements AutoCloseable {
   record Update(Checkpoint checkpoint, List<Entry> committed, List<Integer> dropped) {}
 
   private final Database database;
-  private final Semaphore room = new Semaphore(MAX_JOBS);
+  private final Semaphore room = new Semaphore(MAX_WAITING_MIB);
   private final Queue<List<Update>> jobs = new ArrayDeque<>(); // Guarded by itself.
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("write-behind").factory());
@@ -38,10 +38,11 @@ final class WriteBehind implements AutoCloseable {
   /**
    * Queues all changes below an address of the append log.
    *
-   * @param wantedDurable if the database is not yet on disk up to this address, it is flushed
+   * @param flush whether to put the database on disk, so that the log below the address can go
    */
-  void add(List<Update> updates, long address, long wantedDurable) {
-    room.acquireUninterruptibly();
+  void add(List<Update> updates, long bytes, long address, boolean flush) {
+    int mib = (int) Math.min(MAX_WAITING_MIB, 1 + (bytes >> 20));
+    room.acquireUninterruptibly(mib);
     synchronized (jobs) {
       jobs.add(updates);
     }
@@ -51,11 +52,11 @@ final class WriteBehind implements AutoCloseable {
           synchronized (jobs) {
             jobs.remove();
           }
-          if (durableBelow < wantedDurable) {
+          if (flush) {
             database.flush();
             durableBelow = address;
           }
-          room.release();
+          room.release(mib);
         });
   }
 
@@ -72,8 +73,8 @@ final class WriteBehind implements AutoCloseable {
   }
 
   void awaitIdle() {
-    room.acquireUninterruptibly(MAX_JOBS);
-    room.release(MAX_JOBS);
+    room.acquireUninterruptibly(MAX_WAITING_MIB);
+    room.release(MAX_WAITING_MIB);
   }
 
   @Override
