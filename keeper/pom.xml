@@ -22,7 +22,8 @@
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-rules</artifactId>
+      <artifactId>keelrow-ledger</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

@@ -1,6 +1,8 @@
 package org.keelrow.keeper;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.keelrow.keeper.disk.Limits;
@@ -23,6 +27,9 @@ final class Keepers implements AutoCloseable {
   /** A short log, so that tests also reach reused files and full copies. */
   static final Limits SMALL = new Limits(64 << 10, 4);
 
+  private static final AtomicInteger PORTS =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(5000, 9000));
+
   final Identity node = Identity.generate();
   final Identity otherNode = Identity.generate();
 
@@ -35,7 +42,7 @@ final class Keepers implements AutoCloseable {
     this.folder = folder;
     for (int keeper = 0; keeper < 3; keeper++) {
       identities.add(Identity.generate());
-      endpoints.add(launch(keeper, Address.loopback(0), List.of()));
+      endpoints.add(launch(keeper, freeAddress(), List.of()));
     }
     running.values().forEach(server -> server.serve(served()));
   }
@@ -47,6 +54,16 @@ final class Keepers implements AutoCloseable {
         throw new AssertionError("timed out waiting until " + what);
       }
       Thread.sleep(5);
+    }
+  }
+
+  /** Below the ports that outgoing connections take, since a keeper leaves its own for a while. */
+  static Address freeAddress() {
+    try (var free =
+        new ServerSocket(PORTS.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+      return Address.loopback(free.getLocalPort());
+    } catch (IOException taken) {
+      return freeAddress();
     }
   }
 
@@ -110,7 +127,7 @@ final class Keepers implements AutoCloseable {
     stop(keeper);
     wipe(keeper);
     identities.set(keeper, Identity.generate());
-    endpoints.set(keeper, launch(keeper, Address.loopback(0), List.of()));
+    endpoints.set(keeper, launch(keeper, freeAddress(), List.of()));
     running.values().forEach(server -> server.serve(served()));
   }
 

@@ -1,0 +1,126 @@
+package org.keelrow.keeper.quorum;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Message.Append;
+import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Message.Entries;
+import org.keelrow.keeper.quorum.Message.Fence;
+import org.keelrow.keeper.quorum.Message.Fetch;
+import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Summary;
+
+/** A {@link Replica} with a simulated disk, doing what the keeper server does around it. */
+final class SimKeeper implements Replica.Storage {
+  private static final int RETAINED_ENTRIES = 6;
+
+  private final Random random;
+  private final SavedLog referee;
+  private final List<Replica.Stored> disks = new ArrayList<>(List.of(Replica.Stored.EMPTY));
+  private final List<Runnable> afterSync = new ArrayList<>();
+  private final @Nullable Position[] fetched = new Position[Replica.PEERS];
+  final List<Pipe> toPeers = new ArrayList<>();
+  Replica replica;
+  private long incarnation;
+
+  /** From the loss of its disk until it has caught up. */
+  boolean damaged;
+
+  SimKeeper(Random random, SavedLog referee) {
+    this.random = random;
+    this.referee = referee;
+    this.replica = restarted();
+  }
+
+  void crash(boolean loseDisk) {
+    if (loseDisk) {
+      damaged = true;
+      disks.add(disks.get(random.nextInt(disks.size())));
+    }
+    afterSync.clear();
+    replica = restarted();
+  }
+
+  void sync() {
+    if (!replica.stored().equals(disks.getLast())) {
+      disks.add(replica.stored());
+    }
+    damaged &= !replica.counts();
+    afterSync.forEach(Runnable::run);
+    afterSync.clear();
+  }
+
+  void tick() {
+    if (!replica.isInStep() || random.nextInt(10) == 0) {
+      replica
+          .source()
+          .ifPresent(peer -> toPeers.get(peer).send(new Fetch(replica.fetchAfter(fetched[peer]))));
+      replica.onProbing();
+      toPeers.forEach(peer -> peer.send(new Probe(incarnation)));
+    }
+  }
+
+  void fromNode(Message message, Consumer<Message> reply) {
+    Message state =
+        message instanceof Fence fence
+            ? replica.onFence(fence)
+            : replica.onAppend((Append) message);
+    afterSync.add(() -> reply.accept(state));
+  }
+
+  void fromPeer(int peer, Message message) {
+    switch (message) {
+      case Probe probe -> reply(peer, replica.onProbe(peer, probe));
+      case Summary summary -> replica.onSummary(peer, summary);
+      case Fetch fetch -> reply(peer, upload(fetch));
+      case Copy copy -> replica.onCopy(copy.position());
+      case Entries entries -> {
+        if (replica.onEntries(entries)) {
+          fetched[peer] = entries.entries().getLast().position();
+        }
+      }
+      default -> throw new AssertionError(message);
+    }
+  }
+
+  @Override
+  public void promise(long epoch) {}
+
+  @Override
+  public void append(Entry entry, long committed) {}
+
+  @Override
+  public void commit(Entry entry) {
+    referee.require(entry.position());
+  }
+
+  private Replica restarted() {
+    incarnation = random.nextLong();
+    return new Replica(incarnation, disks.getLast(), this);
+  }
+
+  private void reply(int peer, Message message) {
+    Consumer<Message> asker = toPeers.get(peer).connection();
+    afterSync.add(() -> asker.accept(message));
+  }
+
+  private Message upload(Fetch fetch) {
+    long committed = replica.committed().seq();
+    List<Entry> retained = new ArrayList<>();
+    for (long seq = Math.max(1, committed - RETAINED_ENTRIES); seq <= committed; seq++) {
+      retained.add(referee.entry(seq));
+    }
+    retained.addAll(replica.stored().tail());
+    for (Position after : fetch.after()) {
+      List<Entry> next =
+          retained.stream().dropWhile(entry -> !entry.previous().equals(after)).limit(3).toList();
+      if (!next.isEmpty() || after.equals(replica.head())) {
+        return new Entries(replica.head(), committed, next);
+      }
+    }
+    return new Copy(replica.committed(), 0, true, new byte[0]);
+  }
+}

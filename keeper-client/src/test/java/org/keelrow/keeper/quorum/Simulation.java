@@ -1,0 +1,176 @@
+package org.keelrow.keeper.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * One seeded run of three keepers and successive or rival copies of their node: stalls, cuts,
+ * crashes that drop unsynced changes, and old disks, one at a time. Then the faults stop, and the
+ * log must take a new entry and reach all three keepers.
+ */
+final class Simulation {
+  private static final int STEPS = 1500;
+  private static final int QUIET_STEPS = 3000;
+
+  private final Random random;
+  private final SavedLog referee = new SavedLog();
+  private final List<SimKeeper> keepers = new ArrayList<>();
+  private final List<SimNode> nodes = new ArrayList<>();
+
+  /** The pipe from keeper k to its peer p is at 2k + p. */
+  private final List<Pipe> peerPipes = new ArrayList<>();
+
+  /**
+   * Either copies of the node overlap, or keepers take their node's word for being caught up. Both
+   * at once, with a lost disk, is the limit that docs/keepers.md states.
+   */
+  private final boolean rivals;
+
+  private final int faultPercent;
+  private int started;
+
+  Simulation(long seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    rivals = random.nextBoolean();
+    faultPercent = 5 + random.nextInt(40);
+    for (int keeper = 0; keeper < Writer.KEEPERS; keeper++) {
+      keepers.add(new SimKeeper(random, referee));
+    }
+    for (int keeper = 0; keeper < Writer.KEEPERS; keeper++) {
+      for (int peer = 0; peer < Replica.PEERS; peer++) {
+        SimKeeper to = keepers.get((keeper + peer + 1) % Writer.KEEPERS);
+        int asPeer = 1 - peer;
+        peerPipes.add(new Pipe(message -> to.fromPeer(asPeer, message)));
+        keepers.get(keeper).toPeers.add(peerPipes.getLast());
+      }
+    }
+    startNode();
+  }
+
+  /** Returns how many entries were saved while the faults lasted. */
+  long run() {
+    for (int step = 0; step < STEPS; step++) {
+      if (random.nextInt(100) < faultPercent) {
+        fault();
+      }
+      work(true);
+    }
+    long saved = referee.end().seq();
+    demandProgress();
+    return saved;
+  }
+
+  private void demandProgress() {
+    peerPipes.forEach(pipe -> pipe.stalled = false);
+    SimNode node = nodes.getLast();
+    nodes.retainAll(List.of(node));
+    for (int index = 0; index < Writer.KEEPERS && node.alive; index++) {
+      node.reconnect(index);
+    }
+    long before = referee.end().seq();
+    for (int step = 0; step < QUIET_STEPS && !isSettledAfter(before); step++) {
+      if (!nodes.getLast().alive) {
+        startNode();
+      } else if (nodes.getLast().appended <= before) {
+        nodes.getLast().append();
+      }
+      work(false);
+    }
+    assertThat(isSettledAfter(before)).as("progress once the faults stop").isTrue();
+  }
+
+  private boolean isSettledAfter(long before) {
+    return referee.end().seq() > before
+        && keepers.stream()
+            .map(keeper -> keeper.replica)
+            .allMatch(replica -> replica.counts() && replica.committed().equals(referee.end()));
+  }
+
+  private void work(boolean appending) {
+    for (Pipe pipe : pipes()) {
+      pipe.deliver(random.nextInt(4));
+    }
+    for (SimKeeper keeper : keepers) {
+      if (random.nextInt(8) == 0) {
+        keeper.tick();
+      }
+      if (random.nextBoolean()) {
+        keeper.sync();
+      }
+      if (!rivals && random.nextInt(20) == 0) {
+        keeper.replica.onWaitedForPeers();
+      }
+    }
+    for (SimNode node : nodes) {
+      if (node.alive && random.nextInt(6) == 0) {
+        node.writer.tick();
+      }
+      if (node.alive && appending && random.nextInt(6) == 0) {
+        node.append();
+      }
+    }
+  }
+
+  private void fault() {
+    int index = random.nextInt(Writer.KEEPERS);
+    SimNode node = pick(nodes);
+    int dice = random.nextInt(100);
+    if (dice < 6) {
+      crash(index);
+    } else if (dice < 9) {
+      startNode();
+    } else if (dice < 10) {
+      node.alive = false;
+    } else if (dice < 25) {
+      if (node.alive && (node.connections.get(index).broken || dice < 12)) {
+        node.reconnect(index);
+      }
+    } else if (dice < 45) {
+      pick(pipes()).stalled = true;
+    } else {
+      pick(pipes()).stalled = false;
+      pick(pipes()).stalled = false;
+    }
+  }
+
+  private void crash(int index) {
+    SimKeeper keeper = keepers.get(index);
+    boolean othersWhole =
+        keepers.stream().noneMatch(other -> other.damaged && !other.equals(keeper));
+    keeper.crash(othersWhole && random.nextInt(3) > 0);
+    nodes.forEach(node -> node.connections.get(index).broken = true);
+    for (int peer = 0; peer < Replica.PEERS; peer++) {
+      int other = (index + peer + 1) % Writer.KEEPERS;
+      peerPipes.get(Replica.PEERS * index + peer).reset();
+      peerPipes.get(Replica.PEERS * other + 1 - peer).reset();
+    }
+  }
+
+  private void startNode() {
+    if (!rivals) {
+      nodes.forEach(node -> node.alive = false);
+    }
+    if (nodes.size() == 3) {
+      nodes.removeFirst();
+    }
+    nodes.add(new SimNode(++started, keepers, referee));
+  }
+
+  private List<Pipe> pipes() {
+    List<Pipe> pipes = new ArrayList<>(peerPipes);
+    for (SimNode node : nodes) {
+      for (SimNode.Connection connection : node.connections) {
+        pipes.add(connection.up);
+        pipes.add(connection.down);
+      }
+    }
+    return pipes;
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,63 @@
+package org.keelrow.keeper.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.store.Write;
+
+class PacketTest {
+  private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
+  private static final Position AT = new Position(1L << 60, 300);
+  private static final List<Write> WRITES =
+      List.of(
+          new Write(new byte[] {0, 0, 0, 1, 2}, new byte[] {7, 8}),
+          new Write(new byte[] {0, 0, 0, 1, 3, 9}, new byte[0]),
+          new Write(new byte[] {0, 0, 0, 2, 2}, null));
+  private static final List<Entry> ENTRIES =
+      List.of(new Entry(AT, AT.epoch() + 1, Writes.encode(WRITES)));
+  private static final List<Message> MESSAGES =
+      List.of(
+          new Message.Fence(1, 2),
+          new Message.Append(1, 2, AT, 3, 4, ENTRIES),
+          new Message.State(1, -5, true, 2, AT, Message.State.NO_MATCH),
+          new Message.Probe(-9),
+          new Message.Summary(4, AT),
+          new Message.Fetch(List.of(AT, Position.START)),
+          new Message.Entries(AT, 7, ENTRIES),
+          new Message.Copy(AT, 3, true, Writes.encode(WRITES)),
+          new Message.NextPart());
+
+  @Test
+  void everyMessageRoundTrips() {
+    for (Message message : MESSAGES) {
+      Packet packet = new Packet(NODE, message);
+      assertThat(Packet.decode(packet.encode())).usingRecursiveComparison().isEqualTo(packet);
+    }
+    assertThat(Writes.decode(Writes.encode(WRITES))).usingRecursiveComparison().isEqualTo(WRITES);
+  }
+
+  @Test
+  void aDamagedFrameIsMalformedOrIsAnotherFrame() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 50_000; i++) {
+      byte[] whole = new Packet(NODE, MESSAGES.get(i % MESSAGES.size())).encode();
+      byte[] frame = Arrays.copyOf(whole, whole.length + (i % 5 == 0 ? random.nextInt(-9, 3) : 0));
+      frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+      try {
+        assertThat(Packet.decode(frame).encode()).isEqualTo(frame);
+      } catch (Malformed expected) {
+        refused++;
+      }
+    }
+    assertThat(refused).isPositive();
+  }
+}

@@ -1,0 +1,90 @@
+package org.keelrow.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+@Timeout(120)
+class WatchTest {
+  private static final int ACCOUNT = 42;
+  private static final int CHANNEL = 7;
+  private static final Amounts NONE = Amounts.NONE;
+  private static final Status CLAIM =
+      new Status.Channel(
+          CHANNEL, 1, ACCOUNT, 0, NONE, NONE, 0, 0, new Status.Window(1, 5, 35), false, 2, NONE);
+  private static final Block BLOCK = new Block(5, true, List.of(), List.of(CLAIM));
+
+  @TempDir Path folder;
+  private final Set<Long> shown = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> followed = ConcurrentHashMap.newKeySet();
+
+  @Test
+  void aKeeperShowsItsLatestSaveAndThenEachNewOne() throws Exception {
+    try (Keepers keepers = new Keepers(folder);
+        Watch watch = watch(keepers.get(0));
+        TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+      keepers.awaitCounting(0, 1, 2);
+      keepers.stop(2); // So that keeper 0 has all that is saved.
+      save(node, 3);
+      Keepers.await("the account is followed", () -> followed.contains(ACCOUNT));
+      save(node, 4);
+      watch.onBlock(BLOCK);
+      assertThat(shown).contains(4L);
+      save(node, 5);
+      Keepers.await("the new save is shown", () -> shown.contains(5L));
+    }
+  }
+
+  @Test
+  void aKeeperThatLostItsDiskDefendsAPartyThatIsDown() throws Exception {
+    try (Keepers keepers = new Keepers(folder)) {
+      try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+        save(node, 3);
+      }
+      keepers.stop(0, 1, 2);
+      keepers.wipe(0);
+      keepers.start(0);
+      try (Watch watch = watch(keepers.get(0))) {
+        watch.onBlock(BLOCK);
+        assertThat(shown).isEmpty();
+        keepers.start(1, 2);
+        Keepers.await("the save is shown", () -> shown.contains(3L) && followed.contains(ACCOUNT));
+      }
+    }
+  }
+
+  private Watch watch(KeeperServer server) {
+    Watch watch =
+        new Watch(
+            server,
+            Params.DEFAULT,
+            answer -> shown.add(((Answer.OnChannel) answer).version().body().number()));
+    watch.start(followed::addAll);
+    return watch;
+  }
+
+  private static void save(TestNode node, long number) throws InterruptedException {
+    Signature any = new Signature(new byte[64]);
+    ChannelVersion version = new ChannelVersion(CHANNEL, number, 0, 0, NONE, Hash.ZERO);
+    byte[] value = Records.begin(new Answer.OnChannel(new Cosigned<>(version, any, any))).toBytes();
+    node.append(List.of(new Write(Records.key(ACCOUNT, Records.Kind.CHANNEL, CHANNEL), value)));
+    node.awaitSaved();
+  }
+}

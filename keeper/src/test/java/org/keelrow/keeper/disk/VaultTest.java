@@ -1,0 +1,142 @@
+package org.keelrow.keeper.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+class VaultTest {
+  private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
+  private static final Limits TINY = new Limits(1 << 10, 3);
+  private static final byte[] KEY = Records.key(8, Records.Kind.NOTE, 1);
+
+  @TempDir Path folder;
+
+  @Test
+  void aTornWriteLosesOnlyItself() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 0, "first");
+      append(vault, 1, 1, "second");
+    }
+    try (FileChannel file = FileChannel.open(folder.resolve("log/0000000001.log"), WRITE)) {
+      file.truncate(file.size() - 3);
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 1));
+      append(vault, 1, 2, "again");
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 2));
+    }
+  }
+
+  @Test
+  void aReplacedTailNeverReachesTheRecords() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 0, "saved");
+      append(vault, 1, 1, "never saved");
+      Position adopted = new Position(1, 1);
+      List<Entry> start = List.of(new Entry(adopted, 2, new byte[0]));
+      vault.replica(NODE).onAppend(new Message.Append(1, 2, adopted, 2, 2, start));
+      vault.sync();
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).head()).isEqualTo(new Position(2, 2));
+      assertThat(vault.values(KEY)).containsExactly("saved".getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void aPromiseAndATailOutliveTheirLogFiles() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 0, "tail");
+      vault.replica(NODE).promise(9);
+      vault.sync();
+    }
+    Fingerprint other = Fingerprint.parse("1".repeat(64));
+    for (long epoch = 1; Files.exists(folder.resolve("log/0000000001.log")); epoch++) {
+      assertThat(epoch).isLessThan(20);
+      try (Vault vault = new Vault(folder, TINY)) {
+        vault.replica(other).promise(epoch);
+        vault.sync();
+      }
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).stored().promised()).isEqualTo(9);
+      assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 1));
+      assertThat(vault.accounts()).containsExactly(8);
+    }
+  }
+
+  @Test
+  void aFullCopyReplacesTheRecordsOnlyOnceItIsInstalled() throws IOException {
+    Position copied = new Position(3, 50);
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 1, "old");
+      append(vault, 1, 1, "tail");
+      IncomingCopy unfinished = vault.beginCopy();
+      unfinished.add(writes("unfinished"));
+      unfinished.finish();
+    }
+    try (Vault vault = new Vault(folder, TINY);
+        IncomingCopy copy = vault.beginCopy()) {
+      assertThat(vault.values(KEY)).containsExactly("old".getBytes(UTF_8));
+      copy.add(writes("copied"));
+      copy.finish();
+      assertThat(vault.install(NODE, copy, copied)).isTrue();
+      vault.sync();
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).head()).isEqualTo(copied);
+      assertThat(vault.values(KEY)).containsExactly("copied".getBytes(UTF_8));
+    }
+  }
+
+  /** Every later release must open this folder. It has state in both RocksDB and the log. */
+  @Test
+  void aFolderOfFormat1Opens() throws IOException {
+    InputStream archive = Objects.requireNonNull(getClass().getResourceAsStream("/format-1.zip"));
+    try (ZipInputStream zip = new ZipInputStream(archive)) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path file = folder.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(zip, file);
+      }
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 4));
+      assertThat(vault.replica(NODE).committed()).isEqualTo(new Position(1, 2));
+      assertThat(vault.values(KEY)).containsExactly("second".getBytes(UTF_8));
+    }
+  }
+
+  static void append(Vault vault, long epoch, long saved, String value) {
+    Replica replica = vault.replica(NODE);
+    List<Entry> entries = List.of(new Entry(replica.head(), epoch, writes(value)));
+    replica.onAppend(new Message.Append(1, epoch, Position.START, 1, saved, entries));
+    vault.sync();
+  }
+
+  private static byte[] writes(String value) {
+    return Writes.encode(List.of(new Write(KEY, value.getBytes(UTF_8))));
+  }
+}

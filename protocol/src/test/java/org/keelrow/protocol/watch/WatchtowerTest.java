@@ -1,0 +1,193 @@
+package org.keelrow.protocol.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+class WatchtowerTest {
+  private static final int CLAIMANT = 1;
+  private static final int VICTIM = 2;
+  private static final int HUB = 3;
+  private static final Status.Window WINDOW = new Status.Window(CLAIMANT, 100, 130);
+  private static final Hash ADDRESS = new Hash(1, 2, 3, 4);
+  private static final Signature SIGNATURE = new Signature(new byte[64]);
+  private static final LeaseVersion CLOSED = new LeaseVersion.Closed(5, 90, List.of(0L));
+
+  private final Watchtower tower = new Watchtower(Params.DEFAULT);
+  private final Map<Blob, List<byte[]>> records = new HashMap<>();
+  private int reads;
+
+  @Test
+  void aStaleClaimIsAnsweredAtOnceAndUntilTheLedgerShowsTheAnswer() {
+    hold(VICTIM, channel(4, WINDOW), onChannel(9));
+    assertThat(block(100, channel(4, WINDOW))).containsExactly(encoded(onChannel(9)));
+    assertThat(heightsAnswered(101, 107)).containsExactly(103L, 106L);
+    assertThat(block(108, channel(9, WINDOW))).isEmpty();
+    assertThat(heightsAnswered(109, 129)).isEmpty();
+  }
+
+  @Test
+  void itRepeatsInEveryBlockNearTheEndAndStopsWithTheWindow() {
+    hold(VICTIM, channel(4, WINDOW), onChannel(9));
+    block(121, channel(4, WINDOW));
+    assertThat(heightsAnswered(122, 129)).containsExactly(124L, 125L, 126L, 127L, 128L, 129L);
+    assertThat(block(130, channel(4, null))).isEmpty();
+    assertThat(tower.openDisputes()).isZero();
+  }
+
+  @Test
+  void aClaimIsNotAnsweredWithItsSendersRecords() {
+    Status contract =
+        new Status.Contract(ADDRESS, CLAIMANT, VICTIM, ContractVersion.initial(ADDRESS), WINDOW);
+    ContractVersion later = new ContractVersion(ADDRESS, 3, 2, Hash.ZERO, false, 0, Blob.EMPTY);
+    Answer answer = new Answer.OnContract(new Cosigned<>(later, SIGNATURE, SIGNATURE));
+    Write own = hold(CLAIMANT, contract, answer);
+    hold(CLAIMANT, channel(4, WINDOW), onChannel(9));
+    assertThat(block(100, contract, channel(4, WINDOW))).isEmpty();
+    assertThat(tower.onSave(own)).isEmpty();
+    assertThat(tower.onSave(hold(VICTIM, contract, answer))).hasSize(1);
+  }
+
+  @Test
+  void aSaveDuringADisputeIsShownAndRepeated() {
+    assertThat(block(100, channel(4, WINDOW))).isEmpty();
+    assertThat(tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(4)))).isEmpty();
+    assertThat(tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(5)))).hasSize(1);
+    assertThat(heightsAnswered(101, 104)).containsExactly(103L);
+  }
+
+  @Test
+  void aBareHandOffIsProvedOnlyInTheSecondHalfOfItsWindow() {
+    Write write = hold(HUB, handOff(null), onLease(active(1)));
+    hold(VICTIM, handOff(null), onLease(active(1)));
+    assertThat(block(100, handOff(null))).isEmpty();
+    assertThat(tower.onSave(write)).isEmpty();
+    reads = 0;
+    assertThat(heightsAnswered(101, 114)).isEmpty();
+    assertThat(reads).as("records read while it waits").isZero();
+    assertThat(block(115)).containsExactly(encoded(onLease(active(1))));
+  }
+
+  @Test
+  void aStaleProofOfABareHandOffIsAnsweredAtOnce() {
+    hold(HUB, handOff(null), onLease(active(2)));
+    block(100, handOff(null));
+    assertThat(block(101, handOff(active(1)))).containsExactly(encoded(onLease(active(2))));
+  }
+
+  @Test
+  void closedIsShownAtOnceEvenAgainstABareHandOff() {
+    hold(HUB, handOff(null), onLease(CLOSED));
+    assertThat(block(100, handOff(null))).containsExactly(encoded(onLease(CLOSED)));
+  }
+
+  @Test
+  void aHigherOrBrokenRecordOfOnePartyDoesNotHideAnothers() {
+    Status status = handOff(active(1));
+    records.put(new Blob(key(CLAIMANT, status)), List.of(new byte[] {9, 9}));
+    hold(VICTIM, status, onLease(active(99)));
+    hold(HUB, status, onLease(active(2)));
+    assertThat(block(100, status)).hasSize(2).contains(encoded(onLease(active(2))));
+  }
+
+  @Test
+  void aSnapshotReplacesTheOpenDisputes() {
+    hold(VICTIM, channel(4, WINDOW), onChannel(9));
+    block(100, channel(4, WINDOW));
+    assertThat(tower.onBlock(new Block(200, true, List.of(), List.of()), this::values)).isEmpty();
+    assertThat(tower.openDisputes()).isZero();
+  }
+
+  @Test
+  void recordsThatArriveByAFullCopyAreReviewed() {
+    block(100, channel(4, WINDOW));
+    hold(VICTIM, channel(4, WINDOW), onChannel(9));
+    assertThat(tower.reviewAll(this::values)).hasSize(1);
+  }
+
+  private List<Long> heightsAnswered(long first, long last) {
+    List<Long> heights = new ArrayList<>();
+    for (long height = first; height <= last; height++) {
+      if (!block(height).isEmpty()) {
+        heights.add(height);
+      }
+    }
+    return heights;
+  }
+
+  private List<Blob> block(long height, Status... statuses) {
+    Block block = new Block(height, false, List.of(), List.of(statuses));
+    return tower.onBlock(block, this::values).stream().map(WatchtowerTest::encoded).toList();
+  }
+
+  private List<byte[]> values(byte[] key) {
+    reads++;
+    return records.getOrDefault(new Blob(key), List.of());
+  }
+
+  private Write hold(int account, Status about, Answer answer) {
+    byte[] value = Records.begin(answer).toBytes();
+    records.put(new Blob(key(account, about)), List.of(value));
+    return new Write(key(account, about), value);
+  }
+
+  private static byte[] key(int account, Status status) {
+    return Objects.requireNonNull(Records.keyOf(account, status));
+  }
+
+  private static Blob encoded(Answer answer) {
+    return new Blob(answer.encode());
+  }
+
+  private static Status channel(long shown, Status.@Nullable Window window) {
+    Amounts none = Amounts.NONE;
+    return new Status.Channel(
+        7, CLAIMANT, VICTIM, 0, none, none, 0, 0, window, window == null, shown, none);
+  }
+
+  private static Answer onChannel(long number) {
+    ChannelVersion version = new ChannelVersion(7, number, 0, 0, Amounts.NONE, Hash.ZERO);
+    return new Answer.OnChannel(new Cosigned<>(version, SIGNATURE, SIGNATURE));
+  }
+
+  private static Status handOff(@Nullable LeaseVersion shown) {
+    return new Status.Lease(
+        ADDRESS,
+        List.of(CLAIMANT, HUB, VICTIM),
+        shown,
+        WINDOW,
+        new Status.Pot(0, 100),
+        null,
+        null,
+        0);
+  }
+
+  private static LeaseVersion active(int number) {
+    return new LeaseVersion.Active(number, 0, 1000, List.of(new LeaseVersion.Loan(0, 0)));
+  }
+
+  private static Answer onLease(LeaseVersion version) {
+    return new Answer.OnLease(ADDRESS, new SignedLease(version, List.of(SIGNATURE)), List.of());
+  }
+}
