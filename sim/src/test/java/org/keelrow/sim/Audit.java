@@ -161,6 +161,9 @@ final class Audit {
     List<Long> gains = new ArrayList<>(floor == 0 ? List.of(0L) : List.of());
     for (ContractVersion version : archive.versionsOfContract(contract)) {
       LeaseTerms lease = archive.leases.get(version.lease());
+      if (version.lease().isZero() && version.number() >= floor) {
+        gains.add(0L);
+      }
       boolean stands = version.settled() || (frozen != null && frozen.shown().equals(version));
       if (lease != null
           && stands

@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -16,6 +17,9 @@ import org.keelrow.rules.BalanceTerms;
 
 /** After the faults: everything must end unprompted, and then all money goes to the accounts. */
 final class CashOut {
+  private static final Set<ContractView.Phase> AT_REST =
+      Set.of(ContractView.Phase.ENDED, ContractView.Phase.FAILED);
+
   private final World world;
   private final Clients clients;
 
@@ -34,6 +38,10 @@ final class CashOut {
     int first = traders.getFirst().account;
     int second = traders.getLast().account;
     int hub = hubs.getFirst();
+    // A command that is still being repeated could undo the policies below.
+    List.copyOf(clients.requests).stream()
+        .filter(r -> r.account == hub && !(r.command instanceof Command.HandOff))
+        .forEach(this::await);
     Profile profile = world.genesis.accounts().get(hub).profile();
     for (int account : List.of(first, second, hub)) {
       await(clients.ask(account, new Command.SetPolicy(world.host(account).policy)));
@@ -96,8 +104,7 @@ final class CashOut {
   private Optional<String> unfinished() {
     for (Host host : world.honest()) {
       for (ContractView contract : host.contracts()) {
-        if (contract.phase() != ContractView.Phase.ENDED
-            && contract.phase() != ContractView.Phase.FAILED) {
+        if (!contract.leases().isEmpty() || !AT_REST.contains(contract.phase())) {
           return Optional.of(describe(host, contract));
         }
       }

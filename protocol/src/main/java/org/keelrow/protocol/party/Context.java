@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +51,12 @@ final class Context {
 
   /** Statuses that their leases have not taken in yet. A block may bring many thousands. */
   final Map<Hash, Status.Lease> unseen = new LinkedHashMap<>();
+
+  /**
+   * Claimed contracts that this party has no record of, and must never open. The snapshot at each
+   * start fills it again.
+   */
+  final Set<Hash> claimedUnknown = new HashSet<>();
 
   /** The height at which each neighbour was last heard from. */
   final Map<Integer, Long> lastHeard = new HashMap<>();

@@ -197,7 +197,9 @@ final class ContractAsks {
     if (contract.isFrozen() && step.kind() == Step.Kind.SETTLE) {
       return;
     }
-    Refusal.DISPUTED.unless(!contract.isDisputed(), "the contract is claimed on the ledger");
+    Refusal.DISPUTED.unless(
+        !contract.isDisputed() && !c.claimedUnknown.contains(contract.address),
+        "the contract is claimed on the ledger");
     Refusal.CONTRACT_ENDED.unless(
         !ContractSteps.guarded(() -> ContractSteps.isMature(c, contract)),
         "the contract has matured");

@@ -23,7 +23,11 @@ final class ContractClaims {
 
   static void onStatus(Context c, Status.Contract status) {
     ContractState contract = c.contracts.get(status.address());
-    if (contract == null || status.equals(contract.status)) {
+    if (contract == null) {
+      c.claimedUnknown.add(status.address());
+      return;
+    }
+    if (status.equals(contract.status)) {
       return;
     }
     if (!contract.isDisputed()) {

@@ -56,6 +56,8 @@ final class Contracts {
     long maturity = c.rulesOf(contract).maturity(contract.terms.params());
     if (contract.phase() == ContractView.Phase.LIVE) {
       settleAtMaturity(c, contract, maturity, repeat);
+    } else if (!contract.isOpened() && !contract.versions.pending.isEmpty()) {
+      giveUpOpening(c, contract);
     }
     ContractVersions.advance(c, contract);
     ContractClaims.advance(c, contract, repeat);
@@ -85,6 +87,18 @@ final class Contracts {
     contract.wakeBy(c.margins.retry(maturity, c.height));
     if (c.height >= c.outOfPatience(maturity)) {
       ContractClaims.claim(c, contract, "the other end did not settle at maturity");
+    }
+  }
+
+  /**
+   * The other end may hold version 1 complete, so only a freeze can free the lease that it names.
+   */
+  private static void giveUpOpening(Context c, ContractState contract) {
+    long at = c.outOfPatience(contract.since + c.params.lease() / 2);
+    if (c.height < at) {
+      contract.wakeBy(at);
+    } else if (!contract.leases.isEmpty()) {
+      ContractClaims.claim(c, contract, "the other end never answered the open");
     }
   }
 

@@ -22,6 +22,12 @@ final class LeaseProxies {
     for (int hop : lease.hops()) {
       ChannelState channel = c.channelOf(lease, hop);
       Proxy proxy = lease.proxy(hop);
+      if (verdict != null
+          && proxy == null
+          && channel.mayChange(lease.address)
+          && c.height >= c.outOfPatience(lease.since)) {
+        ChannelClaims.claim(c, channel, "the neighbour left a proxy half signed: " + lease.address);
+      }
       boolean due =
           verdict != null ? proxy != null : hop == lease.position && wanted(c, lease) != null;
       if (!due || !channel.isUsable()) {
