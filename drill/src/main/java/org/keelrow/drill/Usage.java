@@ -110,6 +110,7 @@ final class Usage {
   }
 
   private static Counts counts(NodeStatus status) {
-    return new Counts(0, status.getSignaturesMade(), status.getSignaturesChecked());
+    return new Counts(
+        status.getRenewals(), status.getSignaturesMade(), status.getSignaturesChecked());
   }
 }

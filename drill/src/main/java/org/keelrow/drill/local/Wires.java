@@ -1,12 +1,14 @@
 package org.keelrow.drill.local;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.drill.scenario.Act;
@@ -19,10 +21,13 @@ import org.keelrow.net.Address;
  * connections through a proxy of its own, so the drill knows both ends of every one.
  */
 public final class Wires implements AutoCloseable {
+  private static final int THREADS = 2;
+
   private final boolean needed;
   private final Duration oneWay;
   private final Map<Address, String> listeners = new ConcurrentHashMap<>();
-  private final List<SocksProxy> proxies = new CopyOnWriteArrayList<>();
+  private final EventLoopGroup threads =
+      new MultiThreadIoEventLoopGroup(THREADS, NioIoHandler.newFactory());
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
   private final Map<String, Set<String>> muted = new ConcurrentHashMap<>();
 
@@ -43,9 +48,7 @@ public final class Wires implements AutoCloseable {
       return null;
     }
     listeners.put(listen, process);
-    SocksProxy proxy = new SocksProxy(oneWay, destination -> gate(process, destination));
-    proxies.add(proxy);
-    return proxy.address();
+    return SocksProxy.listen(threads, oneWay, destination -> gate(process, destination));
   }
 
   /** Nothing gets in or out. As in a real partition, connections hang and do not close. */
@@ -79,6 +82,6 @@ public final class Wires implements AutoCloseable {
 
   @Override
   public void close() {
-    proxies.forEach(SocksProxy::close);
+    threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }
