@@ -103,5 +103,6 @@ public interface Host {
       long recordsWritten,
       long bytesWritten,
       long submissions,
-      long submissionsRefused) {}
+      long submissionsRefused,
+      long renewals) {}
 }

@@ -261,7 +261,9 @@ final class Shard {
       Hosted hosted = toFlush.remove();
       hosted.queued = false;
       boolean fresh = isFresh();
+      long renewals = hosted.party.renewals();
       carryOut(hosted, hosted.party.flush(fresh));
+      tally.renewals.add(hosted.party.renewals() - renewals);
       if (fresh) {
         queueIfWork(hosted);
       } else {

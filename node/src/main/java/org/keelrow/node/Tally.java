@@ -14,6 +14,7 @@ final class Tally {
   final LongAdder bytesWritten = new LongAdder();
   final LongAdder submissions = new LongAdder();
   final LongAdder submissionsRefused = new LongAdder();
+  final LongAdder renewals = new LongAdder();
 
   Host.Counters read(long commandsWaiting) {
     return new Host.Counters(
@@ -28,6 +29,7 @@ final class Tally {
         recordsWritten.sum(),
         bytesWritten.sum(),
         submissions.sum(),
-        submissionsRefused.sum());
+        submissionsRefused.sum(),
+        renewals.sum());
   }
 }

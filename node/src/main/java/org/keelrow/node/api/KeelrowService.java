@@ -4,7 +4,6 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -236,13 +235,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void getNode(NodeQuery query, StreamObserver<NodeStatus> out) {
-    answer(
-        queries,
-        out,
-        caller -> {
-          Set<Integer> counted = query.getWithRenewals() ? access.covered(caller) : Set.of();
-          return node.status(caller, commands.summaries(counted));
-        });
+    answer(queries, out, node::status);
   }
 
   @Override

@@ -1,10 +1,8 @@
 package org.keelrow.node.api;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.node.Host;
-import org.keelrow.protocol.command.Summary;
 
 /** How the node itself is doing. */
 final class NodeReport {
@@ -15,7 +13,7 @@ final class NodeReport {
     this.host = host;
   }
 
-  NodeStatus status(Caller caller, List<Summary> counted) {
+  NodeStatus status(Caller caller) {
     Host.Health health = host.health();
     Host.Counters counters = host.counters();
     return NodeStatus.newBuilder()
@@ -30,7 +28,7 @@ final class NodeReport {
         .setSignaturesChecked(counters.signaturesChecked())
         .setCommands(counters.commands())
         .setCommandsWaiting(counters.commandsWaiting())
-        .setRenewals(counted.stream().mapToLong(Summary::renewals).sum())
+        .setRenewals(counters.renewals())
         .setUptimeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos))
         .setParams(LedgerReport.show(host.network().params()))
         .setCaller(caller.token())

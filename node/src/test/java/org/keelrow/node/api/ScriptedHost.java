@@ -199,6 +199,6 @@ final class ScriptedHost implements Host {
 
   @Override
   public Counters counters() {
-    return new Counters(7, 8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new Counters(7, 8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 }

@@ -109,6 +109,11 @@ public final class Party {
     c.requests.table.saved(batch, _ -> {});
   }
 
+  /** How many renewals it has completed as a first end since it started. */
+  public long renewals() {
+    return c.tally.renewals;
+  }
+
   /** Whether a flush with a fresh view would do something. */
   public boolean hasWork() {
     return !inbox.isEmpty()
