@@ -79,7 +79,7 @@ final class Chain implements Machine<List<Receipt>> {
     return locked(state -> state.snapshot(accounts == null ? everyone(state) : accounts));
   }
 
-  static Collection<Integer> everyone(Ledger state) {
+  private static Collection<Integer> everyone(Ledger state) {
     return IntStream.range(0, state.accounts()).boxed().toList();
   }
 

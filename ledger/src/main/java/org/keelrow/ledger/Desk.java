@@ -1,7 +1,6 @@
 package org.keelrow.ledger;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -98,26 +97,7 @@ final class Desk implements AutoCloseable {
         feed.headers(Overview.LISTED),
         Stream.of(Lane.values()).map(ledger::waiting).toList(),
         ledger.openWindows(),
-        endingFirst(ledger));
-  }
-
-  private static List<Status> endingFirst(Ledger ledger) {
-    return ledger.snapshot(Chain.everyone(ledger)).statuses().stream()
-        .filter(status -> windowEnd(status) > 0)
-        .sorted(Comparator.comparingLong(Desk::windowEnd))
-        .limit(Overview.LISTED)
-        .toList();
-  }
-
-  private static long windowEnd(Status status) {
-    Status.Window window =
-        switch (status) {
-          case Status.Channel channel -> channel.window();
-          case Status.Lease lease -> lease.window();
-          case Status.Contract contract -> contract.window();
-          default -> null;
-        };
-    return window == null ? 0 : window.end();
+        ledger.endingFirst(Overview.LISTED));
   }
 
   private Holdings holdings(Ledger ledger) {

@@ -4,14 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Receipt;
+import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.wire.Caller;
+import org.keelrow.ledger.wire.Request;
+import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 
 /** Whole replicas that fail, as their clients see it. */
 class FaultsTest {
@@ -26,7 +37,7 @@ class FaultsTest {
   @Test
   void nothingAcknowledgedIsLostAsProcessesFreezeDieAndLoseTheirDisks() throws Exception {
     try (var net = new TestNetwork(folder, 3, 2, TestNetwork.params(BLOCK_MS, 30));
-        var processes = new ReplicaProcesses(folder, net)) {
+        var processes = new ReplicaProcesses(folder, net, "-Xmx256m", "-XX:TieredStopAtLevel=1")) {
       processes.start(0, 1, 2);
       var recorder = new Recorder();
       net.client.followAll(recorder);
@@ -105,6 +116,35 @@ class FaultsTest {
           server.close();
         }
       }
+    }
+  }
+
+  @Test
+  void aReplicaWithNoQuorumHoldsOnlySoMuchAndSaysToRetry() throws Exception {
+    try (var net = new TestNetwork(folder, 3, 2, TestNetwork.params(BLOCK_MS, 30));
+        LedgerServer _ = new LedgerServer(net.config(0));
+        var caller = new Caller(net.transport, net.seats.get(0), net.network.id())) {
+      Await.until("a connection", caller::isConnected);
+      var request =
+          new Request.Submit(
+              Traffic.TRANSACTIONS, Collections.nCopies(60, new Blob(new byte[16_000])));
+
+      List<CompletableFuture<@Nullable Throwable>> outcomes = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        outcomes.add(
+            caller
+                .call(request, In::u8, Duration.ofMinutes(1))
+                .handle((_, thrown) -> thrown.getCause()));
+      }
+
+      assertThat(outcomes)
+          .map(CompletableFuture::join)
+          .allMatch(thrown -> thrown instanceof Refused why && why.code() == Refusal.OVERLOADED)
+          .map(String::valueOf)
+          .anyMatch(refusal -> refusal.contains("too many submissions"))
+          .anyMatch(refusal -> refusal.contains("quorum"));
+      assertThat(net.client.describe(0).get())
+          .contains(new ReplicaState(ReplicaState.Role.STARTING, 0));
     }
   }
 

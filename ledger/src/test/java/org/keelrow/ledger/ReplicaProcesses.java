@@ -12,9 +12,11 @@ import java.util.Objects;
 final class ReplicaProcesses implements AutoCloseable {
   private final Path folder;
   private final TestNetwork net;
+  private final String javaFlags;
   private final Map<Integer, Process> running = new HashMap<>();
 
-  ReplicaProcesses(Path folder, TestNetwork net) {
+  ReplicaProcesses(Path folder, TestNetwork net, String... javaFlags) {
+    this.javaFlags = String.join(" ", javaFlags);
     this.folder = folder;
     this.net = net;
   }
@@ -30,14 +32,13 @@ final class ReplicaProcesses implements AutoCloseable {
       var command =
           new ProcessBuilder(
               Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-              "-Xmx256m",
-              "-XX:+UseSerialGC",
-              "-XX:TieredStopAtLevel=1",
               "-Djava.io.tmpdir=" + folder,
+              "-Dorg.slf4j.simpleLogger.log.org.keelrow=info",
               "-cp",
               System.getProperty("java.class.path"),
               LedgerMain.class.getName(),
               writeConfig(seat).toString());
+      command.environment().put("JDK_JAVA_OPTIONS", javaFlags);
       var log =
           ProcessBuilder.Redirect.appendTo(folder.resolve("ledger-" + seat + ".log").toFile());
       running.put(seat, command.redirectErrorStream(true).redirectOutput(log).start());
@@ -48,6 +49,14 @@ final class ReplicaProcesses implements AutoCloseable {
     for (int seat : seats) {
       Objects.requireNonNull(running.remove(seat)).destroyForcibly().onExit().join();
     }
+  }
+
+  long cpuMillis(int seat) {
+    return Objects.requireNonNull(running.get(seat))
+        .info()
+        .totalCpuDuration()
+        .orElseThrow()
+        .toMillis();
   }
 
   void signal(String name, int seat) throws Exception {

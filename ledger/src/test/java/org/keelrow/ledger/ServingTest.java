@@ -146,7 +146,8 @@ class ServingTest {
         "all transfers",
         () -> TestNetwork.balance(net.client, 20).free() == TestNetwork.BALANCE + 3000);
     assertThat(net.client.totals().get().totals().sum())
-        .isEqualTo(ACCOUNTS * TestNetwork.BALANCE + 2 * TestNetwork.DEPOSIT);
+        .isEqualTo(
+            ACCOUNTS * TestNetwork.BALANCE + 2 * TestNetwork.DEPOSIT * TestNetwork.MAX_CHANNELS);
   }
 
   @Test

@@ -31,10 +31,11 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.doc.Amounts;
 
-/** The files of a ledger on loopback, and a client of it. Channel 0 joins accounts 0 and 1. */
+/** The files of a ledger on loopback, and a client of it. Channel n joins accounts 0 and n + 1. */
 final class TestNetwork implements AutoCloseable {
   static final long BALANCE = 1_000_000_000;
-  static final long DEPOSIT = 1000;
+  static final long DEPOSIT = 1_000_000;
+  static final int MAX_CHANNELS = 200;
 
   /** Below the ports that outgoing connections take, since a replica leaves its own for a while. */
   private static final AtomicInteger PORTS =
@@ -58,7 +59,9 @@ final class TestNetwork implements AutoCloseable {
             Hash.ZERO,
             params,
             IntStream.range(0, accounts).mapToObj(id -> account(id, keys.get(id))).toList(),
-            List.of(new Genesis.Channel(0, 1, new Amounts(DEPOSIT, DEPOSIT))));
+            IntStream.range(1, Math.min(accounts, MAX_CHANNELS + 1))
+                .mapToObj(id -> new Genesis.Channel(0, id, new Amounts(DEPOSIT, DEPOSIT)))
+                .toList());
     Files.write(folder.resolve("genesis"), genesis.encode());
     this.network = genesis.network();
     for (int seat = 0; seat < replicas; seat++) {
@@ -110,7 +113,7 @@ final class TestNetwork implements AutoCloseable {
         folder.resolve("genesis"),
         data(seat),
         null,
-        2,
+        Math.min(8, Runtime.getRuntime().availableProcessors()),
         seats,
         List.of(),
         List.of(),

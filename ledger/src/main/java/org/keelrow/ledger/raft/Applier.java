@@ -28,10 +28,13 @@ final class Applier<R> extends BaseStateMachine {
   private static final byte FORMAT = 1;
   private static final int HEADER_BYTES = 1 + Long.BYTES + Long.BYTES;
 
+  private static final long LEAST_BYTES_PER_SNAPSHOT = 64 << 20;
+
   /** An entry for the log, and the result of applying it here. Cancel the result to forget it. */
   record Awaited<R>(byte[] entry, CompletableFuture<R> result) {}
 
   private final Machine<R> machine;
+  private final int entriesPerSnapshot;
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
 
   /** New at each start, so that no entry on any disk can pass for one appended since. */
@@ -42,7 +45,11 @@ final class Applier<R> extends BaseStateMachine {
 
   private @Nullable CompletableFuture<SingleFileSnapshotInfo> writing;
 
-  Applier(Machine<R> machine) {
+  private long entriesSinceSnapshot;
+  private long bytesSinceSnapshot;
+
+  Applier(Machine<R> machine, int entriesPerSnapshot) {
+    this.entriesPerSnapshot = entriesPerSnapshot;
     this.machine = machine;
   }
 
@@ -69,6 +76,8 @@ final class Applier<R> extends BaseStateMachine {
     byte[] payload = new byte[entry.remaining()];
     entry.get(payload);
     R result = machine.apply(payload);
+    entriesSinceSnapshot++;
+    bytesSinceSnapshot += payload.length;
     updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
     CompletableFuture<R> waiter = ours ? awaited.get(serial) : null;
     if (waiter != null) {
@@ -83,7 +92,9 @@ final class Applier<R> extends BaseStateMachine {
    */
   @Override
   public long takeSnapshot() throws IOException {
-    if (writing == null) {
+    if (writing == null && isSnapshotDue()) {
+      entriesSinceSnapshot = 0;
+      bytesSinceSnapshot = 0;
       TermIndex last = getLastAppliedTermIndex();
       File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
       Machine.Frozen state = machine.freeze();
@@ -92,7 +103,7 @@ final class Applier<R> extends BaseStateMachine {
               () -> new SingleFileSnapshotInfo(SnapshotFile.write(file, state), last),
               task -> Thread.ofPlatform().daemon().name("snapshot").start(task));
     }
-    if (!writing.isDone()) {
+    if (writing == null || !writing.isDone()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     CompletableFuture<SingleFileSnapshotInfo> written = writing;
@@ -101,6 +112,18 @@ final class Applier<R> extends BaseStateMachine {
       throw new IOException("cannot write a snapshot", written.exceptionNow());
     }
     return snapshots.updateLatestSnapshot(written.resultNow()).getIndex();
+  }
+
+  /** Ratis counts only entries, though one may be a hundred thousand times the size of another. */
+  private boolean isSnapshotDue() {
+    if (entriesSinceSnapshot >= entriesPerSnapshot) {
+      return true;
+    }
+    if (bytesSinceSnapshot < LEAST_BYTES_PER_SNAPSHOT) {
+      return false;
+    }
+    SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
+    return latest == null || bytesSinceSnapshot >= latest.getFile().getPath().toFile().length();
   }
 
   @Override

@@ -38,12 +38,16 @@ final class RatisSettings {
 
     // Commit marks would double the entries, and a replica waits for a leader at each start anyway.
     Log.setLogMetadataEnabled(settings, false);
+    // By default an entry torn by a crash stops the replica from starting. Cutting the log there
+    // leaves at worst an old disk, which every start assumes anyway.
+    Log.setCorruptionPolicy(settings, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("8MB"));
     Log.setSegmentCacheNumMax(settings, 2);
     Log.Appender.setSnapshotChunkSizeMax(settings, SizeInBytes.valueOf("2MB"));
 
     Snapshot.setAutoTriggerEnabled(settings, true);
-    Snapshot.setAutoTriggerThreshold(settings, entriesPerSnapshot);
+    // From then on Ratis keeps asking, and the Applier decides.
+    Snapshot.setAutoTriggerThreshold(settings, Math.min(entriesPerSnapshot, 100));
     Snapshot.setTriggerWhenStopEnabled(settings, false);
     Snapshot.setRetentionFileNum(settings, 2);
     // A replica that is down must not stop the others from purging: it gets a snapshot.

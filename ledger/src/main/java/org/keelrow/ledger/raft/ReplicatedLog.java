@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -58,9 +59,10 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       UUID network, Path folder, int entriesPerSnapshot, Peers peers, Machine<R> machine)
       throws IOException {
     long started = System.nanoTime();
+    refuseOtherLogs(folder, network);
     this.peers = peers;
     this.standing = new Standing(peers.count());
-    this.applier = new Applier<>(machine);
+    this.applier = new Applier<>(machine, entriesPerSnapshot);
     var parameters = new Parameters();
     parameters.put(PeerRpcType.PARAMETER, new PeerRpc(peers, standing), PeerRpc.class);
     RaftGroup group =
@@ -83,6 +85,17 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     this.info = division.getInfo();
     this.service = new PeerService(division, standing);
     inBackground(() -> learnTerms(started));
+  }
+
+  /** Ratis would open every log that it finds, and apply them all to the one machine. */
+  private static void refuseOtherLogs(Path folder, UUID network) throws IOException {
+    try (var logs = Files.newDirectoryStream(Files.createDirectories(folder), "*-*-*-*-*")) {
+      for (Path log : logs) {
+        if (!log.endsWith(network.toString())) {
+          throw new IOException("it holds the log of a network with another genesis");
+        }
+      }
+    }
   }
 
   private boolean learnTerms(long started) throws InterruptedException {

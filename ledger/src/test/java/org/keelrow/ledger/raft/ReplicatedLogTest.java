@@ -1,6 +1,8 @@
 package org.keelrow.ledger.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +125,37 @@ class ReplicatedLogTest {
 
       assertThat(group.read(2).equals(expected)).isTrue();
     }
+  }
+
+  @Test
+  void anEntryTornByACrashCostsOnlyThatEntry() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      group.settle();
+      group.write(2, "torn");
+      group.stop(2);
+      try (Stream<Path> files = Files.walk(group.data(2))) {
+        Path tail =
+            files
+                .filter(file -> file.toString().contains("log_inprogress"))
+                .findAny()
+                .orElseThrow();
+        String whole = Files.readString(tail, ISO_8859_1);
+        String kept = whole.substring(0, whole.indexOf("torn") + 2);
+        Files.writeString(tail, kept + "\0".repeat(4096), ISO_8859_1);
+      }
+
+      group.start(2);
+
+      assertThat(group.read(2)).containsExactly("torn");
+    }
+  }
+
+  @Test
+  void theFolderOfAnotherNetworkIsRefused() throws Exception {
+    new LogGroup(folder, 1, NO_SNAPSHOTS).close();
+    assertThatIOException()
+        .isThrownBy(() -> new LogGroup(folder, 1, NO_SNAPSHOTS))
+        .withMessageContaining("another genesis");
   }
 
   private static List<String> filesOf(Path data) throws Exception {
