@@ -135,16 +135,24 @@ final class Operations {
     Thread.startVirtualThread(
         () -> {
           Optional<Lease> lease = backingLease(contract);
-          int party =
-              lease
-                  .map(found -> found.getPath((int) (place * found.getPathCount())).getId())
-                  .orElse(contract.deal().first());
-          String id = lease.map(Lease::getId).orElse(contract.id().toString());
-          run.driver().submit(() -> handOff(contract, party, id, due));
+          run.driver().submit(() -> handOff(contract, lease, place, due));
         });
   }
 
-  private void handOff(Contract contract, int party, String id, long due) {
+  private void handOff(Contract contract, Optional<Lease> lease, double place, long due) {
+    if (lease.filter(Lease::hasPot).isPresent()) {
+      // Its parties have handed it off unprompted, and the hubs may have forgotten it by now.
+      contract.busy = false;
+      contract.handedOff = true;
+      handOffs.withdraw();
+      handOff(due);
+      return;
+    }
+    int party =
+        lease
+            .map(found -> found.getPath((int) (place * found.getPathCount())).getId())
+            .orElse(contract.deal().first());
+    String id = lease.map(Lease::getId).orElse(contract.id().toString());
     run.driver()
         .offer(
             party,

@@ -15,7 +15,7 @@ public final class Contract {
   /** Whether a close, hand-off or re-route of the drill's is under way. */
   public boolean busy;
 
-  /** Whether the drill has had its present lease handed off. */
+  /** Whether its present lease is known to be handed off. */
   public boolean handedOff;
 
   /** Whether the drill has had it settled. */
