@@ -49,7 +49,10 @@
           <sourceDirectories>
             <sourceDirectory>${project.basedir}/src/main/proto</sourceDirectory>
           </sourceDirectories>
-          <failOnMissingSources>false</failOnMissingSources>
+          <!-- The docs service takes the schema's comments from here. -->
+          <outputDescriptorFile>${project.build.outputDirectory}/META-INF/armeria/grpc/keelrow.dsc</outputDescriptorFile>
+          <outputDescriptorIncludeImports>true</outputDescriptorIncludeImports>
+          <outputDescriptorIncludeSourceInfo>true</outputDescriptorIncludeSourceInfo>
           <binaryMavenPlugins>
             <binaryMavenPlugin>
               <groupId>io.grpc</groupId>

@@ -20,7 +20,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
@@ -92,10 +91,10 @@ public final class ApiServer implements AutoCloseable {
     return server.activeLocalPort();
   }
 
+  /** Starts to close the port and its connections. Waiting would cost Netty's two quiet seconds. */
   @Override
   public void close() {
-    server.stop().join();
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    server.stop().whenComplete((_, _) -> loops.shutdownGracefully());
   }
 
   private static ServerBuilder listener(ProcessConfig.NodeSettings settings) {

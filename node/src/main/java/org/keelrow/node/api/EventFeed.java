@@ -2,7 +2,6 @@ package org.keelrow.node.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
@@ -15,10 +14,7 @@ record EventFeed(Host host) {
 
   EventPage page(int account, EventQuery query) {
     long waitMs = Inputs.range("wait_ms", query.getWaitMs(), 0, MAX_WAIT_MS);
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    while (host.lastEvent(account) <= query.getAfter() && System.nanoTime() - endNanos < 0) {
-      Uninterruptibles.sleepUninterruptibly(POLL);
-    }
+    await(account, Inputs.cents("after", query.getAfter()) + 1, Duration.ofMillis(waitMs));
     return read(account, query.getAfter(), query.getPageSize());
   }
 
@@ -39,9 +35,18 @@ record EventFeed(Host host) {
     }
   }
 
+  /** Returns whether the event with this number is saved within the limit. */
+  boolean await(int account, long number, Duration limit) {
+    long endNanos = System.nanoTime() + limit.toNanos();
+    while (host.lastEvent(account) < number && System.nanoTime() - endNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    return host.lastEvent(account) >= number;
+  }
+
   /** A cursor that would silently skip events is refused. */
-  static ApiError gone(long oldest) {
-    return new ApiError(ErrorCode.EXPIRED, "events before " + oldest + " are no longer kept");
+  static ApiError gone(long number) {
+    return new ApiError(ErrorCode.EXPIRED, "event " + number + " is no longer kept");
   }
 
   private EventPage read(int account, long after, int pageSize) {
@@ -55,7 +60,7 @@ record EventFeed(Host host) {
               return page.getEventsCount() < size;
             });
     if (after > 0 && page.getEventsCount() > 0 && page.getEvents(0).getNumber() > after + 1) {
-      throw gone(page.getEvents(0).getNumber());
+      throw gone(after + 1);
     }
     return page.build();
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import org.keelrow.protocol.rules.Refusal;
 final class Statement {
   private static final int EVENTS_PER_CHUNK = 2000;
   private static final int ROUNDS = 50;
+  private static final Duration SAVE_LIMIT = Duration.ofSeconds(5);
   private static final List<String> HEADER =
       List.of(
           "event",
@@ -61,10 +63,14 @@ final class Statement {
   void write(long after, Summary summary, Consumer<String> chunks) {
     long last = summary.lastEvent();
     Inputs.range("after", after, 0, last);
+    // A summary may be ahead of what is saved, by the time that a save takes.
+    Refusal.NOT_READY.unless(
+        new EventFeed(host).await(account, last, SAVE_LIMIT),
+        "the latest events are not saved yet");
     List<Event> oldest = read(0, 1);
     cursor = oldest.isEmpty() ? last : Math.min(last, oldest.getFirst().number() - 1);
     if (after > 0 && after < cursor) {
-      throw EventFeed.gone(cursor + 1);
+      throw EventFeed.gone(cursor);
     }
     if (cursor > 0) {
       workBackFromPresent(summary);
@@ -81,9 +87,8 @@ final class Statement {
   private void advance(long last, Consumer<Event> afterEach, Runnable afterChunk) {
     while (cursor < last) {
       List<Event> events = read(cursor, (int) Math.min(EVENTS_PER_CHUNK, last - cursor));
-      Refusal.NOT_READY.unless(!events.isEmpty(), "the latest events are not saved yet");
-      if (events.getFirst().number() > cursor + 1) {
-        throw EventFeed.gone(events.getFirst().number());
+      if (events.isEmpty() || events.getFirst().number() > cursor + 1) {
+        throw EventFeed.gone(cursor + 1);
       }
       for (Event event : events) {
         balances.merge(event.channel(), event.change(), Long::sum);

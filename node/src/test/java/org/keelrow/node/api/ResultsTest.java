@@ -149,7 +149,8 @@ class ResultsTest extends ScriptedApiTestBase {
 
   @Test
   void theSchemasDocsAreServed() throws Exception {
-    assertThat(http("/docs/specification.json", "", null).body()).contains("ExecuteStream");
+    assertThat(http("/docs/specification.json", "", null).body())
+        .contains("ExecuteStream", "Where is my money?");
   }
 
   private static List<String> names(Enum<?>[] values) {

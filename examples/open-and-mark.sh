@@ -1,0 +1,33 @@
+#!/bin/sh
+# Buys a forward and marks it. Arguments: the node's URL, the buyer, the seller, the publisher.
+set -eu
+node=$1 buyer=$2 seller=$3 publisher=$4 trade="trade-$(date +%s)-$$"
+
+# The token goes through standard input, since other users can read a command's arguments.
+call() {
+  echo "Authorization: Bearer $KEELROW_TOKEN" |
+    curl -sS --fail-with-body -H @- -H 'Content-Type: application/json' \
+      "$node/keelrow.v1.Keelrow/$1" -d "$2"
+}
+field() { sed -n "s/.*\"$1\":\"\([^\"]*\)\".*/\1/p"; }
+
+# Repeats a request, under the same id, while its outcome is not known.
+run() {
+  while result=$(call Execute "$1") && [ "$(echo "$result" | field outcome)" = PENDING ]; do
+    sleep 1
+  done
+  [ "$(echo "$result" | field outcome)" = DONE ] || { echo "$result" >&2; exit 1; }
+}
+
+height=$(call GetNode '{}' | field height)
+run '{"party": "'"$buyer"'", "request_id": "'"$trade"'", "open": {
+  "peer": "'"$seller"'",
+  "terms": {"forward": {
+    "buyer": "FIRST", "index": "CAPE-DEMO", "publisher": "'"$publisher"'", "month": "2027-03",
+    "cut_off": '$((height + 1296000))', "lots": 100, "price": 200000,
+    "buyer_collateral": 6000000, "seller_collateral": 6000000}}}}'
+contract=$(echo "$result" | field id)
+
+run '{"party": "'"$buyer"'", "request_id": "'"$trade"'-mark",
+  "update": {"contract": "'"$contract"'", "operation": {"mark": 205000}}}'
+echo "$contract is marked at $(echo "$result" | field mark)"
