@@ -15,6 +15,9 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** Withdrawals from an open channel, and keeping its balance between the policy's marks. */
 final class ChannelFunds {
+  /** Rebalancing leaves the ledger account enough for twice the leases, and this many more. */
+  private static final int ROOM_FOR_LEASES = 100;
+
   private ChannelFunds() {}
 
   static void withdraw(Context c, ChannelState channel, long id, long amount) {
@@ -114,10 +117,15 @@ final class ChannelFunds {
     long id = Requests.idOf("rebalance", out -> out.count(channel.id()));
     if (free > marks.high()) {
       withdraw(c, channel, id, free - middle);
-    } else if (free < marks.low()
-        && !Errands.isDepositing(c, channel)
-        && Errands.spendable(c) > 0) {
-      Errands.deposit(c, channel, id, Math.min(middle - free, Errands.spendable(c)));
+    } else if (free < marks.low() && !Errands.isDepositing(c, channel)) {
+      // Spending down to the reserve would leave the party unable to take another lease.
+      long spare =
+          Errands.spendable(c)
+              - c.tally.feeReserve()
+              - ROOM_FOR_LEASES * (c.params.fee() + c.params.bond());
+      if (spare > 0) {
+        Errands.deposit(c, channel, id, Math.min(middle - free, spare));
+      }
     }
   }
 

@@ -115,9 +115,12 @@ final class Errands {
     start(c, id, items);
   }
 
-  /** What the ledger account can spend and still hand off every lease. */
+  /** What the ledger account can spend and still hand off every lease and claim every channel. */
   static long spendable(Context c) {
     long spendable = c.self.balance.free() - c.tally.feeReserve() - c.params.fee();
+    spendable -=
+        (c.params.fee() + c.params.bond())
+            * c.channels.inMemory().stream().filter(ChannelState::isUsable).count();
     for (PartyState.Errand errand : c.self.errands) {
       spendable -= c.params.fee() + cost(c, errand.items().getFirst());
     }
