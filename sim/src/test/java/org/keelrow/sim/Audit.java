@@ -51,7 +51,9 @@ final class Audit {
       long lost = world.chain.balance(host.account).bondsLost();
       Check.NO_BOND_LOST.that(lost == 0, "%s lost %d in bonds", host, lost);
       checkSignedOnce(host.account);
+      Bookkeeping.checkStatement(world, host);
     }
+    archive.contracts.values().forEach(terms -> Bookkeeping.checkPayments(world, clients, terms));
   }
 
   private void checkMoney(int account) {

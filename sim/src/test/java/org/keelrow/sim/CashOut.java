@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,6 +13,7 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
@@ -104,7 +107,7 @@ final class CashOut {
   private Optional<String> unfinished() {
     for (Host host : world.honest()) {
       for (ContractView contract : host.contracts()) {
-        if (!contract.leases().isEmpty() || !AT_REST.contains(contract.phase())) {
+        if (!isAtRest(host, contract)) {
           return Optional.of(describe(host, contract));
         }
       }
@@ -121,6 +124,16 @@ final class CashOut {
         .filter(request -> world.plan.isHonest(request.account) && !request.hasEnded())
         .findFirst()
         .map(Object::toString);
+  }
+
+  /** A proxy that owes this end nothing may stay for as long as a silent neighbour likes. */
+  private static boolean isAtRest(Host host, ContractView contract) {
+    return contract.leases().isEmpty()
+        ? AT_REST.contains(contract.phase())
+        : contract.leases().stream()
+            .map(lease -> requireNonNull(host.views().lease(lease)).verdict())
+            .allMatch(
+                verdict -> verdict instanceof Verdict.Closed || verdict instanceof Verdict.Voided);
   }
 
   private static String describe(Host host, Object view) {

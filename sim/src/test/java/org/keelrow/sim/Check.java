@@ -16,8 +16,7 @@ enum Check {
   MONEY_CONSERVED,
   /** Promise 7. */
   ANSWERS_LAND,
-  /** A version that was saved in time was not shown. */
-  DEFENDED,
+  /** Rule 1. */
   SIGNS_ONCE,
   /** A party's own statement disagrees with the ledger. */
   BOOKS_AGREE,

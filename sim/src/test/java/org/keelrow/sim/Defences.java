@@ -25,6 +25,7 @@ final class Defences {
   Defences(World world) {
     this.world = world;
     world.chain.watchers.add(block -> block.statuses().forEach(this::check));
+    world.chain.watchers.add(block -> block.statuses().forEach(this::waive));
   }
 
   void onSaved(int account, Answer answer) {
@@ -43,6 +44,15 @@ final class Defences {
   long highest(int account, Object subject) {
     NavigableMap<Long, Answer> answers = of(account, subject);
     return answers.isEmpty() ? 0 : answers.lastKey();
+  }
+
+  /** An end that claims a contract gives up what reached it after it decided to. */
+  private void waive(Status status) {
+    if (status instanceof Status.Contract contract && contract.window() != null) {
+      of(contract.window().sender(), contract.address())
+          .tailMap(contract.shown().number(), false)
+          .clear();
+    }
   }
 
   /** Promise 2: a lease that backs an honest end's contract is not void. */

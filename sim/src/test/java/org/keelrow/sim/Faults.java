@@ -105,8 +105,8 @@ final class Faults {
         || cutUntil.getOrDefault(List.of(letter.from(), letter.to()), 0L) <= world.clock.now();
   }
 
-  /** Fills the ledger with windows about leases that the outsider makes up. */
-  private boolean flood(long until) {
+  /** Fills the ledger with windows about contracts that the outsider makes up. */
+  boolean flood(long until) {
     int outsider = world.plan.outsider();
     for (int i = Math.min(8, world.plan.params().blockCap()); i > 0 && !healed; i--) {
       Hash nonce = new Hash(dice.between(1, Long.MAX_VALUE - 1), 0, 0, 0);

@@ -111,8 +111,11 @@ final class Host {
     downTicks = ticks;
   }
 
-  void spare() {
+  /** Calls off a crash, and says whether one was still to come. */
+  boolean spare() {
+    boolean doomed = effectsToLive >= 0;
     effectsToLive = -1;
+    return doomed;
   }
 
   /** Called before each effect, which may be the one that the process does not live to see. */

@@ -18,6 +18,7 @@ final class Schedule {
     Faults faults = new Faults(world);
     faults.schedule();
     new Cheats(world).schedule();
+    new Exits(world, clients).watch();
     new Workload(world, clients).schedule();
     world.run(world.plan.blocks());
     faults.heal();
@@ -31,6 +32,9 @@ final class Schedule {
     CashOut cashOut = new CashOut(world, clients);
     cashOut.awaitTheEnd();
     cashOut.closeChannels();
+    // With no more blocks, every party catches up with the last one.
+    world.chain.pause(9 * Clock.BLOCK);
+    world.run(1);
     new Audit(world, clients).run();
   }
 }

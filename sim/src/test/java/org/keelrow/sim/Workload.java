@@ -3,6 +3,7 @@ package org.keelrow.sim;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -59,6 +60,12 @@ final class Workload {
     for (int i = dice.below(5); i > 0; i--) {
       world.clock.at(dice.between(0, end), this::publishFixing);
     }
+    if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT && dice.percent(8)) {
+      world.clock.at(dice.between(0, end / 4), this::crowd);
+    }
+    if (dice.percent(10)) {
+      rebalance(world.host(dice.pick(world.plan.hubAccounts())));
+    }
     for (int trader = 0; trader < world.plan.traders(); trader++) {
       if (world.plan.isHonest(trader) && dice.percent(30)) {
         approveByHand(world.host(trader));
@@ -105,6 +112,35 @@ final class Workload {
         new Command.Open(
             second, forward ? ForwardRules.NAME : BalanceRules.NAME, params, "", route());
     contracts.add(open.terms(first, clients.ask(first, open).id));
+  }
+
+  /** So many leases on one path that, when one of its channels closes, the hand-offs go bare. */
+  private void crowd() {
+    List<Integer> via = dice.shuffled(world.plan.hubAccounts());
+    for (int i = 0; i < 34; i++) {
+      Blob params =
+          new BalanceTerms(new Amounts(1_000_00 + i, 500_00), world.plan.blocks()).toBlob();
+      Command.Open open =
+          new Command.Open(1, BalanceRules.NAME, params, "", new Route(via, 0, 0, true));
+      contracts.add(open.terms(0, clients.ask(0, open).id));
+    }
+    Status.Channel channel =
+        world.chain.channels().stream()
+            .filter(each -> each.joins(0, via.getFirst()))
+            .findFirst()
+            .orElseThrow();
+    world.clock.after(
+        dice.between(1, 2L * world.window()) * Clock.BLOCK,
+        () ->
+            clients.ask(dice.pick(channel.accounts()), new Command.CloseChannel(channel.id(), "")));
+  }
+
+  private void rebalance(Host hub) {
+    long low = world.chain.channel(0).holds() / 3;
+    Policy policy =
+        new Policy(
+            hub.policy.trading(), hub.policy.lending(), new Policy.Rebalancing(low, low * 3 / 2));
+    clients.ask(hub.account, new Command.SetPolicy(policy));
   }
 
   private Route route() {

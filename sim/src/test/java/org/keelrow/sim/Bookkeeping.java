@@ -1,0 +1,64 @@
+package org.keelrow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.rules.BalancePayment;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceState;
+
+/** Checks what honest parties told their owners against what happened. */
+final class Bookkeeping {
+  private Bookkeeping() {}
+
+  /** After the cash-out, a party's events add up to its ledger balance and to empty channels. */
+  static void checkStatement(World world, Host host) {
+    List<Event> events = new ArrayList<>();
+    host.views().events(0, events::add);
+    Map<Integer, Long> sums = new TreeMap<>();
+    for (int i = 0; i < events.size(); i++) {
+      Event event = events.get(i);
+      Check.BOOKS_AGREE.that(event.number() == i + 1, "%s has a gap before %s", host, event);
+      sums.merge(event.channel(), event.change(), Long::sum);
+    }
+    sums.merge(Event.LEDGER, -world.chain.balance(host.account).free(), Long::sum);
+    Check.BOOKS_AGREE.that(
+        sums.values().stream().allMatch(sum -> sum == 0), "%s is off by %s", host, sums);
+  }
+
+  /** A payment that was reported done is in the final balance once, and a failed one is not. */
+  static void checkPayments(World world, Clients clients, ContractTerms terms) {
+    if (!terms.rules().equals(BalanceRules.NAME)
+        || !world.plan.isHonest(terms.first())
+        || !world.plan.isHonest(terms.second())) {
+      return;
+    }
+    Hash address = terms.address();
+    long reported = 0;
+    for (Clients.Request request : clients.requests) {
+      if (request.isDone()
+          && request.command instanceof Command.Update update
+          && update.contract().equals(address)) {
+        long cents = BalancePayment.of(update.operation()).cents();
+        reported += request.account == terms.first() ? -cents : cents;
+      }
+    }
+    ContractView view = world.host(terms.first()).views().contract(address);
+    long balance =
+        view == null || view.version().lease().isZero()
+            ? 0
+            : BalanceState.of(view.version().state()).gain();
+    Check.BOOKS_AGREE.that(
+        balance == reported,
+        "payments of %d were reported on contract %s, which ended at %d",
+        reported,
+        address,
+        balance);
+  }
+}

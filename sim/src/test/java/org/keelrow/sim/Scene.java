@@ -1,0 +1,118 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.rules.BalancePayment;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceState;
+import org.keelrow.rules.BalanceTerms;
+
+/** A calm network for scripted tests: two traders and three hubs. */
+final class Scene {
+  static final int ALICE = 0;
+  static final int BOB = 1;
+  static final List<Integer> PATH = List.of(2, 3);
+  static final int SPARE_HUB = 4;
+  static final int WINDOW = 6;
+  static final int LEASE = 48;
+  static final long STAKE = 10_000_00;
+
+  final World world;
+  final Clients clients;
+
+  private final Schedule schedule;
+  private int transactions;
+
+  Scene(long seed) {
+    this(seed, 40, false);
+  }
+
+  Scene(long seed, int blockCap, boolean tight) {
+    Params params =
+        new Params(Plan.BLOCK_MS, blockCap, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500);
+    schedule =
+        new Schedule(
+            new Plan(seed, Plan.Weather.CALM, params, 2, 3, tight, 3 * LEASE, 0, List.of()), null);
+    world = schedule.world;
+    clients = schedule.clients;
+    world.chain.watchers.add(block -> transactions += block.transactions());
+  }
+
+  /** Asks for a running balance that matures in so many blocks. */
+  Clients.Request askToOpen(int first, Route route, Amounts stakes, long blocks) {
+    Blob params = new BalanceTerms(stakes, world.height() + blocks).toBlob();
+    return clients.ask(
+        first, new Command.Open(ALICE + BOB - first, BalanceRules.NAME, params, "", route));
+  }
+
+  Clients.Request askToOpen(long blocks) {
+    return askToOpen(ALICE, new Route(PATH, 0, 0, true), new Amounts(STAKE, STAKE), blocks);
+  }
+
+  Hash open(long blocks) {
+    return done(askToOpen(blocks)).contract();
+  }
+
+  Clients.Request pay(int payer, Hash contract, long cents) {
+    return clients.ask(payer, new Command.Update(contract, new BalancePayment(cents).toBlob()));
+  }
+
+  Clients.Request ended(Clients.Request request) {
+    assertThat(world.runUntil(3 * LEASE, request::hasEnded)).as("%s", request).isTrue();
+    return request;
+  }
+
+  Clients.Request done(Clients.Request request) {
+    assertThat(ended(request).outcome).isInstanceOf(Reply.Done.class);
+    return request;
+  }
+
+  ContractView view(int end, Hash contract) {
+    return requireNonNull(world.host(end).views().contract(contract));
+  }
+
+  long gain(int end, Hash contract) {
+    return BalanceState.of(view(end, contract).version().state()).gain();
+  }
+
+  Status.Channel channel(int one, int other) {
+    return world.chain.channels().stream()
+        .filter(channel -> channel.joins(one, other))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** How many transactions the ledger has had. */
+  int transactions() {
+    return transactions;
+  }
+
+  void restart(int account) {
+    world.host(account).kill();
+    world.host(account).start();
+  }
+
+  void assertEveryChannelIsOpen() {
+    assertThat(world.chain.channels()).allMatch(Status.Channel::isUsable);
+  }
+
+  void awaitTheEnd() {
+    new CashOut(world, clients).awaitTheEnd();
+  }
+
+  /** Cashes out, and fails unless every party has exactly what it is owed. */
+  void audit() {
+    schedule.finish();
+  }
+}
