@@ -2,7 +2,6 @@ package org.keelrow.cli;
 
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.YearMonth;
 import java.util.LinkedHashMap;
@@ -97,23 +96,20 @@ public final class Keelrow {
   public static void main(String[] args) {
     // A supervisor's log says what it does; any other command's libraries speak only of trouble.
     System.setProperty("org.slf4j.simpleLogger.log.org.keelrow.deploy", "info");
-    if (!List.of(args).contains("drill")) {
+    if (args.length == 0 || !args[0].equals("drill")) {
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
     }
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 
-  public static CommandLine commandLine() {
-    CommandLine root = new CommandLine(new Keelrow());
-    for (Class<?> commands : COMMANDS) {
-      if (commands.isAnnotationPresent(Command.class)) {
-        root.addSubcommand(commands);
-      } else {
-        for (Method method : CommandLine.getCommandMethods(commands, null)) {
-          root.addSubcommand(method);
-        }
-      }
+  /** Reading every command's options takes most of a second, so only the one named is read. */
+  static CommandLine commandLine(String... args) {
+    Map<String, Object> commands = commands();
+    if (args.length > 0 && commands.containsKey(args[0])) {
+      commands.keySet().retainAll(List.of(args[0]));
     }
+    CommandLine root = new CommandLine(new Keelrow());
+    commands.forEach(root::addSubcommand);
     keepOrder(root);
     return root.registerConverter(Dollars.class, Dollars::parse)
         .registerConverter(Percent.class, Percent::parse)
@@ -132,6 +128,20 @@ public final class Keelrow {
         .setUsageHelpLongOptionsMaxWidth(30)
         .setParameterExceptionHandler((wrong, _) -> explainUsage(wrong))
         .setExecutionExceptionHandler((error, command, _) -> explain(error, command));
+  }
+
+  private static Map<String, Object> commands() {
+    Map<String, Object> byName = new LinkedHashMap<>();
+    for (Class<?> type : COMMANDS) {
+      Command named = type.getAnnotation(Command.class);
+      if (named != null) {
+        byName.put(named.name(), type);
+      } else {
+        CommandLine.getCommandMethods(type, null)
+            .forEach(method -> byName.put(method.getName(), method));
+      }
+    }
+    return byName;
   }
 
   private static void keepOrder(CommandLine command) {

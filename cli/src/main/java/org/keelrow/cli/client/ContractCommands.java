@@ -161,7 +161,7 @@ public final class ContractCommands {
           Optional<Dollars> theirs,
       @Mixin Order order) {
     Contract contract = forward(order, name);
-    ForwardPosition now = contract.getState().getForward();
+    ForwardPosition now = ContractText.position(contract);
     boolean buying = ContractText.isBuyer(contract);
     long others =
         theirs
@@ -302,7 +302,7 @@ public final class ContractCommands {
   /** What the first end gains, by the forward's own rules. */
   private static long gainAt(Contract contract, long price) {
     Forward terms = contract.getTerms().getForward();
-    ForwardPosition now = contract.getState().getForward();
+    ForwardPosition now = ContractText.position(contract);
     long buyers =
         new ForwardState(
                 now.getLots(),

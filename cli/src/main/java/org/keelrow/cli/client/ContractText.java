@@ -20,6 +20,19 @@ final class ContractText {
     return contract.getTerms().getForward().getBuyer() == contract.getEnd();
   }
 
+  /** What is left of a forward or, before it has opened, what it would start as. */
+  static ForwardPosition position(Contract contract) {
+    Forward terms = contract.getTerms().getForward();
+    return contract.getState().hasForward()
+        ? contract.getState().getForward()
+        : ForwardPosition.newBuilder()
+            .setLots(terms.getLots())
+            .setMark(terms.getPrice())
+            .setBuyerCollateral(terms.getBuyerCollateral())
+            .setSellerCollateral(terms.getSellerCollateral())
+            .build();
+  }
+
   static Table list(List<Contract> contracts) {
     Table table =
         Table.of(
@@ -55,7 +68,7 @@ final class ContractText {
         continue;
       }
       Forward terms = contract.getTerms().getForward();
-      ForwardPosition now = contract.getState().getForward();
+      ForwardPosition now = position(contract);
       table.row(
           id,
           contract.getReference(),
@@ -112,7 +125,7 @@ final class ContractText {
 
   private static void addForward(Table facts, Contract contract) {
     Forward terms = contract.getTerms().getForward();
-    ForwardPosition now = contract.getState().getForward();
+    ForwardPosition now = position(contract);
     boolean buyer = isBuyer(contract);
     facts.row("Terms", trade(contract));
     facts.row("Publisher", terms.getPublisher());

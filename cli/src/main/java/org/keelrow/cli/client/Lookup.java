@@ -1,7 +1,6 @@
 package org.keelrow.cli.client;
 
 import java.util.List;
-import java.util.function.Function;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelQuery;
 import org.keelrow.api.v1.Contract;
@@ -19,6 +18,8 @@ final class Lookup {
   private static final String WHOLE_ID = "[0-9a-f]{64}";
   private static final String ID_START = "[0-9a-f]{6,63}";
 
+  private static final int MOST_NAMESAKES = 100;
+
   private Lookup() {}
 
   static Contract contract(Session session, String name) {
@@ -26,28 +27,44 @@ final class Lookup {
       return session.calls().getContract(session.query(name));
     }
     var query = ContractQuery.newBuilder().setParty(session.party());
-    Function<ContractQuery, List<Contract>> list =
-        q -> Pages.upTo(Integer.MAX_VALUE, q, session.calls()::listContracts).getContractsList();
     List<Contract> found = List.of();
     if (name.matches(ID_START)) {
-      found = list.apply(query.build()).stream().filter(c -> c.getId().startsWith(name)).toList();
+      ContractQuery near = query.clone().setPageToken(firstIdWith(name)).build();
+      found =
+          Pages.upTo(2, near, session.calls()::listContracts).getContractsList().stream()
+              .filter(c -> c.getId().startsWith(name))
+              .toList();
     }
     if (found.isEmpty() && !name.isEmpty()) {
-      found = list.apply(query.setReference(name).build());
+      found =
+          Pages.upTo(
+                  MOST_NAMESAKES, query.setReference(name).build(), session.calls()::listContracts)
+              .getContractsList();
     }
-    return only(found, "contract", name);
+    // A trade that failed to open is usually entered again under the same reference.
+    List<Contract> opened =
+        found.stream().filter(c -> c.getPhase() != Contract.Phase.FAILED).toList();
+    return only(opened.isEmpty() ? found : opened, "contract", name);
   }
 
   static Lease lease(Session session, String name) {
     if (name.matches(WHOLE_ID)) {
       return session.calls().getLease(session.query(name));
     }
-    var query = LeaseQuery.newBuilder().setParty(session.party()).build();
-    List<Lease> found =
-        Pages.upTo(Integer.MAX_VALUE, query, session.calls()::listLeases).getLeasesList().stream()
-            .filter(lease -> name.matches(ID_START) && lease.getId().startsWith(name))
-            .toList();
+    List<Lease> found = List.of();
+    if (name.matches(ID_START)) {
+      var near = LeaseQuery.newBuilder().setParty(session.party()).setPageToken(firstIdWith(name));
+      found =
+          Pages.upTo(2, near.build(), session.calls()::listLeases).getLeasesList().stream()
+              .filter(lease -> lease.getId().startsWith(name))
+              .toList();
+    }
     return only(found, "lease", name);
+  }
+
+  /** Lists are in order of id and a page token is an id, so a short id needs no scan. */
+  private static String firstIdWith(String start) {
+    return start + "0".repeat(64 - start.length());
   }
 
   static Channel channel(Session session, String name) {

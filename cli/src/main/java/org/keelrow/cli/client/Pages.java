@@ -31,10 +31,9 @@ public final class Pages {
   }
 
   @SuppressWarnings("unchecked") // A message's builder builds that message's type.
-  public static <Q extends Message, P extends Message> P upTo(
-      int most, Q query, Function<Q, P> call) {
+  static <Q extends Message, P extends Message> P upTo(int most, Q query, Function<Q, P> call) {
     Message.Builder joined = null;
-    String token = "";
+    String token = (String) query.getField(field(query, "page_token"));
     int count = 0;
     do {
       Message.Builder next = query.toBuilder();

@@ -95,7 +95,7 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private void prepare(Site site, Ports ports) {
-    Params clock = LocalNetwork.FAST;
+    Params clock = LocalNetwork.DEMO;
     LocalNetwork.write(site, clock, ports);
     screen.say(
         "Keelrow demo. The processes, signatures and disks are real; the money and index values are made up.");

@@ -40,7 +40,7 @@ import org.keelrow.rules.PricingDates;
 final class Story {
   static final String INDEX = "CAPESIZE-DEMO";
 
-  private static final Params CLOCK = LocalNetwork.FAST;
+  private static final Params CLOCK = LocalNetwork.DEMO;
   private static final long LOTS = 900;
   private static final long PRICE = 20_000_00;
   private static final long COLLATERAL = 5_000_000_00L;
@@ -48,7 +48,7 @@ final class Story {
   private static final int LATER_UPDATES = 100;
   private static final int UPDATES_AT_ONCE = 4;
   private static final int RENEWALS = 2;
-  private static final int TERMS_TO_MATURITY = 3;
+  private static final int LIFE_BLOCKS = CLOCK.lease() * 5 / 2;
 
   private final Narrator narrator;
   private final Actor buyer;
@@ -97,7 +97,7 @@ final class Story {
             .setIndex(INDEX)
             .setPublisher(publisher.name())
             .setMonth(month.toString())
-            .setCutOff(buyer.height() + (long) TERMS_TO_MATURITY * CLOCK.lease())
+            .setCutOff(buyer.height() + LIFE_BLOCKS)
             .setLots(LOTS)
             .setUnit(Forward.Unit.DAY)
             .setPrice(PRICE)
@@ -142,7 +142,6 @@ final class Story {
 
   /** Marks from both ends at once, at made-up prices that stay within the band of the policy. */
   private void update(int count, long around, String why) {
-    long first = buyer.contract(contract).getState().getVersion();
     long started = System.nanoTime();
     try (var lanes = Executors.newFixedThreadPool(UPDATES_AT_ONCE)) {
       IntStream.range(0, count)
@@ -164,11 +163,9 @@ final class Story {
               Words.number(count),
               seconds));
       narrator.say(
-          "It went from version %s to %s, and is marked at %s."
-              .formatted(
-                  Words.number(first),
-                  Words.number(now.getState().getVersion()),
-                  Dollars.of(now.getState().getForward().getMark())));
+          "The latest version that both have signed marks it at "
+              + Dollars.of(now.getState().getForward().getMark())
+              + ".");
     }
   }
 

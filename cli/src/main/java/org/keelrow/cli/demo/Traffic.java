@@ -103,7 +103,7 @@ final class Traffic {
     Product product = any(PRODUCTS);
     long lots = 1 + random.nextInt(product.mostLots);
     long collateral = lots * product.price / 5;
-    long maturity = height + (long) LocalNetwork.FAST.lease() * random.nextInt(4, 30);
+    long maturity = height + (long) LocalNetwork.DEMO.lease() * random.nextInt(4, 30);
     var request = Request.newBuilder();
     var open =
         request

@@ -46,7 +46,7 @@ public final class LocalCommands {
   static void up(
       @Option(
               names = "--fast",
-              description = "Give a new network a fast clock: 200 ms blocks and terms of 20 s")
+              description = "Give a new network a fast clock: terms of 5 minutes, not 48 hours")
           boolean fast,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {

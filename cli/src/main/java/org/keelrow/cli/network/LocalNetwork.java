@@ -30,15 +30,10 @@ import org.keelrow.protocol.doc.Amounts;
  */
 public final class LocalNetwork {
   /** Five blocks a second, a window of 4 s and terms of 20 s. */
-  public static final Params FAST =
-      new Params(
-          200,
-          Params.DEFAULT.blockCap(),
-          20,
-          100,
-          Params.AS_MANY_AS_FIT,
-          Params.DEFAULT.fee(),
-          Params.DEFAULT.bond());
+  public static final Params DEMO = clock(200, 20, 100);
+
+  /** A window of 10 s and terms of 5 minutes, which leave a person time to approve an ask. */
+  static final Params FAST = clock(500, 20, 600);
 
   private static final long MILLION = 100_000_000;
   private static final long BALANCE = 10 * MILLION;
@@ -104,6 +99,12 @@ public final class LocalNetwork {
 
   private static Path marker(Site site) {
     return site.folder().resolve("play-money.txt");
+  }
+
+  private static Params clock(int blockMs, int window, int lease) {
+    Params usual = Params.DEFAULT;
+    return new Params(
+        blockMs, usual.blockCap(), window, lease, usual.itemsPerTx(), usual.fee(), usual.bond());
   }
 
   private static Server server(String name, Ports ports) {

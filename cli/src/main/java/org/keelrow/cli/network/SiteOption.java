@@ -13,7 +13,7 @@ public final class SiteOption {
       paramLabel = "DIR",
       order = 90,
       defaultValue = "${env:KEELROW_DIR:-.keelrow}",
-      description = "This machine's network folder. Default: $KEELROW_DIR, or else .keelrow")
+      description = "This machine's network folder. Default: .keelrow, or $KEELROW_DIR")
   private Path folder;
 
   /** It may not exist yet. */

@@ -13,7 +13,10 @@ import picocli.CommandLine.Spec;
 @Command
 public final class Screen {
   private static final JsonFormat.Printer JSON =
-      JsonFormat.printer().alwaysPrintFieldsWithNoPresence().omittingInsignificantWhitespace();
+      JsonFormat.printer()
+          .preservingProtoFieldNames()
+          .alwaysPrintFieldsWithNoPresence()
+          .omittingInsignificantWhitespace();
 
   @Spec private CommandSpec command;
 
