@@ -1,9 +1,11 @@
 package org.keelrow.node;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.net.Connection;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.protocol.chain.Directory;
@@ -22,6 +24,16 @@ import org.slf4j.LoggerFactory;
 final class Inbound implements FrameHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
 
+  /** Checking this many takes long enough to pay for waking other threads to help. */
+  private static final int WORTH_SHARING = 64;
+
+  /** What one read of a connection has brought so far. */
+  private static final class Reading {
+    final List<Mail> mail = new ArrayList<>();
+    long bytes;
+  }
+
+  private final Map<Connection, Reading> readings = new ConcurrentHashMap<>();
   private final Hash network;
   private final Directory directory;
   private final Map<Integer, Shard> hosted;
@@ -36,38 +48,51 @@ final class Inbound implements FrameHandler {
 
   @Override
   public void onFrame(Connection connection, byte[] frame) {
-    Map<Shard, List<Mail>> byShard;
+    Hash sendingNode = Hash.read(new In(connection.peer().bytes()));
+    Reading reading = readings.computeIfAbsent(connection, _ -> new Reading());
+    reading.bytes += frame.length;
     try {
-      byShard = sort(Hash.read(new In(connection.peer().bytes())), frame);
+      for (In in = new In(frame).format(Message.FORMAT); !in.isDone(); ) {
+        Mail mail = Mail.read(in);
+        Status.Listing sender = directory.listing(mail.from());
+        // A mismatch need not be an attack: one of the two nodes may be a block behind.
+        if (hosted.containsKey(mail.to())
+            && sender != null
+            && sender.profile().node().equals(sendingNode)) {
+          reading.mail.add(mail);
+        } else {
+          tally.messagesDropped.increment();
+        }
+      }
     } catch (Malformed e) {
       LOG.warn("Closing the connection with {}: malformed mail, {}", connection, e.getMessage());
       connection.close();
-      return;
     }
-    byShard.forEach(
-        (shard, mail) -> {
-          tally.messagesReceived.add(mail.size());
-          if (!shard.deliver(mail, frame.length)) {
-            connection.pauseReading();
-            shard.whenRoom(connection::resumeReading);
-          }
-        });
   }
 
-  private Map<Shard, List<Mail>> sort(Hash sendingNode, byte[] frame) {
-    Map<Shard, List<Mail>> byShard = new HashMap<>();
-    for (In in = new In(frame).format(Message.FORMAT); !in.isDone(); ) {
-      Mail mail = Mail.read(in);
-      Shard shard = hosted.get(mail.to());
-      Status.Listing sender = directory.listing(mail.from());
-      // A mismatch need not be an attack: one of the two nodes may be a block behind.
-      if (shard == null || sender == null || !sender.profile().node().equals(sendingNode)) {
-        tally.messagesDropped.increment();
-      } else {
-        mail.message().precheck(network, directory, mail.from(), mail.to());
-        byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(mail);
-      }
+  @Override
+  public void onReadComplete(Connection connection) {
+    Reading reading = readings.remove(connection);
+    if (reading == null) {
+      return;
     }
-    return byShard;
+    List<Mail> all = reading.mail;
+    tally.messagesReceived.add(all.size());
+    (all.size() < WORTH_SHARING ? all.stream() : all.parallelStream())
+        .forEach(mail -> mail.message().precheck(network, directory, mail.from(), mail.to()));
+    all.stream()
+        .collect(groupingBy(mail -> hosted.get(mail.to())))
+        .forEach(
+            (shard, mail) -> {
+              if (!shard.deliver(mail, reading.bytes * mail.size() / all.size())) {
+                connection.pauseReading();
+                shard.whenRoom(connection::resumeReading);
+              }
+            });
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    readings.remove(connection);
   }
 }

@@ -9,14 +9,14 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Mailbox {
   private static final long FULL_BYTES = 8 << 20;
 
-  private record Delivery(List<Mail> mail, int bytes) {}
+  private record Delivery(List<Mail> mail, long bytes) {}
 
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> waitingForRoom = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
   /** Always takes the mail, and returns false if the sender should now wait for room. */
-  boolean add(List<Mail> mail, int size) {
+  boolean add(List<Mail> mail, long size) {
     deliveries.add(new Delivery(mail, size));
     return bytes.addAndGet(size) < FULL_BYTES;
   }

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 /** A node: its parties, and their ways to the keepers, the ledger and other nodes. */
 public final class Node implements Host, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final Duration WRITE_BEHIND = Duration.ofSeconds(1);
+  private static final Duration WRITE_BEHIND = Duration.ofMillis(250);
 
   private final ProcessConfig config;
   private final Genesis genesis;
@@ -78,12 +78,12 @@ public final class Node implements Host, AutoCloseable {
     this.store = new WriteBehindStore(cache, WRITE_BEHIND);
     this.dialing = new Transport(identity, config.proxy(), 1);
     this.listening = new Transport(identity, null, config.threads());
-    this.saver = new Saver(store, tally, () -> shards.forEach(Shard::wake), this::onFenced);
+    this.saver = new Saver(store, tally, () -> shards.forEach(Shard::onSaved), this::onFenced);
     this.ledger = new LedgerClient(dialing, config.ledgerEndpoints(), network);
 
     Outbound outbound = new Outbound(dialing, directory, tally);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
-      var outlets = new Shard.Outlets(saver, outbound.new Batch(), this::toLedger, lastEvents);
+      var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
       shards.add(new Shard("shard-" + i, outlets, tally, staleAfter));
     }
     this.feed =

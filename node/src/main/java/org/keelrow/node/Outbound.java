@@ -1,6 +1,8 @@
 package org.keelrow.node;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.Effects;
 
 /**
  * Sends mail to the nodes that the directory names, on one link to each. Mail between two parties
@@ -38,39 +41,48 @@ final class Outbound {
     this.tally = tally;
   }
 
-  /** Gathers one thread's mail into a frame for each node. */
-  final class Batch {
-    private final Map<Link, Frame> frames = new HashMap<>();
+  /** Mail that leaves together, encoded into frames for each node. One thread at a time. */
+  final class Parcel {
+    private final Map<Link, Frame> filling = new HashMap<>();
+    private final List<Frame> frames = new ArrayList<>();
 
-    void add(Mail mail) {
-      Link link = linkTo(mail.to());
-      if (link == null) {
-        tally.messagesDropped.increment();
-        return;
-      }
-      Frame frame = frames.computeIfAbsent(link, _ -> new Frame());
-      frame.bytes.put(mail);
-      frame.count++;
-      if (frame.bytes.size() >= FRAME_BYTES) {
-        frames.remove(link);
-        send(link, frame);
+    void add(int from, List<Effects.Send> sends) {
+      for (Effects.Send send : sends) {
+        Link link = linkTo(send.to());
+        if (link == null) {
+          tally.messagesDropped.increment();
+          continue;
+        }
+        Frame frame = filling.get(link);
+        if (frame == null || frame.bytes.size() >= FRAME_BYTES) {
+          frame = new Frame(link);
+          filling.put(link, frame);
+          frames.add(frame);
+        }
+        frame.bytes.put(new Mail(from, send.to(), send.message()));
+        frame.count++;
       }
     }
 
-    void flush() {
-      frames.forEach(Outbound.this::send);
+    /** Sends what it holds, and is then empty. */
+    void send() {
+      for (Frame frame : frames) {
+        boolean taken = frame.link.send(frame.bytes.toBytes());
+        (taken ? tally.messagesSent : tally.messagesDropped).add(frame.count);
+      }
       frames.clear();
+      filling.clear();
     }
   }
 
   private static final class Frame {
+    final Link link;
     final Out bytes = new Out().u8(Message.FORMAT);
     int count;
-  }
 
-  private void send(Link link, Frame frame) {
-    boolean taken = link.send(frame.bytes.toBytes());
-    (taken ? tally.messagesSent : tally.messagesDropped).add(frame.count);
+    Frame(Link link) {
+      this.link = link;
+    }
   }
 
   private @Nullable Link linkTo(int account) {

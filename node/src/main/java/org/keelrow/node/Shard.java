@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -23,7 +22,6 @@ import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.protocol.store.Write;
 
 /**
  * One thread and the parties that it owns. Each turn it releases what has been saved, gives the
@@ -37,15 +35,13 @@ final class Shard {
   private static final int TASKS_PER_TURN = 512;
   private static final int MAIL_PER_TURN = 512;
   private static final long FLUSH_NANOS_PER_TURN = Duration.ofMillis(2).toNanos();
-  private static final long BATCH_BYTES = 1 << 20;
-  private static final Duration FULL_RECHECK = Duration.ofMillis(5);
+
+  /** How long input may gather while a save is under way, or while the node is full. */
+  private static final Duration NAP = Duration.ofMillis(4);
 
   /** Where effects go. */
   record Outlets(
-      Saver saver,
-      Outbound.Batch mail,
-      Consumer<Submission> ledger,
-      Map<Integer, Long> lastEvents) {}
+      Saver saver, Outbound outbound, Consumer<Submission> ledger, Map<Integer, Long> lastEvents) {}
 
   private static final class Hosted {
     final int account;
@@ -64,8 +60,6 @@ final class Shard {
   /** Effects that wait for a save. */
   private record Held(Hosted hosted, Effects effects) {}
 
-  private record Batch(long ticket, List<Held> held) {}
-
   private final Outlets outlets;
   private final Tally tally;
   private final long staleAfterNanos;
@@ -73,17 +67,15 @@ final class Shard {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Mailbox mailbox = new Mailbox();
   private final AtomicInteger commands = new AtomicInteger();
+  private final Unsaved<Held> unsaved;
+  private volatile boolean idle;
   private volatile boolean stopped;
 
   // Used by the shard's thread only.
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Consumer<Reply>> callbacks = new Long2ObjectOpenHashMap<>();
   private final Queue<Hosted> toFlush = new ArrayDeque<>();
-  private final Queue<Batch> unsaved = new ArrayDeque<>();
-  private List<Held> nextHeld = new ArrayList<>();
-  private List<Write> nextWrites = new ArrayList<>();
-  private long nextBytes;
-  private long lastSaveTicket;
+  private final Outbound.Parcel mailNow;
   private long lastCommandTicket;
   private long currentAsOfNanos;
 
@@ -93,6 +85,8 @@ final class Shard {
   Shard(String name, Outlets outlets, Tally tally, Duration staleAfter) {
     this.outlets = outlets;
     this.tally = tally;
+    this.unsaved = new Unsaved<>(outlets.saver, outlets.outbound);
+    this.mailNow = outlets.outbound.new Parcel();
     this.staleAfterNanos = staleAfter.toNanos();
     this.currentAsOfNanos = System.nanoTime() - staleAfterNanos;
     this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
@@ -111,9 +105,9 @@ final class Shard {
   }
 
   /** Returns false if the sender should now wait for {@link #whenRoom}. */
-  boolean deliver(List<Mail> mail, int bytes) {
+  boolean deliver(List<Mail> mail, long bytes) {
     boolean room = mailbox.add(mail, bytes);
-    wake();
+    wakeIfIdle();
     return room;
   }
 
@@ -153,14 +147,17 @@ final class Shard {
     return commands.get();
   }
 
-  void wake() {
-    LockSupport.unpark(thread);
+  /** More of the node's log is saved. */
+  void onSaved() {
+    if (unsaved.sendSavedMail()) {
+      LockSupport.unpark(thread);
+    }
   }
 
   /** Ends the thread after its turn. Nothing unsaved is released. */
   void stop() {
     stopped = true;
-    wake();
+    LockSupport.unpark(thread);
   }
 
   void join() throws InterruptedException {
@@ -169,41 +166,60 @@ final class Shard {
 
   private void post(Runnable task) {
     tasks.add(task);
-    wake();
+    wakeIfIdle();
+  }
+
+  private void wakeIfIdle() {
+    if (idle) {
+      LockSupport.unpark(thread);
+    }
   }
 
   private void run() {
     while (!stopped) {
       releaseSaved();
-      runTasks();
+      boolean cutShort = runTasks();
       boolean full = outlets.saver.isFull();
       // A stale party could only pile mail up, so the senders hold it instead.
       boolean takesMail = !full && isFresh();
       if (takesMail) {
-        readMail();
+        cutShort |= readMail();
       }
       if (!full) {
-        flushParties();
+        cutShort |= flushParties();
       }
-      outlets.mail.flush();
-      if (!tasks.isEmpty() || canRelease()) {
-        continue;
-      }
-      if (full) {
-        LockSupport.parkNanos(FULL_RECHECK.toNanos());
-      } else if (toFlush.isEmpty() && (!takesMail || mailbox.isEmpty())) {
-        LockSupport.park();
+      mailNow.send();
+      if (!cutShort && !unsaved.hasSaved()) {
+        rest(full, takesMail);
       }
     }
     Reply unknown = new Reply.Pending("the node to start again");
     callbacks.values().forEach(callback -> callback.accept(unknown));
   }
 
-  private void runTasks() {
-    Runnable task;
-    for (int i = 0; i < TASKS_PER_TURN && (task = tasks.poll()) != null; i++) {
+  /**
+   * Waking a thread can cost as much as an update. So while a save is under way, new input wakes
+   * nobody: its writes would have to wait for the next group commit anyway.
+   */
+  private void rest(boolean full, boolean takesMail) {
+    if (full || !unsaved.isEmpty()) {
+      LockSupport.parkNanos(NAP.toNanos());
+      return;
+    }
+    idle = true;
+    if (tasks.isEmpty() && (!takesMail || mailbox.isEmpty())) {
+      LockSupport.park();
+    }
+    idle = false;
+  }
+
+  /** Returns whether it may have left some for the next turn, as the other two steps do. */
+  private boolean runTasks() {
+    int left = TASKS_PER_TURN;
+    for (Runnable task; left > 0 && (task = tasks.poll()) != null; left--) {
       task.run();
     }
+    return left == 0;
   }
 
   private void load(Setup setup) {
@@ -229,8 +245,9 @@ final class Shard {
     callback.accept(new Reply.Failed(Refusal.OVERLOADED, "too many commands are under way"));
   }
 
-  private void readMail() {
-    for (int read = 0; read < MAIL_PER_TURN && !mailbox.isEmpty(); ) {
+  private boolean readMail() {
+    int read = 0;
+    while (read < MAIL_PER_TURN && !mailbox.isEmpty()) {
       for (Mail mail : mailbox.poll()) {
         Hosted hosted = parties.get(mail.to());
         hosted.party.onMessage(mail.from(), mail.message());
@@ -238,6 +255,7 @@ final class Shard {
         read++;
       }
     }
+    return read >= MAIL_PER_TURN;
   }
 
   private void queueIfWork(Hosted hosted) {
@@ -255,7 +273,7 @@ final class Shard {
     return System.nanoTime() - currentAsOfNanos < staleAfterNanos;
   }
 
-  private void flushParties() {
+  private boolean flushParties() {
     long end = System.nanoTime() + FLUSH_NANOS_PER_TURN;
     for (int left = toFlush.size(); left > 0 && System.nanoTime() - end < 0; left--) {
       Hosted hosted = toFlush.remove();
@@ -270,45 +288,24 @@ final class Shard {
         sawStale = true;
       }
     }
-    closeBatch();
+    unsaved.startSaving();
+    return !toFlush.isEmpty();
   }
 
   private void carryOut(Hosted hosted, Effects effects) {
     answer(hosted, effects.confirmations());
     if (effects.writes().isEmpty() && hosted.heldEffects == 0) {
+      mailNow.add(hosted.account, effects.sends());
       release(hosted, effects);
-      return;
+    } else {
+      hosted.heldEffects++;
+      unsaved.add(hosted.account, effects, new Held(hosted, effects));
     }
-    long bytes = Saver.size(effects.writes());
-    if (nextBytes + bytes > BATCH_BYTES) {
-      closeBatch();
-    }
-    hosted.heldEffects++;
-    nextHeld.add(new Held(hosted, effects));
-    nextWrites.addAll(effects.writes());
-    nextBytes += bytes;
-  }
-
-  /** A batch with no writes of its own waits for the one before it. */
-  private void closeBatch() {
-    if (!nextWrites.isEmpty()) {
-      lastSaveTicket = outlets.saver.append(nextWrites);
-      nextWrites = new ArrayList<>();
-      nextBytes = 0;
-    }
-    if (!nextHeld.isEmpty()) {
-      unsaved.add(new Batch(lastSaveTicket, nextHeld));
-      nextHeld = new ArrayList<>();
-    }
-  }
-
-  private boolean canRelease() {
-    return !unsaved.isEmpty() && unsaved.element().ticket <= outlets.saver.saved();
   }
 
   private void releaseSaved() {
-    while (canRelease()) {
-      for (Held held : unsaved.remove().held) {
+    while (unsaved.hasSaved()) {
+      for (Held held : unsaved.takeSaved()) {
         held.hosted.heldEffects--;
         release(held.hosted, held.effects);
         if (!held.effects.writes().isEmpty()) {
@@ -317,13 +314,9 @@ final class Shard {
         }
       }
     }
-    outlets.mail.flush();
   }
 
   private void release(Hosted hosted, Effects effects) {
-    for (Effects.Send send : effects.sends()) {
-      outlets.mail.add(new Mail(hosted.account, send.to(), send.message()));
-    }
     effects.submissions().forEach(outlets.ledger);
     answer(hosted, effects.replies());
     if (effects.lastEvent() > hosted.lastEvent) {
