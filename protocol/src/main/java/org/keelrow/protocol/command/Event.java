@@ -29,6 +29,9 @@ public record Event(
   public static final int LEDGER = -1;
   public static final int MAX_TEXT = 600;
 
+  /** The text of a renewal that completed after the deadline of the term before. */
+  public static final String LATE = "after its deadline";
+
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
     /** The amount is the new balance. */

@@ -159,6 +159,7 @@ final class LeaseRounds {
   /** Holds a complete term. Its signatures are missing if it comes from the ledger. */
   static void holdTerm(Context c, LeaseState lease, SignedLease signed) {
     LeaseVersion.Active term = (LeaseVersion.Active) signed.version();
+    LeaseVersion.Active before = lease.active();
     lease.term = signed;
     if (term.number() == lease.signedNumber) {
       lease.signedTerm = null;
@@ -166,7 +167,8 @@ final class LeaseRounds {
     if (term.number() > 1) {
       lease.renewAt = 0;
       lease.reason = "";
-      c.journal.note(Event.Kind.LEASE_RENEWED, lease.address, term.deadline(), "");
+      String late = before != null && c.height > before.deadline() ? Event.LATE : "";
+      c.journal.note(Event.Kind.LEASE_RENEWED, lease.address, term.deadline(), late);
     }
     lease.failedAt = 0;
     lease.closingSince = lease.hasSignedClose() ? lease.closingSince : 0;

@@ -113,7 +113,9 @@ final class Leases {
         || !(lease.isHub() || lease.collected)) {
       return;
     }
-    long safe = Math.max(lease.terms.armBy(), lease.greatestDeadline) + c.margins.window();
+    // The first end paid the interest, so it keeps the papers for as long as its statement.
+    long kept = lease.position == 0 ? c.margins.retention() : c.margins.window();
+    long safe = Math.max(lease.terms.armBy(), lease.greatestDeadline) + kept;
     // A paid proxy's leaf is needed for the proofs of the others in its closed channel.
     boolean needed =
         Arrays.stream(lease.hops())

@@ -239,6 +239,7 @@ public final class Party {
     c.looseWrites.clear();
     c.channels.flush(c.account, batch, writes, _ -> {});
     c.leases.flush(c.account, batch, writes, lease -> c.tally.update(lease, c.params));
+    c.tally.noteIfComplete(c);
     c.contracts.flush(c.account, batch, writes, c.tally::update);
     c.requests.table.flush(c.account, batch, writes, _ -> {});
     c.journal.flush(writes);

@@ -32,6 +32,9 @@ final class Tally {
   private int invitations;
   long renewals;
 
+  /** The latest height whose lease statuses are all in the totals. */
+  private long height;
+
   Tally(Params params) {
     window = params.window();
     perLease = params.fee() + params.bond();
@@ -106,7 +109,14 @@ final class Tally {
     return openLeases() * perLease;
   }
 
+  void noteIfComplete(Context c) {
+    if (c.unseen.isEmpty() && !c.leases.hasChanges()) {
+      height = c.height;
+    }
+  }
+
   Summary summary(Context c) {
+    noteIfComplete(c);
     long free = 0;
     int open = 0;
     for (ChannelState channel : c.channels.inMemory()) {
@@ -116,7 +126,7 @@ final class Tally {
       }
     }
     return new Summary(
-        c.height,
+        height,
         c.self.balance,
         free,
         installing,
