@@ -9,6 +9,7 @@ public final class NodeApi {
   private volatile boolean hit;
   private volatile boolean down;
   private volatile boolean cutOff;
+  private volatile long changedAt;
 
   /** The client's token must act for every party of the process. */
   public NodeApi(String name, KeelrowClient client) {
@@ -34,6 +35,11 @@ public final class NodeApi {
     return down;
   }
 
+  /** Whether a fault has held it at any time since a moment, by {@link System#nanoTime}. */
+  public boolean wasDownSince(long nanos) {
+    return down || (hit && changedAt - nanos >= 0);
+  }
+
   /** Whether it is isolated, so that the drill must not reach it either. */
   public boolean isCutOff() {
     return cutOff;
@@ -44,6 +50,7 @@ public final class NodeApi {
     if (down) {
       this.hit = true;
     }
+    this.changedAt = System.nanoTime();
     this.down = down;
     this.cutOff = cutOff;
   }

@@ -1,0 +1,137 @@
+package org.keelrow.drill.audit;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractState;
+import org.keelrow.api.v1.ForwardPosition;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Holds each end's contracts against what was confirmed. Any thread may use it. */
+final class ContractCheck {
+  private final Evidence evidence;
+  private final Consumer<Finding> found;
+  private final Map<Hash, Hash> backing = new ConcurrentHashMap<>();
+  private final Set<Hash> atSecondEnd = ConcurrentHashMap.newKeySet();
+
+  ContractCheck(Evidence evidence, Consumer<Finding> found) {
+    this.evidence = evidence;
+    this.found = found;
+  }
+
+  void check(int party, Contract contract) {
+    Hash id = Hash.parse(contract.getId());
+    Promise promise = evidence.requests().promise(id);
+    ContractState state = contract.getState();
+    if (promise == null) {
+      if (!state.getLease().isEmpty()) {
+        found.accept(
+            Finding.of(
+                Finding.Kind.WRONG, id, "open at party %d, though no open was confirmed", party));
+      }
+      return;
+    }
+    if (party == promise.deal.second()) {
+      atSecondEnd.add(id);
+    } else {
+      backing.put(id, state.getLease().isEmpty() ? Hash.ZERO : Hash.parse(state.getLease()));
+    }
+    checkConfirmed(party, promise, state);
+    checkAlive(party, promise, contract);
+  }
+
+  /** Once every trader's contracts have been seen. */
+  void checkNoneIsMissing() {
+    for (Promise promise : evidence.requests().promises()) {
+      if (!backing.containsKey(promise.id) || !atSecondEnd.contains(promise.id)) {
+        found.accept(
+            Finding.of(Finding.Kind.CONFIRMED_LOST, promise.id, "an end has no record of it"));
+      }
+    }
+  }
+
+  /** Whether the first end's latest version names this lease. */
+  boolean isBacking(LeasePapers lease) {
+    return lease.address().equals(backing.get(lease.terms().contract()));
+  }
+
+  private void checkConfirmed(int party, Promise promise, ContractState state) {
+    Status.Contract claimed = evidence.ledger().contract(promise.id);
+    if (claimed != null && claimed.window() == null && claimed.shown().number() < promise.version) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.STALE_WON,
+              promise.id,
+              "frozen at version %d, below the confirmed %d",
+              claimed.shown().number(),
+              promise.version));
+    }
+    ForwardPosition position = state.getForward();
+    if (state.getVersion() < promise.version) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.CONFIRMED_LOST,
+              promise.id,
+              "party %d holds version %d, below the confirmed %d",
+              party,
+              state.getVersion(),
+              promise.version));
+    } else if (!promise.possibleMarks().contains(position.getMark())) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.CONFIRMED_LOST,
+              promise.id,
+              "party %d has the mark %d in version %d, and not one of %s",
+              party,
+              position.getMark(),
+              state.getVersion(),
+              promise.possibleMarks()));
+    } else if (promise.settledAt != null && !state.getSettled() && claimed == null) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.CONFIRMED_LOST,
+              promise.id,
+              "party %d does not have the settlement",
+              party));
+    }
+    if (position.getLots() != promise.deal.lots()
+        || position.getRealised() != 0
+        || position.getBuyerCollateral() + position.getSellerCollateral() != promise.deal.total()) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.WRONG,
+              promise.id,
+              "party %d has a position that nobody asked for",
+              party));
+    }
+  }
+
+  private void checkAlive(int party, Promise promise, Contract contract) {
+    List<Long> gains = evidence.possibleGains(promise);
+    ContractState state = contract.getState();
+    if (gains.isEmpty()) {
+      if (contract.getPhase() != Contract.Phase.LIVE && !evidence.misconduct().froze(promise.id)) {
+        found.accept(
+            Finding.of(
+                Finding.Kind.KILLED,
+                promise.id,
+                "%s at party %d: %s",
+                contract.getPhase(),
+                party,
+                contract.getReason()));
+      }
+    } else if (state.getSettled() && !gains.contains(state.getGain())) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.WRONG,
+              promise.id,
+              "settled at a gain of %d, and not one of %s",
+              state.getGain(),
+              gains));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.keelrow.drill.audit;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.drill.market.Roster;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.LeaseVersion;
+
+/** Follows every window that concerns a hub or trader. Those among strangers are only counted. */
+final class DisputeLog {
+  /** What a bare hand-off shows: it asserts a version, which its proof then supplies. */
+  private static final long ASSERTED = -1;
+
+  private record Open(long opened, long shown) {}
+
+  private final Roster roster;
+  private final Map<Object, Open> open = new HashMap<>();
+  private final Set<Object> answered = new HashSet<>();
+  private long claims;
+  private long slowest;
+
+  DisputeLog(Roster roster) {
+    this.roster = roster;
+  }
+
+  static String channel(int id) {
+    return "channel " + id;
+  }
+
+  void onStatus(Status status, long height) {
+    switch (status) {
+      case Status.Channel channel ->
+          follow(status, channel(channel.id()), channel.window(), channel.shown(), height);
+      case Status.Contract contract ->
+          follow(status, contract.address(), contract.window(), contract.shown().number(), height);
+      case Status.Lease lease ->
+          follow(
+              status,
+              lease.address(),
+              lease.window(),
+              lease.isBare() ? ASSERTED : lease.shownRank(),
+              height);
+      default -> {}
+    }
+  }
+
+  int open() {
+    return open.size();
+  }
+
+  void report(ObjectNode disputes, Set<Object> staleWon) {
+    long inTime = answered.stream().filter(subject -> !staleWon.contains(subject)).count();
+    disputes.put("claims", claims).put("stale_claims", inTime + staleWon.size());
+    disputes
+        .put("answered_in_window", inTime)
+        .put("stale_won", staleWon.size())
+        .put("slowest_answer_blocks", slowest);
+  }
+
+  private void follow(
+      Status status, Object subject, Status.@Nullable Window window, long shown, long height) {
+    if (status.accounts().getFirst() >= roster.parties()) {
+      return;
+    }
+    Open before =
+        window == null ? open.remove(subject) : open.put(subject, new Open(window.opened(), shown));
+    if (window != null && (before == null || before.opened() != window.opened())) {
+      claims++;
+    } else if (before != null
+        && shown > before.shown()
+        && (before.shown() != ASSERTED || shown == LeaseVersion.CLOSED_RANK)) {
+      answered.add(subject);
+      slowest = Math.max(slowest, height - before.opened());
+    }
+  }
+}

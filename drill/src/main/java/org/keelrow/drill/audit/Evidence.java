@@ -1,0 +1,50 @@
+package org.keelrow.drill.audit;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.keelrow.drill.market.Market;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.crypto.Hash;
+
+/** What the checks work from. */
+record Evidence(
+    Market market,
+    Genesis genesis,
+    Hash network,
+    LedgerRecord ledger,
+    RequestRecord requests,
+    Misconduct misconduct) {
+  /**
+   * How many blocks a node's view and the drill's may be apart. A node acts only on a view that is
+   * under a third of this old.
+   */
+  int skew() {
+    return genesis.params().window();
+  }
+
+  /** Whether its ends may have begun to settle it by the fixings. */
+  boolean isMature(Promise promise) {
+    return promise.cutOff <= ledger.height() + 2;
+  }
+
+  /** What the first end may have gained by the contract's end. Empty if nothing has ended it. */
+  List<Long> possibleGains(Promise promise) {
+    if (promise.settledAt != null) {
+      return List.of(promise.settledAt);
+    }
+    List<Long> prices = List.of();
+    if (isMature(promise)) {
+      List<Long> values =
+          ledger.values(
+              market.roster().publisher(),
+              market.indexes().name(promise.deal.index()),
+              market.indexes().pricingDates(promise.cutOff),
+              promise.cutOff);
+      prices = values.isEmpty() ? promise.possibleMarks() : List.of(Arithmetic.mean(values));
+    }
+    return Stream.concat(
+            prices.stream().map(price -> Arithmetic.gain(promise.deal, price)),
+            promise.gainsInDoubt())
+        .toList();
+  }
+}

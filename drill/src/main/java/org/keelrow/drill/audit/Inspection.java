@@ -1,0 +1,237 @@
+package org.keelrow.drill.audit;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.keelrow.api.v1.Channel;
+import org.keelrow.drill.market.Roster;
+import org.keelrow.drill.run.Run;
+import org.keelrow.drill.run.Threads;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.ledger.Totals;
+
+/** One reading of the whole network. */
+final class Inspection {
+  /** A figure that is off is read this often before it counts, as a block may be on its way. */
+  private static final int READINGS = 4;
+
+  private final Run run;
+  private final Evidence evidence;
+  private final Findings findings;
+  private final Exports exports;
+  private final LeaseBook book;
+  private final boolean cashedOut;
+  private final Map<Integer, List<Integer>> channelsByParty = new HashMap<>();
+  private final Map<Integer, Long> renewalsByFirstEnd = new ConcurrentHashMap<>();
+  private final Set<Hash> renewedLate = ConcurrentHashMap.newKeySet();
+  private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
+  private long readAt;
+
+  Inspection(Run run, Evidence evidence, Findings findings, boolean cashedOut) {
+    this.run = run;
+    this.evidence = evidence;
+    this.findings = findings;
+    this.cashedOut = cashedOut;
+    this.exports = new Exports(party -> run.client(party).calls(), run.patience());
+    this.book = new LeaseBook(evidence.genesis(), evidence.ledger(), exports);
+    List<Genesis.Channel> channels = evidence.genesis().channels();
+    for (int id = 0; id < channels.size(); id++) {
+      for (int party : List.of(channels.get(id).first(), channels.get(id).second())) {
+        channelsByParty.computeIfAbsent(party, _ -> new ArrayList<>()).add(id);
+      }
+    }
+  }
+
+  /** Leases are read before contracts, so a lease that has paid out has its reason on record. */
+  void perform() {
+    Roster roster = run.market().roster();
+    List<Integer> traders = IntStream.range(roster.hubs(), roster.parties()).boxed().toList();
+    awaitDisputes();
+    run.log("audit: reading leases");
+    readAt = evidence.ledger().height();
+    Exports.inParallel(traders, book::read);
+    if (!cashedOut) {
+      new FurtherUpdates(run, evidence, findings).send(book);
+    }
+    run.recorder()
+        .call(
+            () -> {
+              evidence.requests().closeOutstanding();
+              return true;
+            });
+    run.log("audit: reading contracts");
+    ContractCheck contracts = new ContractCheck(evidence, findings::add);
+    Exports.inParallel(
+        traders,
+        trader -> exports.contracts(trader, contract -> contracts.check(trader, contract)));
+    contracts.checkNoneIsMissing();
+    LeaseCheck leases = new LeaseCheck(evidence, book, findings::add);
+    book.all().parallelStream().forEach(lease -> leases.check(lease, contracts.isBacking(lease)));
+    run.log("audit: reading statements");
+    checkParties(IntStream.range(0, roster.parties()).boxed().toList());
+    checkConservation();
+  }
+
+  /** Adds the report's deadlines, totals and installs sections. */
+  void report(ObjectNode report) {
+    Deadlines deadlines = new Deadlines(readAt, renewedLate, findings::add);
+    long interest = 0;
+    long handOffs = 0;
+    for (LeasePapers lease : book.all()) {
+      LeaseVersion.Active term = lease.term();
+      Ending ending = book.ending(lease);
+      if (term != null) {
+        deadlines.count(lease.address(), term.deadline(), ending);
+        interest +=
+            (ending == null ? book.earned(lease, term, readAt) : ending.interest())
+                .stream().mapToLong(Long::longValue).sum();
+        handOffs += ending != null && ending.isHandOff() ? 1 : 0;
+      }
+    }
+    deadlines.report(report.putObject("deadlines"));
+    report
+        .putObject("totals")
+        .put("renewals", renewalsByFirstEnd.values().stream().mapToLong(Long::longValue).sum())
+        .put("handoffs", handOffs)
+        .put(
+            "channels_closed",
+            evidence.ledger().channels().stream().filter(Status.Channel::closed).count())
+        .put("interest_cents", interest);
+    Set<Object> stuck = findings.subjects(Finding.Kind.STUCK_INSTALL);
+    long refunded = lockedButNeverArmed.stream().filter(lease -> !stuck.contains(lease)).count();
+    long completed = evidence.requests().openedAcrossFaults();
+    report
+        .putObject("installs")
+        .put("torn", refunded + completed + stuck.size())
+        .put("refunded", refunded)
+        .put("completed_later", completed)
+        .put("stuck", stuck.size());
+  }
+
+  LeaseBook book() {
+    return book;
+  }
+
+  private void awaitDisputes() {
+    int open = run.awaitNone("waiting for dispute windows", evidence.ledger()::openWindows);
+    if (open > 0) {
+      findings.add(
+          Finding.of(Finding.Kind.WRONG, "ledger", "%d dispute windows have not ended", open));
+    }
+  }
+
+  /** Reads again whoever does not add up, for as long as that may be only a matter of time. */
+  private void checkParties(List<Integer> everyone) {
+    Collection<Integer> left = everyone;
+    long fewest = Long.MAX_VALUE;
+    long fellAt = System.nanoTime();
+    for (int reading = 1; !left.isEmpty(); reading++) {
+      Map<Integer, List<Finding>> found = new ConcurrentHashMap<>();
+      Exports.inParallel(left, party -> found.put(party, checkParty(party)));
+      found.values().removeIf(List::isEmpty);
+      List<Finding> all = found.values().stream().flatMap(List::stream).toList();
+      if (all.size() < fewest) {
+        fewest = all.size();
+        fellAt = System.nanoTime();
+      }
+      boolean mayPass =
+          all.stream().anyMatch(finding -> finding.kind().mayPass())
+              && System.nanoTime() - fellAt < run.patience().toNanos();
+      if (all.isEmpty() || (reading >= READINGS && !mayPass)) {
+        all.forEach(findings::add);
+        return;
+      }
+      if (Integer.bitCount(reading) == 1) {
+        run.log(
+            "audit: %d figures are not final, such as %s"
+                .formatted(all.size(), all.getFirst().text()));
+      }
+      left = found.keySet();
+      Threads.sleep(
+          Duration.ofMillis(
+              (long) evidence.genesis().params().blockMs() * Math.min(reading, READINGS)));
+    }
+  }
+
+  private List<Finding> checkParty(int party) {
+    Statement statement = new Statement();
+    long cursor = exports.events(party, 0, statement::add);
+    statement.rememberFromNow();
+    List<Channel> channels = exports.channels(party);
+    exports.events(party, cursor, statement::add);
+    List<Finding> found =
+        new PartyCheck(evidence, book, party, statement, cashedOut)
+            .check(channelsByParty.getOrDefault(party, List.of()), channels);
+    if (!run.market().roster().isHub(party)) {
+      Predicate<Hash> drafted =
+          address ->
+              book.find(address, party).filter(lease -> lease.firstEnd() == party).isPresent();
+      renewalsByFirstEnd.put(party, statement.renewed.stream().filter(drafted).count());
+      statement.renewedLate.stream().filter(drafted).forEach(renewedLate::add);
+    }
+    for (Statement.Place place : statement.lines.keySet()) {
+      if (book.find(place.lease(), party).filter(lease -> lease.term() == null).isPresent()) {
+        lockedButNeverArmed.add(place.lease());
+      }
+    }
+    return found;
+  }
+
+  /** Once by the blocks, and once by the ledger's own totals. */
+  private void checkConservation() {
+    Genesis genesis = evidence.genesis();
+    long atGenesis =
+        genesis.accounts().stream().mapToLong(Genesis.Account::balance).sum()
+            + genesis.channels().stream().mapToLong(channel -> channel.deposits().total()).sum();
+    LedgerRecord ledger = evidence.ledger();
+    long byBlocks;
+    List<Status.Lease> pots;
+    synchronized (ledger) {
+      byBlocks = ledger.inAccountsAndChannels();
+      pots =
+          ledger.leases().stream()
+              .filter(lease -> lease.pot() != null && lease.potPaid() == null)
+              .toList();
+    }
+    for (Status.Lease pot : pots) {
+      int firstEnd = pot.accounts().getFirst();
+      byBlocks +=
+          firstEnd >= run.market().roster().parties()
+              ? Misconduct.STRANGERS_STAKES.total()
+              : book.find(pot.address(), firstEnd).map(LeasePapers::total).orElse(0L);
+    }
+    Totals totals = run.ledger().totals().join().totals();
+    long byTotals =
+        totals.free()
+            + totals.bonded()
+            + totals.inChannels()
+            + totals.inPots()
+            + totals.feesPaid()
+            + totals.bondsLost();
+    Map.of("the blocks", byBlocks, "the ledger's totals", byTotals)
+        .forEach(
+            (source, sum) -> {
+              if (sum != atGenesis) {
+                findings.add(
+                    Finding.of(
+                            Finding.Kind.DRIFT,
+                            source,
+                            "%d cents in all, and %d at genesis",
+                            sum,
+                            atGenesis)
+                        .costing(-1, Math.abs(sum - atGenesis)));
+              }
+            });
+  }
+}

@@ -1,0 +1,136 @@
+package org.keelrow.drill.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.drill.market.Roster;
+import org.keelrow.drill.run.Observer;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+
+/** The ledger as its blocks show it. Any thread may ask; the lock holds it at one height. */
+public final class LedgerRecord implements Observer {
+  private record Day(int publisher, String index, int date) {}
+
+  private final Map<Integer, Status.Balance> balances = new ConcurrentHashMap<>();
+  private final Map<Integer, Status.Channel> channels = new ConcurrentHashMap<>();
+  private final Map<Hash, Status.Lease> leases = new ConcurrentHashMap<>();
+  private final Map<Hash, Status.Contract> contracts = new ConcurrentHashMap<>();
+  private final Map<Day, List<Status.Fixing>> fixings = new ConcurrentHashMap<>();
+  private final DisputeLog disputes;
+  private volatile long height = -1;
+  private long lastBlockAt;
+  private long blocks;
+  private long transactions;
+  private int fullest;
+  private long longestGap;
+
+  LedgerRecord(Roster roster) {
+    disputes = new DisputeLog(roster);
+  }
+
+  @Override
+  public synchronized void onBlock(Block block, long nanos) {
+    if (height >= 0 && block.height() > height) {
+      blocks += block.height() - height;
+      longestGap = Math.max(longestGap, nanos - lastBlockAt);
+    }
+    lastBlockAt = nanos;
+    transactions += block.snapshot() ? 0 : block.transactions();
+    fullest = Math.max(fullest, block.snapshot() ? 0 : block.transactions());
+    for (Status status : block.statuses()) {
+      disputes.onStatus(status, block.height());
+      switch (status) {
+        case Status.Balance balance -> balances.put(balance.account(), balance);
+        case Status.Channel channel -> channels.put(channel.id(), channel);
+        case Status.Lease lease -> leases.put(lease.address(), lease);
+        case Status.Contract contract -> contracts.put(contract.address(), contract);
+        case Status.Fixing fixing ->
+            fixings
+                .computeIfAbsent(
+                    new Day(fixing.publisher(), fixing.index(), fixing.date()),
+                    _ -> new CopyOnWriteArrayList<>())
+                .add(fixing);
+        case Status.Listing _ -> {}
+      }
+    }
+    height = block.height();
+  }
+
+  public long height() {
+    return height;
+  }
+
+  public Status.Channel channel(int id) {
+    return requireNonNull(channels.get(id));
+  }
+
+  public Collection<Status.Channel> channels() {
+    return channels.values();
+  }
+
+  public Status.@Nullable Lease lease(Hash address) {
+    return leases.get(address);
+  }
+
+  public Status.@Nullable Contract contract(Hash address) {
+    return contracts.get(address);
+  }
+
+  Status.Balance balance(int account) {
+    return requireNonNull(balances.get(account));
+  }
+
+  Collection<Status.Lease> leases() {
+    return leases.values();
+  }
+
+  /** What an account has had: its money outside channels, with its fees and bonds added back. */
+  long gross(int account) {
+    Status.Balance balance = balance(account);
+    return balance.free() + balance.bonded() + balance.feesPaid() + balance.bondsLost();
+  }
+
+  /** Everything but the pots. */
+  synchronized long inAccountsAndChannels() {
+    return balances.keySet().stream().mapToLong(this::gross).sum()
+        + channels().stream().mapToLong(Status.Channel::holds).sum();
+  }
+
+  /** Of each date that has one, the last value in a block before the cut-off. */
+  List<Long> values(int publisher, String index, List<Integer> dates, long cutOff) {
+    return dates.stream()
+        .flatMap(
+            date ->
+                fixings.getOrDefault(new Day(publisher, index, date), List.of()).stream()
+                    .filter(fixing -> fixing.height() < cutOff)
+                    .max(Comparator.comparingLong(Status.Fixing::revision))
+                    .stream())
+        .map(Status.Fixing::value)
+        .toList();
+  }
+
+  synchronized int openWindows() {
+    return disputes.open();
+  }
+
+  /** Adds the report's ledger and disputes sections. */
+  synchronized void report(ObjectNode report, Set<Object> staleWon) {
+    report
+        .putObject("ledger")
+        .put("blocks", blocks)
+        .put("transactions", transactions)
+        .put("fullest_block", fullest)
+        .put("longest_gap_ms", longestGap / 1_000_000);
+    disputes.report(report.putObject("disputes"), staleWon);
+  }
+}

@@ -1,0 +1,38 @@
+package org.keelrow.drill.audit;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+
+/** What the acts have had parties do. Everyone else is honest. Any thread may use it. */
+public final class Misconduct {
+  /** The stakes of each lease that strangers make up. No node can be asked about those. */
+  public static final Amounts STRANGERS_STAKES = new Amounts(1, 1);
+
+  private final Map<Integer, Integer> attempts = new ConcurrentHashMap<>();
+  private final Set<Hash> frozen = ConcurrentHashMap.newKeySet();
+
+  /** The party is about to put one bond at stake. */
+  public void cheats(int party) {
+    attempts.merge(party, 1, Integer::sum);
+  }
+
+  /** One end is about to claim the contract. */
+  public void freezes(Hash contract) {
+    frozen.add(contract);
+  }
+
+  boolean isCheat(int party) {
+    return attempts.containsKey(party);
+  }
+
+  int bondsStaked(int party) {
+    return attempts.getOrDefault(party, 0);
+  }
+
+  boolean froze(Hash contract) {
+    return frozen.contains(contract);
+  }
+}

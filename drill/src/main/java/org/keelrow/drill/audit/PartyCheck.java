@@ -1,0 +1,316 @@
+package org.keelrow.drill.audit;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.Channel;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * Follows one party's money. Each proxy must have moved what the model says, each channel's signed
+ * balance must be its deposit plus those movements, and the ledger must have paid the rest.
+ */
+final class PartyCheck {
+  private final Evidence evidence;
+  private final LedgerRecord ledger;
+  private final LeaseBook book;
+  private final int party;
+  private final Statement statement;
+  private final boolean cashedOut;
+  private final List<Finding> found = new ArrayList<>();
+
+  /** The proxies that were not removed by agreement, which the ledger may have paid. */
+  private final List<Proxied> standing = new ArrayList<>();
+
+  private final Set<LeasePapers> asAnEnd = new HashSet<>();
+
+  private record Proxied(LeasePapers lease, int hop, boolean left, long change) {
+    int channel() {
+      return lease.terms().channels().get(hop);
+    }
+
+    long gain(Ending ending) {
+      return ending.gain(lease, hop, left);
+    }
+  }
+
+  PartyCheck(Evidence evidence, LeaseBook book, int party, Statement statement, boolean cashedOut) {
+    this.evidence = evidence;
+    this.ledger = evidence.ledger();
+    this.book = book;
+    this.party = party;
+    this.statement = statement;
+    this.cashedOut = cashedOut;
+  }
+
+  /**
+   * @param own the party's channels at genesis, by id
+   */
+  List<Finding> check(List<Integer> own, List<Channel> reported) {
+    statement.lines.forEach(this::checkLine);
+    book.armedThrough(party).forEach(this::checkHasProxies);
+    if (!reported.stream().map(Channel::getId).toList().equals(own)) {
+      found.add(Finding.of(Finding.Kind.WRONG, "party " + party, "does not list its channels"));
+    }
+    reported.forEach(this::checkChannel);
+    // A cheat whose own stale version stood keeps books that the ledger does not follow.
+    if (!evidence.misconduct().isCheat(party)
+        || reported.stream().noneMatch(this::staleVersionStood)) {
+      synchronized (ledger) {
+        checkLedger(own);
+      }
+    }
+    if (cashedOut && found.isEmpty()) {
+      checkCashedOut(own);
+    }
+    return found;
+  }
+
+  private void checkLine(Statement.Place place, Statement.Line line) {
+    LeasePapers lease = book.find(place.lease(), party).orElse(null);
+    int hop = lease == null ? -1 : lease.terms().channels().indexOf(place.channel());
+    if (lease == null || hop < 0) {
+      found.add(
+          Finding.of(
+              Finding.Kind.WRONG,
+              place.lease(),
+              "party %d has a proxy that the first end does not know of",
+              party));
+      return;
+    }
+    Ending ending = book.ending(lease);
+    if (ending == null && (line.removed || lease.term() == null)) {
+      lease = book.readAgain(lease);
+      ending = book.ending(lease);
+    }
+    Proxied proxy = new Proxied(lease, hop, lease.terms().parties().get(hop) == party, line.change);
+    if (!evidence.market().roster().isHub(party)) {
+      asAnEnd.add(lease);
+    }
+    if (!line.removed) {
+      standing.add(proxy);
+      checkStanding(proxy, ending);
+    } else if (ending == null && lease.term() != null) {
+      found.add(
+          Finding.of(
+              Finding.Kind.WRONG,
+              place.lease(),
+              "party %d has removed a proxy, but the lease goes on",
+              party));
+    } else {
+      expect(
+          place.lease(), "from hop " + hop, ending == null ? 0 : proxy.gain(ending), line.change);
+    }
+  }
+
+  private void checkStanding(Proxied proxy, @Nullable Ending ending) {
+    LeasePapers lease = proxy.lease();
+    LeaseVersion.Active term = lease.term();
+    Status.Lease status = ledger.lease(lease.address());
+    boolean closed = ledger.channel(proxy.channel()).closed();
+    if (ending == null && term != null && !closed && !isSettled(lease)) {
+      checkLive(proxy, term);
+      return;
+    }
+    long owed = (ending == null ? 0 : proxy.gain(ending)) - proxy.change();
+    boolean decided = closed && status != null && status.verdict() != null;
+    boolean paid = status != null && status.hasPaid(proxy.hop());
+    boolean refund = term == null || (ending != null && ending.isRefund());
+    // Once its lease has a verdict, a closed channel's proxy only waits for room in a block.
+    if (!paid && !(decided && (owed == 0 || !(cashedOut || refund)))) {
+      found.add(
+          Finding.of(
+                  refund ? Finding.Kind.STUCK_INSTALL : Finding.Kind.HELD_UP,
+                  lease.address(),
+                  "party %d still has %d cents in its proxy in channel %d",
+                  party,
+                  owed,
+                  proxy.channel())
+              .costing(party, owed));
+    }
+  }
+
+  /**
+   * The left party has put up interest for the term, and the right has taken only what is earned.
+   */
+  private void checkLive(Proxied proxy, LeaseVersion.Active term) {
+    LeasePapers lease = proxy.lease();
+    long now = ledger.height() + evidence.skew();
+    Amounts stakes = lease.terms().stakes();
+    long interest =
+        proxy.left() ? -proxy.change() - stakes.first() : proxy.change() + stakes.second();
+    long least =
+        proxy.left()
+            ? book.earned(lease, term, term.deadline()).stream()
+                .skip(proxy.hop())
+                .mapToLong(Long::longValue)
+                .sum()
+            : 0;
+    if (interest != least) {
+      long most =
+          book.mostOnHop(
+              lease, proxy.hop(), proxy.left() ? now + evidence.genesis().params().lease() : now);
+      long nearest = Math.max(least, Math.min(interest, most));
+      expect(
+          lease.address(),
+          "from hop " + proxy.hop(),
+          proxy.change() + (proxy.left() ? interest - nearest : nearest - interest),
+          proxy.change());
+    }
+  }
+
+  private boolean isSettled(LeasePapers lease) {
+    Promise promise = evidence.requests().promise(lease.terms().contract());
+    return cashedOut || promise == null || promise.settledAt != null;
+  }
+
+  private void checkHasProxies(LeasePapers lease) {
+    int position = lease.terms().parties().indexOf(party);
+    for (int hop = Math.max(0, position - 1);
+        hop <= Math.min(position, lease.terms().hubs());
+        hop++) {
+      if (!statement.lines.containsKey(
+          new Statement.Place(lease.address(), lease.terms().channels().get(hop)))) {
+        found.add(
+            Finding.of(
+                Finding.Kind.WRONG,
+                lease.address(),
+                "armed, but party %d has no proxy on hop %d",
+                party,
+                hop));
+      }
+    }
+  }
+
+  private void checkChannel(Channel channel) {
+    int id = channel.getId();
+    String name = DisputeLog.channel(id);
+    if (staleVersionStood(channel) && !evidence.misconduct().isCheat(party)) {
+      found.add(
+          Finding.of(
+              Finding.Kind.STALE_WON,
+              name,
+              "closed at version %d, and party %d holds %d",
+              ledger.channel(id).shown(),
+              party,
+              channel.getVersion()));
+    }
+    if (channel.getStage() == Channel.Stage.CLOSED) {
+      return;
+    }
+    if (cashedOut) {
+      found.add(Finding.of(Finding.Kind.HELD_UP, name, "not closed at party %d", party));
+    }
+    if (!statement.hasHad(id, channel.getFree() - deposit(id))) {
+      expect(name, "free", deposit(id) + statement.change(id), channel.getFree());
+    }
+    Cosigned<ChannelVersion> signed = Exports.channelVersion(channel);
+    if (signed == null) {
+      expect(name, "free with no signed version", deposit(id), channel.getFree());
+    } else if (signed.body().number() == channel.getVersion()) {
+      ChannelVersion version = signed.body();
+      Side side = ledger.channel(id).sideOf(party);
+      long byVersion =
+          deposit(id) + side.pick(version.net(), -version.net()) - version.locked().of(side);
+      expect(name, "free by the signed version", channel.getFree(), byVersion);
+      Blob key = evidence.genesis().accounts().get(channel.getPeer().getId()).key();
+      if (!signed
+          .by(side.other())
+          .isBy(Ed25519.SCHEME.verifier(key), version.digest(evidence.network()))) {
+        found.add(
+            Finding.of(
+                Finding.Kind.WRONG,
+                name,
+                "party %d does not hold its neighbour's signature",
+                party));
+      }
+    }
+  }
+
+  private boolean staleVersionStood(Channel channel) {
+    Status.Channel status = ledger.channel(channel.getId());
+    return status.closed() && status.shown() < channel.getVersion();
+  }
+
+  private void checkLedger(List<Integer> own) {
+    long owed = evidence.genesis().accounts().get(party).balance();
+    for (int id : own) {
+      owed += ledger.channel(id).closed() ? deposit(id) + statement.change(id) : 0;
+    }
+    for (Proxied proxy : standing) {
+      Status.Lease status = ledger.lease(proxy.lease().address());
+      Ending ending =
+          status != null && status.hasPaid(proxy.hop()) ? book.ending(proxy.lease()) : null;
+      owed += ending == null ? 0 : proxy.gain(ending) - proxy.change();
+    }
+    for (LeasePapers lease : asAnEnd) {
+      owed += fromPot(lease);
+    }
+    expect("ledger", "before fees and bonds", owed, ledger.gross(party));
+    long mayLose = evidence.misconduct().bondsStaked(party) * evidence.genesis().params().bond();
+    long lost = ledger.balance(party).bondsLost();
+    if (lost > mayLose) {
+      found.add(
+          Finding.of(
+                  Finding.Kind.WRONG,
+                  "party " + party,
+                  "lost %d cents of bonds for honest claims",
+                  lost - mayLose)
+              .costing(party, lost - mayLose));
+    }
+  }
+
+  /** With everything on the ledger, the balance follows from the model without any event. */
+  private void checkCashedOut(List<Integer> own) {
+    long owed =
+        evidence.genesis().accounts().get(party).balance()
+            + own.stream().mapToLong(this::deposit).sum();
+    for (LeasePapers lease : book.armedThrough(party)) {
+      Ending ending = book.ending(lease);
+      int position = lease.terms().parties().indexOf(party);
+      if (ending != null) {
+        owed += position > 0 ? ending.gain(lease, position - 1, false) : 0;
+        owed += position <= lease.terms().hubs() ? ending.gain(lease, position, true) : 0;
+        owed += asAnEnd.contains(lease) ? fromPot(lease) : 0;
+      }
+    }
+    expect("cash-out", "before fees and bonds", owed, ledger.gross(party));
+  }
+
+  /** What a pot has paid this end. {@link LeaseCheck} holds that split against the record. */
+  private long fromPot(LeasePapers lease) {
+    Status.Lease status = ledger.lease(lease.address());
+    Amounts paid = status == null ? null : status.potPaid();
+    if (paid != null) {
+      return party == lease.firstEnd() ? paid.first() : lease.total() - paid.first();
+    }
+    if (status != null && status.pot() != null && isSettled(lease)) {
+      long stake = lease.terms().stakes().of(party == lease.firstEnd() ? Side.FIRST : Side.SECOND);
+      found.add(
+          Finding.of(Finding.Kind.HELD_UP, lease.address(), "its pot has not paid party %d", party)
+              .costing(party, stake));
+    }
+    return 0;
+  }
+
+  private long deposit(int channel) {
+    Genesis.Channel funded = evidence.genesis().channels().get(channel);
+    return funded.first() == party ? funded.deposits().first() : funded.deposits().second();
+  }
+
+  private void expect(Object subject, String what, long owed, long has) {
+    if (owed != has) {
+      found.add(Finding.amount(subject, party, what, owed, has));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package org.keelrow.drill.audit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.Request;
+import org.keelrow.drill.market.Deal;
+import org.keelrow.protocol.crypto.Hash;
+
+/** What the record says of one contract whose open was confirmed. Only the recorder changes it. */
+final class Promise {
+  final Deal deal;
+  final Hash id;
+  final long cutOff;
+
+  /** The heights at which the open was sent and confirmed. */
+  final long askedAt;
+
+  final long openedAt;
+
+  /** The highest version that was confirmed to either end. */
+  long version;
+
+  /** The gain of the settlement that was confirmed, and the height at which that was sent. */
+  @Nullable Long settledAt;
+
+  long settleAskedAt;
+
+  /** Whether any update of it has failed. */
+  boolean troubled;
+
+  private long markVersion;
+
+  /** One version can carry several marks, and the record does not say which came last. */
+  private long[] marks;
+
+  private List<Request> inDoubt = List.of();
+
+  Promise(Deal deal, Hash id, long cutOff, long askedAt, long openedAt) {
+    this.deal = deal;
+    this.id = id;
+    this.cutOff = cutOff;
+    this.askedAt = askedAt;
+    this.openedAt = openedAt;
+    this.marks = new long[] {deal.price()};
+  }
+
+  void confirmMark(long number, long price) {
+    if (number > markVersion) {
+      markVersion = number;
+      marks = new long[] {price};
+    } else if (number == markVersion) {
+      marks = Arrays.copyOf(marks, marks.length + 1);
+      marks[marks.length - 1] = price;
+    }
+  }
+
+  /** Notes a mark or settlement that may or may not have happened. */
+  void doubt(Request request) {
+    if (inDoubt.isEmpty()) {
+      inDoubt = new ArrayList<>();
+    }
+    inDoubt.add(request);
+  }
+
+  /** The marks that its latest version may have. */
+  List<Long> possibleMarks() {
+    return Stream.concat(
+            Arrays.stream(marks).boxed(),
+            inDoubt.stream()
+                .filter(Request::hasUpdate)
+                .map(request -> request.getUpdate().getOperation().getMark()))
+        .toList();
+  }
+
+  Stream<Long> gainsInDoubt() {
+    return inDoubt.stream()
+        .filter(Request::hasSettle)
+        .map(request -> request.getSettle().getGain());
+  }
+}

@@ -1,0 +1,153 @@
+package org.keelrow.drill.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.drill.market.Deal;
+import org.keelrow.drill.run.Call;
+import org.keelrow.drill.run.Observer;
+import org.keelrow.drill.run.Requests;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Keeps what the requests and replies promise. For the recorder's thread, or once that is idle. */
+final class RequestRecord implements Observer {
+  /** A call with no outcome yet, and the highest version that was confirmed before it left. */
+  private record Sent(Call call, long height, long version) {}
+
+  /** Says whether a fault has held a party's node at any time since a moment. */
+  interface Outages {
+    boolean since(int party, long nanos);
+  }
+
+  private final LedgerRecord ledger;
+  private final Findings findings;
+  private final Outages outages;
+  private final Map<Long, Sent> outstanding = new HashMap<>();
+  private final Map<Integer, Promise> byDeal = new HashMap<>();
+  private final Map<Hash, Promise> byId = new ConcurrentHashMap<>();
+  private long operations;
+  private long openedAcrossFaults;
+
+  RequestRecord(LedgerRecord ledger, Findings findings, Outages outages) {
+    this.ledger = ledger;
+    this.findings = findings;
+    this.outages = outages;
+  }
+
+  @Override
+  public void onSent(Call call) {
+    Promise promise = promiseOf(call);
+    outstanding.put(
+        call.request().getTag(),
+        new Sent(call, ledger.height(), promise == null ? 0 : promise.version));
+  }
+
+  @Override
+  public void onResult(Call call, Result result, long nanos) {
+    Sent sent = requireNonNull(outstanding.remove(call.request().getTag()));
+    Request request = call.request();
+    Deal deal = call.deal();
+    Promise promise = promiseOf(call);
+    operations++;
+    if (deal != null && request.hasOpen() && Requests.isDone(result)) {
+      opened(deal, sent, result);
+    } else if (promise != null
+        && (request.hasUpdate() || request.hasSettle() || request.hasReroute())) {
+      if (Requests.isDone(result)) {
+        confirmed(promise, sent, result.getNumber());
+      } else {
+        promise.troubled = true;
+        // A node that restarts can lose the first reply to a request, and refuse its repeat.
+        if (outages.since(call.party(), call.dueNanos())) {
+          promise.doubt(request);
+        }
+      }
+    }
+  }
+
+  /** Every node serves by now, so a request that still has no outcome is a violation. */
+  void closeOutstanding() {
+    for (Sent sent : outstanding.values()) {
+      Request request = sent.call().request();
+      findings.add(
+          Finding.of(
+              Finding.Kind.WRONG,
+              "request " + request.getRequestId(),
+              "party %d's %s never had an outcome",
+              sent.call().party(),
+              request.getCommandCase()));
+      Promise promise = promiseOf(sent.call());
+      if (promise != null) {
+        promise.doubt(request);
+      }
+    }
+  }
+
+  @Nullable Promise promise(Hash contract) {
+    return byId.get(contract);
+  }
+
+  Collection<Promise> promises() {
+    return byId.values();
+  }
+
+  long operations() {
+    return operations;
+  }
+
+  /** Opens that were confirmed although a node on their path was down while they were under way. */
+  long openedAcrossFaults() {
+    return openedAcrossFaults;
+  }
+
+  private @Nullable Promise promiseOf(Call call) {
+    Deal deal = call.deal();
+    return deal == null ? null : byDeal.get(deal.number());
+  }
+
+  private void opened(Deal deal, Sent sent, Result result) {
+    long cutOff = sent.call().request().getOpen().getTerms().getForward().getCutOff();
+    Promise promise =
+        new Promise(deal, Hash.parse(result.getId()), cutOff, sent.height(), ledger.height());
+    promise.version = result.getNumber();
+    byDeal.put(deal.number(), promise);
+    byId.put(promise.id, promise);
+    if (Stream.concat(deal.hubs().stream(), Stream.of(deal.first(), deal.second()))
+        .anyMatch(party -> outages.since(party, sent.call().dueNanos()))) {
+      openedAcrossFaults++;
+    }
+  }
+
+  private void confirmed(Promise promise, Sent sent, long number) {
+    Request request = sent.call().request();
+    if (request.hasSettle()) {
+      if (promise.settledAt != null && promise.settledAt != request.getSettle().getGain()) {
+        findings.add(
+            Finding.of(
+                Finding.Kind.CONFIRMED_LOST,
+                promise.id,
+                "two different settlements were confirmed"));
+      }
+      promise.settledAt = request.getSettle().getGain();
+      promise.settleAskedAt = sent.height();
+    } else if (number <= sent.version()) {
+      findings.add(
+          Finding.of(
+              Finding.Kind.CONFIRMED_LOST,
+              promise.id,
+              "version %d was confirmed for a request sent after version %d was",
+              number,
+              sent.version()));
+    } else if (request.hasUpdate()) {
+      promise.confirmMark(number, request.getUpdate().getOperation().getMark());
+    }
+    promise.version = Math.max(promise.version, number);
+  }
+}

@@ -1,0 +1,76 @@
+package org.keelrow.drill.audit;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * A party's events, added up by proxy and by channel. Unlike lists of leases, they give a
+ * consistent picture of a party that goes on trading while it is read.
+ */
+final class Statement {
+  record Place(Hash lease, int channel) {}
+
+  /** What one proxy has done to the party's free balance. */
+  static final class Line {
+    long change;
+    boolean removed;
+  }
+
+  final Map<Place, Line> lines = new HashMap<>();
+
+  /** The leases that were renewed, once for each renewal, and those renewed after a deadline. */
+  final List<Hash> renewed = new ArrayList<>();
+
+  final Set<Hash> renewedLate = new HashSet<>();
+
+  private final Map<Integer, Long> changeByChannel = new HashMap<>();
+  private final Map<Integer, Set<Long>> formerChanges = new HashMap<>();
+  private boolean remembering;
+
+  void add(PartyEvent event) {
+    switch (event.getKind()) {
+      case LOCKED, INTEREST, UNLOCKED -> move(event);
+      case LEASE_RENEWED -> {
+        renewed.add(Hash.parse(event.getSubject()));
+        if (event.getText().equals(Event.LATE)) {
+          renewedLate.add(renewed.getLast());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** The channels are about to be read, at some moment between this and the last event. */
+  void rememberFromNow() {
+    remembering = true;
+  }
+
+  long change(int channel) {
+    return changeByChannel.getOrDefault(channel, 0L);
+  }
+
+  /** Whether the channel's sum has had this value at any time since {@link #rememberFromNow}. */
+  boolean hasHad(int channel, long change) {
+    return change == change(channel)
+        || formerChanges.getOrDefault(channel, Set.of()).contains(change);
+  }
+
+  private void move(PartyEvent event) {
+    int channel = event.getChannel();
+    Line line =
+        lines.computeIfAbsent(new Place(Hash.parse(event.getSubject()), channel), _ -> new Line());
+    line.change += event.getChange();
+    line.removed = event.getKind() == PartyEvent.Kind.UNLOCKED;
+    if (remembering) {
+      formerChanges.computeIfAbsent(channel, _ -> new HashSet<>()).add(change(channel));
+    }
+    changeByChannel.merge(channel, event.getChange(), Long::sum);
+  }
+}
