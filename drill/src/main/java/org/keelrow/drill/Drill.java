@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.keelrow.drill.acts.Acts;
+import org.keelrow.drill.audit.Audit;
 import org.keelrow.drill.load.CashOut;
 import org.keelrow.drill.load.Opening;
 import org.keelrow.drill.load.Publisher;
@@ -38,7 +40,8 @@ public final class Drill {
     this.network = network;
     this.run = new Run(market, Share.ALL, network.access(), threads, log);
     this.faults = new Faults(run, network);
-    this.hooks = List.of(faults);
+    Audit audit = new Audit(run);
+    this.hooks = List.of(faults, new Acts(run, audit), audit);
   }
 
   /**

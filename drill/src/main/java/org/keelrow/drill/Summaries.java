@@ -18,6 +18,7 @@ final class Summaries {
           "exit",
           "installs",
           "faults",
+          "acts",
           "audit");
 
   private Summaries() {}
