@@ -15,6 +15,7 @@ import org.keelrow.protocol.chain.Params;
 public final class Bulk<T> implements Driver.Source {
   private static final int FEWEST = 32;
   private static final int MOST = 32_768;
+  private static final long LONGEST_PROMPT_MS = 2_000;
 
   /** A call that takes this many times too long waits for something else, and frees its place. */
   private static final int STRAGGLER = 4;
@@ -40,11 +41,13 @@ public final class Bulk<T> implements Driver.Source {
   private final AtomicInteger finished = new AtomicInteger();
   private double room = FEWEST;
   private int taken;
+  private long fastest;
 
   public Bulk(List<T> items, Params ledger, Job<T> job) {
     this.items = items.iterator();
     this.job = job;
-    this.prompt = Duration.ofMillis(Math.min(750, ledger.staleAfterMs() / 2)).toNanos();
+    this.prompt =
+        Duration.ofMillis(Math.min(LONGEST_PROMPT_MS, ledger.staleAfterMs() / 2)).toNanos();
   }
 
   /** Any thread may ask. */
@@ -55,7 +58,7 @@ public final class Bulk<T> implements Driver.Source {
   @Override
   public boolean tick(long now) {
     while (!places.isEmpty()
-        && (places.element().free || now - places.element().taken > STRAGGLER * prompt)) {
+        && (places.element().free || now - places.element().taken > STRAGGLER * limit())) {
       release(places.remove(), now);
     }
     while (taken < room && items.hasNext()) {
@@ -65,18 +68,25 @@ public final class Bulk<T> implements Driver.Source {
       job.start(
           items.next(),
           () -> {
-            release(place, System.nanoTime());
+            long ended = System.nanoTime();
+            fastest = fastest == 0 ? ended - now : Math.min(fastest, ended - now);
+            release(place, ended);
             finished.incrementAndGet();
           });
     }
     return items.hasNext();
   }
 
+  /** On a network with long round trips, even a call that waits in no queue is slow. */
+  private long limit() {
+    return Math.max(prompt, 2 * fastest);
+  }
+
   private void release(Place place, long now) {
     if (!place.free) {
       place.free = true;
       taken--;
-      room = Math.clamp(room + (now - place.taken < prompt ? 0.25 : -0.25), FEWEST, MOST);
+      room = Math.clamp(room + (now - place.taken < limit() ? 0.25 : -0.25), FEWEST, MOST);
     }
   }
 }
