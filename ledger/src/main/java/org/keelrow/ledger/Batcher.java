@@ -24,7 +24,7 @@ final class Batcher {
   /** The least time from one entry to the next, when someone is waiting. */
   static final Duration PROMPTLY = Duration.ofMillis(2);
 
-  private static final int BATCH_BYTES = 1 << 20;
+  private static final int BATCH_BYTES = 512 << 10;
   private static final Refused NO_QUORUM =
       Refusal.OVERLOADED.because("this replica cannot reach a quorum");
 

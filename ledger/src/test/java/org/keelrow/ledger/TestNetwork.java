@@ -1,5 +1,7 @@
 package org.keelrow.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -56,7 +58,7 @@ final class TestNetwork implements AutoCloseable {
             .toList();
     var genesis =
         new Genesis(
-            Hash.ZERO,
+            Hash.of(folder.toString().getBytes(UTF_8)),
             params,
             IntStream.range(0, accounts).mapToObj(id -> account(id, keys.get(id))).toList(),
             IntStream.range(1, Math.min(accounts, MAX_CHANNELS + 1))

@@ -85,19 +85,40 @@ final class Replicas implements AutoCloseable {
   private <T> CompletableFuture<T> attempt(
       Request request, Function<In, T> reader, long started, int failures) {
     int replica = choice();
-    return get(replica)
-        .call(request, reader, patience(failures))
-        .exceptionallyCompose(
-            thrown -> {
-              if (cause(thrown) instanceof Refused why && why.code() != Refusal.OVERLOADED) {
-                throw why;
-              }
-              failed(replica);
-              Refusal.OVERLOADED.unless(
-                  !closed && System.nanoTime() - started < GIVE_UP.toNanos(),
-                  "the ledger is busy, out of reach or without a quorum");
-              return afterPause(() -> attempt(request, reader, started, failures + 1));
-            });
+    CompletableFuture<T> reply = get(replica).call(request, reader, GIVE_UP);
+    watch(reply, replica, patience(failures));
+    return reply.exceptionallyCompose(
+        thrown -> {
+          if (cause(thrown) instanceof Refused why && why.code() != Refusal.OVERLOADED) {
+            throw why;
+          }
+          failed(replica);
+          Refusal.OVERLOADED.unless(
+              !closed && System.nanoTime() - started < GIVE_UP.toNanos(),
+              "the ledger is busy, out of reach or without a quorum");
+          return afterPause(() -> attempt(request, reader, started, failures + 1));
+        });
+  }
+
+  /**
+   * Gives up on a slow reply only if its replica fails a probe as well. Sending a request elsewhere
+   * because the ledger is busy would make it busier.
+   */
+  private void watch(CompletableFuture<?> reply, int replica, Duration patience) {
+    Runnable probe =
+        () -> {
+          if (!reply.isDone()) {
+            get(replica)
+                .call(new Request.Probe(), ReplicaState::read, patience)
+                .thenRun(() -> watch(reply, replica, patience))
+                .exceptionally(
+                    thrown -> {
+                      reply.completeExceptionally(thrown);
+                      return null;
+                    });
+          }
+        };
+    CompletableFuture.delayedExecutor(patience.toMillis() / 3, MILLISECONDS).execute(probe);
   }
 
   static <T> CompletableFuture<T> afterPause(Supplier<CompletableFuture<T>> next) {

@@ -158,6 +158,10 @@ final class Applier<R> extends BaseStateMachine {
     if (latest != null) {
       SnapshotFile.restore(latest.getFile(), machine);
       setLastAppliedTermIndex(latest.getTermIndex());
+      awaited
+          .values()
+          .forEach(
+              result -> result.completeExceptionally(new IOException("may be in the snapshot")));
     }
   }
 

@@ -39,7 +39,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
   private static final long RETRY_MS = 50;
-  private static final Duration APPEND_LIMIT = Duration.ofSeconds(3);
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(3);
 
   private final Peers peers;
   private final Standing standing;
@@ -119,7 +119,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
    * Appends an entry and waits until this replica has applied it. The machine then reflects all
    * that any replica had committed when the call began. An entry may be applied more than once.
    *
-   * @return nothing if that took too long, in which case the entry may yet be applied
+   * @return nothing if the log stood still for too long or jumped ahead; the entry may yet be in it
    */
   public Optional<R> append(byte[] payload) throws InterruptedException {
     if (payload.length > MAX_ENTRY_BYTES) {
@@ -127,10 +127,11 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     }
     Applier.Awaited<R> awaited = applier.await(payload);
     byte[] request = Call.PROPOSE.with(awaited.entry());
-    long started = System.nanoTime();
+    long applied = info.getLastAppliedIndex();
+    long progressed = System.nanoTime();
     Proposal last = null;
     try {
-      while (System.nanoTime() - started < APPEND_LIMIT.toNanos()) {
+      while (System.nanoTime() - progressed < STALL_LIMIT.toNanos()) {
         last = proposeUnlessUnderWay(request, last);
         try {
           R result = awaited.result().get(RETRY_MS, MILLISECONDS);
@@ -139,10 +140,15 @@ public final class ReplicatedLog<R> implements AutoCloseable {
             LOG.info("Replica {} has caught up", peers.self());
           }
           return Optional.of(result);
-        } catch (TimeoutException | ExecutionException e) {
-          LOG.trace("The entry is not applied yet", e);
+        } catch (TimeoutException notYet) {
+          if (applied != info.getLastAppliedIndex()) {
+            applied = info.getLastAppliedIndex();
+            progressed = System.nanoTime();
+          }
         }
       }
+      return Optional.empty();
+    } catch (ExecutionException skippedBySnapshot) {
       return Optional.empty();
     } finally {
       awaited.result().cancel(false);
