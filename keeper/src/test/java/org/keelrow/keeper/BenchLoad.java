@@ -31,6 +31,7 @@ final class BenchLoad implements AutoCloseable {
 
   private final List<Endpoint> keepers;
   private final int recordsPerNode;
+  private final int contracts;
   private final List<Node> nodes = new ArrayList<>();
   private final LinkedBlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
   private final byte[] noise = new byte[1 << 20];
@@ -41,6 +42,7 @@ final class BenchLoad implements AutoCloseable {
       throws InterruptedException {
     this.keepers = keepers;
     this.recordsPerNode = recordsPerNode;
+    this.contracts = recordsPerNode / 5;
     ThreadLocalRandom.current().nextBytes(noise);
     for (Identity identity : identities) {
       nodes.add(new Node(identity));
@@ -89,7 +91,7 @@ final class BenchLoad implements AutoCloseable {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     Node proposer = nodes.get(random.nextInt(nodes.size()));
     Node acceptor = nodes.get(random.nextInt(nodes.size()));
-    int record = random.nextInt(recordsPerNode / 5); // The others stand for leases.
+    int record = random.nextInt(contracts);
     proposer.save(record, () -> acceptor.save(record, () -> proposer.save(record, done)));
   }
 
@@ -144,7 +146,9 @@ final class BenchLoad implements AutoCloseable {
     void save(int record, Runnable then) {
       int from = ThreadLocalRandom.current().nextInt(noise.length - VALUE_BYTES);
       byte[] id = Arrays.copyOf(Records.key(record * 0x9E3779B1, Records.Kind.NOTE, record), 32);
-      byte[] key = Records.key(record % 1500, Records.Kind.CONTRACT, id);
+      byte[] key =
+          Records.key(
+              record % 1500, record < contracts ? Records.Kind.CONTRACT : Records.Kind.LEASE, id);
       waiting.add(then);
       log.append(List.of(new Write(key, Arrays.copyOfRange(noise, from, from + VALUE_BYTES))));
     }

@@ -39,6 +39,7 @@ public final class KeeperBench {
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> bench.keepers.forEach(Process::destroyForcibly)));
     bench.run();
+    System.exit(0); // The hook stops the keepers.
   }
 
   private void run() throws Exception {
