@@ -183,6 +183,7 @@ final class Audit {
     for (Release release : archive.releases) {
       if (frozen != null
           && release.lease().equals(frozen.shown().lease())
+          && release.expiry() >= world.defences.potPaidAt.getOrDefault(release.lease(), 0L)
           && archive.hasSigned(account, release)) {
         gains.add(release.leftShare() - archive.terms(release.lease()).stakes().first());
       }

@@ -43,7 +43,11 @@ final class CashOut {
     int hub = hubs.getFirst();
     // A command that is still being repeated could undo the policies below.
     List.copyOf(clients.requests).stream()
-        .filter(r -> r.account == hub && !(r.command instanceof Command.HandOff))
+        .filter(request -> world.plan.isHonest(request.account))
+        .filter(
+            request ->
+                request.command instanceof Command.SetPolicy
+                    || request.command instanceof Command.Publish)
         .forEach(this::await);
     Profile profile = world.genesis.accounts().get(hub).profile();
     for (int account : List.of(first, second, hub)) {
@@ -80,12 +84,11 @@ final class CashOut {
           .ifPresent(
               account -> clients.ask(account, new Command.CloseChannel(channel.id(), "cash-out")));
     }
-    boolean closed =
-        world.runUntil(patience(), () -> world.chain.channels().stream().allMatch(this::isPaid));
-    Check.PROGRESS.that(
-        closed,
-        "a channel did not close: %s",
-        world.chain.channels().stream().filter(c -> !isPaid(c)).toList());
+    world.runUntil(patience(), () -> world.chain.channels().stream().allMatch(this::isPaid));
+    for (Status.Channel channel : world.chain.channels()) {
+      Check check = !channel.closed() ? Check.PROGRESS : Check.CHANNEL_PAYS;
+      check.that(isPaid(channel), "a channel has not paid an honest party: %s", channel);
+    }
     world.run(2);
     awaitTheEnd();
   }

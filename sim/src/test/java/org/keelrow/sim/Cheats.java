@@ -2,10 +2,12 @@ package org.keelrow.sim;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.Amounts;
@@ -25,6 +27,7 @@ final class Cheats {
   private record Line(int from, int to, Class<?> kind) {}
 
   private final World world;
+  private final Workload workload;
   private final Dice dice;
   private final Loot loot;
   private final Claims claims;
@@ -34,12 +37,20 @@ final class Cheats {
   private final int withholdPercent;
   private final int claimPercent;
   private final int forgePercent;
+  private final int hijackPercent;
+  private final int sabotagePercent;
 
-  /** The tick from which they do nothing at all. */
+  /** Lines whose proposals the cheats now answer themselves. */
+  private final Set<Line> hijacked = new HashSet<>();
+
+  /** The tick at which their parties vanish, and the one after which they do nothing at all. */
   private final long goneAt;
 
-  Cheats(World world) {
+  private final long quietAt;
+
+  Cheats(World world, Workload workload) {
     this.world = world;
+    this.workload = workload;
     dice = world.dice.fork();
     loot = new Loot(world);
     claims = new Claims(world, loot);
@@ -48,6 +59,9 @@ final class Cheats {
     claimPercent = dice.oneOf(0, 3, 10, 30);
     forgePercent = dice.oneOf(0, 10, 50);
     goneAt = (world.plan.blocks() + dice.oneOf(0, 1, 4) * world.window()) * Clock.BLOCK;
+    quietAt = goneAt + (dice.percent(15) ? world.plan.params().lease() * Clock.BLOCK : 0);
+    hijackPercent = dice.oneOf(0, 0, 10, 30);
+    sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
   }
 
   void schedule() {
@@ -70,8 +84,8 @@ final class Cheats {
     }
   }
 
-  private boolean isActive() {
-    return world.clock.now() < goneAt;
+  boolean isActive() {
+    return !world.plan.cheats().isEmpty() && world.clock.now() < quietAt;
   }
 
   private void onBlock(Block block) {
@@ -103,12 +117,19 @@ final class Cheats {
       LeaseTerms terms = loot.seen.terms(lease.address());
       if (!terms.contract().isZero()) {
         soon(() -> forgeries.about(terms));
+        soon(() -> forgeries.about(terms));
       }
+    }
+    if (status instanceof Status.Channel channel && dice.percent(2 * claimPercent)) {
+      soon(() -> claims.handOffEveryLeaseOf(channel.id()));
+    }
+    if (status instanceof Status.Contract) {
+      soon(claims::collect);
     }
     world.clock.after(
         (window.end() - window.opened()) * Clock.BLOCK - dice.oneOf(2, 20, 100),
         () -> {
-          if (dice.percent(40)) {
+          if (dice.percent(60)) {
             claims.answer(status);
           }
           if (dice.percent(70)) {
@@ -130,11 +151,33 @@ final class Cheats {
     if (letter.message() instanceof LeaseMessage.Offer offer && dice.percent(forgePercent / 5)) {
       forgeries.push(offer.terms(), offer.draft());
     }
-    if (!fromCheat || !world.plan.isHonest(letter.to())) {
+    Line line = new Line(letter.from(), letter.to(), letter.message().getClass());
+    return fromCheat
+        ? !world.plan.isHonest(letter.to()) || letsOut(line, letter)
+        : letsIn(line, letter);
+  }
+
+  /** A refusal keeps the honest party's signature for later, and a blind acceptance never tires. */
+  private boolean letsIn(Line line, Wires.Letter letter) {
+    if (line.kind != ChannelMessage.Propose.class && line.kind != ContractMessage.Propose.class) {
       return true;
     }
-    Line line = new Line(letter.from(), letter.to(), letter.message().getClass());
+    boolean refuses = dice.percent(hijackPercent);
+    if (!refuses && dice.percent(hijackPercent / 2)) {
+      hijacked.add(line);
+    }
+    if (!refuses && !hijacked.contains(line)) {
+      return true;
+    }
+    forgeries.answer(letter, !refuses);
+    return false;
+  }
+
+  private boolean letsOut(Line line, Wires.Letter letter) {
     long now = world.clock.now();
+    if (now < world.plan.blocks() * Clock.BLOCK && dice.percent(sabotagePercent)) {
+      sabotage(world.host(letter.to()), letter.message());
+    }
     if (blockedUntil.getOrDefault(line, 0L) <= now) {
       if (!dice.percent(withholdPercent)) {
         return true;
@@ -148,6 +191,25 @@ final class Cheats {
     }
     withheld.putIfAbsent(line, letter);
     return false;
+  }
+
+  /** Strikes just when its victim is blind, cannot save, or is down. */
+  private void sabotage(Host victim, Message message) {
+    long now = world.clock.now();
+    long ticks =
+        Math.min(3L * world.window() * Clock.BLOCK, world.plan.blocks() * Clock.BLOCK - now);
+    switch (dice.below(3)) {
+      case 0 -> victim.feedFrozenUntil = now + ticks;
+      case 1 -> {
+        victim.savesStalledUntil = now + ticks;
+        victim.receiptsStalledUntil = now + ticks;
+      }
+      default -> victim.crashAfter(dice.below(4), ticks);
+    }
+    world.clock.after(dice.between(1, 300), () -> ambush(message));
+    if (message instanceof ContractMessage about) {
+      world.clock.after(ticks / 2, () -> workload.update(about.contract(), victim.account));
+    }
   }
 
   /** Disputes the very object whose next signature it is keeping back. */

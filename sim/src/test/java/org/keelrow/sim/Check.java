@@ -8,6 +8,8 @@ enum Check {
   CONTRACT_OUTLIVES_LOCKS,
   /** Promise 3. */
   END_PAID,
+  /** Promises 1 and 3: a closed channel was left short of what it owes. */
+  CHANNEL_PAYS,
   /** Promise 4. */
   LEAVES_ALONE,
   /** Promise 5. */
@@ -26,9 +28,17 @@ enum Check {
   static final class Violation extends AssertionError {
     private static final long serialVersionUID = 1;
 
+    final Check check;
+
     Violation(Check check, String detail) {
       super(check + ": " + detail);
+      this.check = check;
     }
+  }
+
+  /** Whether it means that money was lost or made, or that a defence was not heard. */
+  boolean isLoss() {
+    return this != LEAVES_ALONE && compareTo(ANSWERS_LAND) <= 0;
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // Its annotation is not on the class path.

@@ -25,15 +25,21 @@ final class Claims {
   private final World world;
   private final Loot loot;
   private final Dice dice;
+  private final List<Integer> moves;
+
+  /** Whether they keep a release until it has expired. */
+  private final boolean hoards;
 
   Claims(World world, Loot loot) {
     this.world = world;
     this.loot = loot;
     dice = world.dice.fork();
+    moves = dice.some(IntStream.range(0, 10).boxed().toList());
+    hoards = dice.percent(50);
   }
 
   void any() {
-    switch (dice.below(12)) {
+    switch (dice.pick(moves)) {
       case 0 -> claimChannel(dice.pick(world.chain.channels()).id());
       case 1, 2 -> dice.any(loot.seen.leases.values()).ifPresent(this::claimLease);
       case 3, 4 -> dice.any(loot.seen.contracts.values()).ifPresent(this::claimContract);
@@ -82,6 +88,13 @@ final class Claims {
             });
   }
 
+  void handOffEveryLeaseOf(int channel) {
+    List.copyOf(loot.seen.leases.values()).stream()
+        .filter(terms -> terms.channels().contains(channel))
+        .limit(4)
+        .forEach(this::handOff);
+  }
+
   /** Takes whatever the ledger will pay, before the honest parties do. */
   void collect() {
     for (Status.Channel channel : world.chain.channels()) {
@@ -98,6 +111,7 @@ final class Claims {
             new Release(terms.address(), dice.between(0, terms.total()), world.height() + 9));
         dice.shuffled(releases).stream()
             .filter(release -> release.lease().equals(terms.address()))
+            .filter(release -> !hoards || release.expiry() < world.height())
             .flatMap(release -> loot.cosign(release, ends.getFirst(), ends.getLast()).stream())
             .forEach(release -> submit(ends, new Item.ReleasePot(release)));
       }
@@ -120,7 +134,11 @@ final class Claims {
                   .toList();
           default -> List.of();
         };
-    dice.any(answers.stream().filter(answer -> answer.beats(status)).toList())
+    dice.any(
+            answers.reversed().stream()
+                .filter(answer -> answer.beats(status))
+                .limit(dice.oneOf(1, 9))
+                .toList())
         .ifPresent(answer -> world.chain.submitNow("cheats", answer));
   }
 
@@ -164,7 +182,9 @@ final class Claims {
     if (versions.isEmpty() || dice.percent(20)) {
       return null;
     }
-    return dice.percent(40) ? versions.get(Math.max(0, versions.size() - 2)) : dice.pick(versions);
+    return dice.percent(60)
+        ? versions.get(Math.max(0, versions.size() - dice.oneOf(1, 2, 2)))
+        : dice.pick(versions);
   }
 
   private List<Integer> cheatsAmong(List<Integer> accounts) {

@@ -19,6 +19,9 @@ import org.keelrow.protocol.doc.Verdict;
 final class Defences {
   private record Holding(int account, Object subject) {}
 
+  /** The height at which each pot paid. */
+  final Map<Hash, Long> potPaidAt = new HashMap<>();
+
   private final World world;
   private final Map<Holding, NavigableMap<Long, Answer>> held = new HashMap<>();
 
@@ -57,6 +60,9 @@ final class Defences {
 
   /** Promise 2: a lease that backs an honest end's contract is not void. */
   private void check(Status status) {
+    if (status instanceof Status.Lease lease && lease.potPaid() != null) {
+      potPaidAt.putIfAbsent(lease.address(), world.height());
+    }
     if (status instanceof Status.Lease lease && lease.verdict() instanceof Verdict.Voided) {
       LeaseTerms terms = world.archive.terms(lease.address());
       for (int end : List.of(terms.parties().getFirst(), terms.parties().getLast())) {

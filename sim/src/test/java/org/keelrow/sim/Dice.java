@@ -37,6 +37,19 @@ final class Dice {
     return values[below(values.length)];
   }
 
+  /**
+   * About half of the values. A schedule that does fewer things does each of them far more often.
+   */
+  <T> List<T> some(List<T> values) {
+    List<T> kept = values.stream().filter(_ -> percent(50)).toList();
+    return kept.isEmpty() ? values : kept;
+  }
+
+  /** Mostly one of the last few. */
+  <T> Optional<T> recent(Collection<T> values) {
+    return any(values.stream().skip(percent(70) ? Math.max(0, values.size() - 3) : 0).toList());
+  }
+
   <T> T pick(List<T> values) {
     return values.get(below(values.size()));
   }

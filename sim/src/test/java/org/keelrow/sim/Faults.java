@@ -3,11 +3,15 @@ package org.keelrow.sim;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
@@ -24,6 +28,7 @@ final class Faults {
     dice = world.dice.fork();
     stormy = world.plan.weather() == Plan.Weather.STORMY;
     world.wires.gates.add(this::passes);
+    world.chain.watchers.add(block -> block.statuses().forEach(this::answerLate));
   }
 
   void schedule() {
@@ -105,13 +110,34 @@ final class Faults {
         || cutUntil.getOrDefault(List.of(letter.from(), letter.to()), 0L) <= world.clock.now();
   }
 
+  /** The flood's own answers all come at the last moment, to crowd out everyone else's. */
+  private void answerLate(Status status) {
+    if (status instanceof Status.Contract contract
+        && contract.first() == world.plan.outsider()
+        && contract.window() != null
+        && contract.shown().number() == 0) {
+      ContractVersion next =
+          new ContractVersion(contract.address(), 1, 0, Hash.ZERO, false, 0, Blob.EMPTY);
+      Hash digest = next.digest(world.network.id());
+      Answer answer =
+          new Answer.OnContract(
+              new Cosigned<>(
+                  next,
+                  Stamps.keyOf(contract.first()).sign(digest),
+                  Stamps.keyOf(contract.second()).sign(digest)));
+      world.clock.after(
+          world.window() * Clock.BLOCK - 500, () -> world.chain.submitNow("flood", answer));
+    }
+  }
+
   /** Fills the ledger with windows about contracts that the outsider makes up. */
   boolean flood(long until) {
     int outsider = world.plan.outsider();
     for (int i = Math.min(8, world.plan.params().blockCap()); i > 0 && !healed; i--) {
       Hash nonce = new Hash(dice.between(1, Long.MAX_VALUE - 1), 0, 0, 0);
       Blob params = new BalanceTerms(new Amounts(1, 1), 1).toBlob();
-      ContractTerms terms = new ContractTerms(outsider, 0, BalanceRules.NAME, params, nonce);
+      ContractTerms terms =
+          new ContractTerms(outsider, world.plan.accomplice(), BalanceRules.NAME, params, nonce);
       world.chain.submitNow(
           outsider,
           dice.percent(50)

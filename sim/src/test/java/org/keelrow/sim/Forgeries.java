@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
@@ -31,7 +32,9 @@ import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.message.Objection;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.StandardRules;
 
 /** Well-signed messages that no honest party would send, from a cheat to an honest party. */
@@ -39,27 +42,30 @@ final class Forgeries {
   private final World world;
   private final Loot loot;
   private final Dice dice;
+  private final List<Integer> moves;
 
   Forgeries(World world, Loot loot) {
     this.world = world;
     this.loot = loot;
     dice = world.dice.fork();
+    moves = dice.some(IntStream.range(0, 9).boxed().toList());
   }
 
   void any() {
     List<LeaseTerms> real =
         loot.seen.leases.values().stream().filter(t -> !t.contract().isZero()).toList();
-    dice.any(real).ifPresent(this::about);
+    dice.recent(real).ifPresent(this::about);
   }
 
   void about(LeaseTerms terms) {
-    switch (dice.below(8)) {
+    switch (dice.pick(moves)) {
       case 0, 1 ->
           dice.any(loot.seen.versionsOfLease(terms.address())).ifPresent(v -> push(terms, v));
       case 2 -> push(terms, inventedClose(terms));
       case 3 -> push(terms, inventedTerm(terms));
       case 4, 5 -> changeProxy(terms, dice.below(terms.hubs() + 1));
       case 6 -> proposeContract(terms);
+      case 7 -> openCopy(terms);
       default -> release(terms);
     }
   }
@@ -94,6 +100,55 @@ final class Forgeries {
                             send(path.getFirst(), to, new LeaseMessage.Complete(terms, signed))));
       }
     }
+  }
+
+  /** Answers a proposal in the place of the cheat's own party, without reading it. */
+  void answer(Wires.Letter letter, boolean accept) {
+    int cheat = letter.to();
+    List<Objection> objections = List.of(new Objection(0, Refusal.REJECTED));
+    if (letter.message() instanceof ChannelMessage.Propose(_, var proposal)) {
+      ChannelVersion version = proposal.version();
+      List<Signature> removals =
+          proposal.changes().stream()
+              .filter(change -> change.removal() != null)
+              .map(change -> removal(cheat, change.lease()))
+              .toList();
+      sendSoon(
+          cheat,
+          letter.from(),
+          accept
+              ? new ChannelMessage.Accept(version, sign(cheat, version), removals)
+              : new ChannelMessage.Refuse(version.channel(), version.number(), objections));
+    } else if (letter.message() instanceof ContractMessage.Propose(_, var proposal)) {
+      ContractVersion version = proposal.version();
+      sendSoon(
+          cheat,
+          letter.from(),
+          accept
+              ? new ContractMessage.Accept(version, sign(cheat, version))
+              : new ContractMessage.Refuse(version.contract(), version.number(), objections));
+    }
+  }
+
+  /** Opens another lease on the same path, with any arm-by and deadline. */
+  private void openCopy(LeaseTerms model) {
+    long now = world.height();
+    long armBy = Math.max(0, now + dice.oneOf(-2, 1, 1, 1, 4) * world.window());
+    LeaseTerms terms =
+        new LeaseTerms(
+            model.contract(),
+            model.parties(),
+            model.channels(),
+            model.stakes(),
+            armBy,
+            world.clock.now());
+    List<LeaseVersion.Loan> loans =
+        Collections.nCopies(terms.hubs(), new LeaseVersion.Loan(0, 120_000));
+    LeaseVersion term =
+        new LeaseVersion.Active(1, now, now + dice.oneOf(1, 4, 4) * world.window(), loans);
+    push(terms, term);
+    IntStream.rangeClosed(0, terms.hubs())
+        .forEach(hop -> world.clock.after(20, () -> changeProxy(terms, hop)));
   }
 
   private LeaseVersion inventedClose(LeaseTerms terms) {
@@ -167,8 +222,7 @@ final class Forgeries {
         locked = terms.stakes();
       }
       leftGain = pays.first() + locked.first() - unlocked.first();
-      Hash removal = SignedLease.removalDigest(world.network.id(), terms.address());
-      Signature signed = Stamps.keyOf(parties.get(side.ordinal())).sign(removal);
+      Signature signed = removal(parties.get(side.ordinal()), terms.address());
       change = new Change(slot, old, pays, verdict instanceof Verdict.Closed ? signed : null);
     } else {
       long funded = dice.between(0, 3000);
@@ -263,7 +317,7 @@ final class Forgeries {
     Message propose =
         new ContractMessage.Propose(
             world.height(), new Proposal<>(version, steps, sign(from, version)));
-    world.clock.after(100, () -> send(from, to, propose));
+    sendSoon(from, to, propose);
   }
 
   private void release(LeaseTerms terms) {
@@ -285,6 +339,14 @@ final class Forgeries {
 
   private Signature sign(int account, Cosigned.Document document) {
     return Stamps.keyOf(account).sign(document.digest(world.network.id()));
+  }
+
+  private Signature removal(int account, Hash lease) {
+    return Stamps.keyOf(account).sign(SignedLease.removalDigest(world.network.id(), lease));
+  }
+
+  private void sendSoon(int from, int to, Message message) {
+    world.clock.after(dice.between(30, 100), () -> send(from, to, message));
   }
 
   /** Anything made in the name of an honest party is thrown away here. */

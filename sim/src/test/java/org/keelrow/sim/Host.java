@@ -32,7 +32,12 @@ final class Host {
   /** The most ticks that a block takes to arrive. */
   long feedTicks = 50;
 
+  /** Until then no save reaches a second keeper. */
   long savesStalledUntil;
+
+  /** Until then none reaches even the first. */
+  long receiptsStalledUntil;
+
   long feedFrozenUntil;
 
   /** What a cheat lets its own party see of a block. */

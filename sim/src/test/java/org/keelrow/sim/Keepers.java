@@ -1,11 +1,9 @@
 package org.keelrow.sim;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.store.Records;
@@ -14,7 +12,7 @@ import org.keelrow.protocol.watch.Watchtower;
 
 /**
  * A party's keepers, seen as one: the records that two of them hold, the batches that so far only
- * one holds, and the production watchtower over both.
+ * one holds, and the production watchtower over what is saved.
  */
 final class Keepers {
   /** What is saved. */
@@ -46,7 +44,6 @@ final class Keepers {
   /** The next batch reaches its first keeper. */
   void receive(List<Write> writes) {
     onOne.add(writes);
-    writes.forEach(write -> submit(tower.onSave(write)));
   }
 
   /** The oldest batch that only one keeper holds reaches a second. */
@@ -54,6 +51,7 @@ final class Keepers {
     List<Write> writes = onOne.remove();
     disk.apply(writes);
     for (Write write : writes) {
+      submit(tower.onSave(write));
       Answer answer = write.value() == null ? null : Records.answer(write.value());
       if (answer != null) {
         world.defences.onSaved(account, answer);
@@ -76,16 +74,7 @@ final class Keepers {
   }
 
   private List<byte[]> values(byte[] key) {
-    List<byte[]> values = new ArrayList<>();
-    Optional.ofNullable(disk.get(key)).ifPresent(values::add);
-    for (List<Write> batch : onOne) {
-      for (Write write : batch) {
-        if (write.value() != null && Arrays.equals(write.key(), key)) {
-          values.add(write.value());
-        }
-      }
-    }
-    return values;
+    return Stream.ofNullable(disk.get(key)).toList();
   }
 
   private void submit(List<Answer> answers) {

@@ -30,7 +30,7 @@ final class LedgerChecks {
   LedgerChecks(World world, Ledger ledger) {
     this.world = world;
     this.ledger = ledger;
-    List<Integer> everyone = IntStream.rangeClosed(0, world.plan.outsider()).boxed().toList();
+    List<Integer> everyone = IntStream.rangeClosed(0, world.plan.accomplice()).boxed().toList();
     ledger.snapshot(everyone).statuses().forEach(this::count);
     supply = total();
   }

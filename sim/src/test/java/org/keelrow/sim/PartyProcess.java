@@ -151,7 +151,11 @@ final class PartyProcess {
         .writes()
         .forEach(write -> world.trace.mix(write.value() == null ? write.key() : write.value()));
     long sent = Math.max(world.clock.now(), host.savesStalledUntil);
-    lastReceivedAt = Math.max(lastReceivedAt, world.clock.now() + dice.between(1, host.saveTicks));
+    lastReceivedAt =
+        Math.max(
+            lastReceivedAt,
+            Math.max(world.clock.now(), host.receiptsStalledUntil)
+                + dice.between(1, host.saveTicks));
     lastSavedAt =
         Math.max(lastSavedAt, Math.max(sent, lastReceivedAt) + dice.between(1, host.saveTicks));
     world.clock.at(

@@ -12,7 +12,7 @@ import org.keelrow.protocol.doc.Amounts;
 
 /**
  * The dials of one schedule. Traders have the first accounts, then come the hubs, then an outsider
- * that publishes the index and floods the ledger.
+ * that publishes the index and, with an accomplice, floods the ledger.
  *
  * @param tight whether channels are so small that leases compete for them
  * @param blocks for how long clients, faults and cheats are active
@@ -82,6 +82,10 @@ record Plan(
     return parties();
   }
 
+  int accomplice() {
+    return parties() + 1;
+  }
+
   boolean isHub(int account) {
     return account >= traders && account < parties();
   }
@@ -104,7 +108,7 @@ record Plan(
     List<Genesis.Account> accounts = new ArrayList<>();
     List<Genesis.Channel> channels = new ArrayList<>();
     long most = tight ? 150_000_00L : 5_000_000_00L;
-    for (int account = 0; account <= outsider(); account++) {
+    for (int account = 0; account <= accomplice(); account++) {
       Profile.Offer offer =
           isHub(account) ? new Profile.Offer(dice.between(10_000, 120_000), 1, In.MAX_CENTS) : null;
       Profile profile = new Profile(nameOf(account), "simulated:1", Hash.ZERO, offer);

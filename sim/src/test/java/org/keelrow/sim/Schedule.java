@@ -17,12 +17,15 @@ final class Schedule {
   long run() {
     Faults faults = new Faults(world);
     faults.schedule();
-    new Cheats(world).schedule();
+    Workload workload = new Workload(world, clients);
+    Cheats cheats = new Cheats(world, workload);
+    cheats.schedule();
     new Exits(world, clients).watch();
-    new Workload(world, clients).schedule();
+    workload.schedule();
     world.run(world.plan.blocks());
     faults.heal();
     new CashOut(world, clients).tradeAgain();
+    world.runUntil(Long.MAX_VALUE, () -> !cheats.isActive());
     finish();
     return world.trace.fingerprint();
   }

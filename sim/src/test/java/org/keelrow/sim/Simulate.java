@@ -29,6 +29,10 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--stop-after", description = "Failures; default ${DEFAULT-VALUE}.")
   private long stopAfter = 20;
 
+  @Option(names = "--until-loss", description = "Stop only for a loss, not for other failures.")
+  private boolean untilLoss;
+
+  private final AtomicLong losses = new AtomicLong();
   private final AtomicLong next = new AtomicLong();
   private final AtomicLong run = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
@@ -57,7 +61,7 @@ final class Simulate implements Callable<Integer> {
 
   private void work() {
     for (long i = next.getAndIncrement();
-        i < count && failed.get() < stopAfter;
+        i < count && (untilLoss ? losses : failed).get() < stopAfter;
         i = next.getAndIncrement()) {
       long seed = from + i;
       if (kinds.contains(Long.toString(seed % 10))) {
@@ -65,7 +69,8 @@ final class Simulate implements Callable<Integer> {
         try {
           new Schedule(Plan.of(seed), null).run();
         } catch (Check.Violation violation) {
-          report(seed, violation.getMessage());
+          losses.addAndGet(violation.check.isLoss() ? 1 : 0);
+          report(seed, (violation.check.isLoss() ? "LOSS " : "") + violation.getMessage());
         } catch (RuntimeException | AssertionError crash) {
           report(
               seed,

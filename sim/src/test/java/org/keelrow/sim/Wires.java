@@ -1,7 +1,9 @@
 package org.keelrow.sim;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.message.Message;
@@ -20,6 +22,7 @@ final class Wires {
 
   private final World world;
   private final Dice dice;
+  private final Map<List<Integer>, Long> lastArrival = new HashMap<>();
 
   Wires(World world) {
     this.world = world;
@@ -38,7 +41,13 @@ final class Wires {
     }
     do {
       long most = dice.percent(latePercent) ? dice.oneOf(1, 2, world.window()) * Clock.BLOCK : 30;
-      world.clock.after(dice.between(1, most), () -> deliver(letter));
+      long at = world.clock.now() + dice.between(1, most);
+      // Where nothing is late, each connection keeps its order.
+      world.clock.at(
+          latePercent > 0
+              ? at
+              : lastArrival.merge(List.of(letter.from(), letter.to()), at, Math::max),
+          () -> deliver(letter));
     } while (dice.percent(repeatPercent));
   }
 

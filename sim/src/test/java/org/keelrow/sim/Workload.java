@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -38,12 +39,14 @@ final class Workload {
   private final Clients clients;
   private final Dice dice;
   private final List<ContractTerms> contracts = new ArrayList<>();
+  private final List<Integer> kinds;
   private long revision;
 
   Workload(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
     dice = world.dice.fork();
+    kinds = dice.some(IntStream.range(0, 14).boxed().toList());
   }
 
   /** Commands come in bursts, so that proposals cross and share versions. */
@@ -63,6 +66,11 @@ final class Workload {
     if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT && dice.percent(8)) {
       world.clock.at(dice.between(0, end / 4), this::crowd);
     }
+    for (int hub : world.plan.hubAccounts()) {
+      if (dice.percent(50)) {
+        world.clock.at(dice.between(0, end / 2), () -> reprice(hub));
+      }
+    }
     if (dice.percent(10)) {
       rebalance(world.host(dice.pick(world.plan.hubAccounts())));
     }
@@ -71,6 +79,12 @@ final class Workload {
         approveByHand(world.host(trader));
       }
     }
+  }
+
+  void update(Hash contract, int end) {
+    contracts.stream()
+        .filter(terms -> terms.address().equals(contract))
+        .forEach(terms -> clients.ask(end, new Command.Update(contract, operation(terms))));
   }
 
   private void command() {
@@ -153,8 +167,9 @@ final class Workload {
     Hash contract = terms.address();
     int end = dice.oneOf(terms.first(), terms.second());
     Command command =
-        switch (dice.below(20)) {
-          case 0 -> new Command.Settle(contract, dice.percent(50) ? null : dice.between(0, 900_00));
+        switch (dice.pick(kinds)) {
+          case 0, 6 ->
+              new Command.Settle(contract, dice.percent(50) ? null : dice.between(0, 900_00));
           case 1, 2 -> new Command.Reroute(contract, route());
           case 3, 4 -> new Command.HandOff(contract);
           case 5 -> new Command.Freeze(contract);
@@ -193,9 +208,7 @@ final class Workload {
     Host host = world.host(hub);
     int choice = dice.below(5);
     if (choice == 0) {
-      Profile.Offer repriced = new Profile.Offer(dice.between(0, 300_000), 1, In.MAX_CENTS);
-      Profile profile = new Profile(host.toString(), "simulated:1", Hash.ZERO, repriced);
-      clients.ask(hub, new Command.Publish(profile));
+      reprice(hub);
     } else if (choice == 1) {
       Policy.Lending leaving =
           new Policy.Lending(false, dice.percent(50), In.MAX_CENTS, In.MAX_CENTS, List.of(), 100);
@@ -208,6 +221,13 @@ final class Workload {
               lease -> choice == 2 ? new Command.HandOff(lease) : new Command.DeclineRenewal(lease))
           .ifPresent(command -> clients.ask(hub, command));
     }
+  }
+
+  private void reprice(int hub) {
+    Profile.Offer offer = new Profile.Offer(dice.between(0, 270_000), 1, In.MAX_CENTS);
+    clients.ask(
+        hub,
+        new Command.Publish(new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer)));
   }
 
   /** An owner that trusts nobody, and mostly approves what it is asked, a little later. */
