@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -67,8 +66,8 @@ public record Home(Path folder) {
   }
 
   /** A node's client API, and its console. */
-  public URI api() {
-    return URI.create("http://" + config().nodeSettings().api());
+  public LocalApi api() {
+    return new LocalApi(config().nodeSettings());
   }
 
   public Resources resources() {

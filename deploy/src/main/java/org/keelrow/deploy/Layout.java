@@ -69,10 +69,11 @@ public final class Layout {
     Layout layout = new Layout(blueprint, siteOf);
     Genesis genesis = layout.genesis();
     layout.writeProcesses();
-    byte[] encoded = genesis.encode();
     try {
-      for (Site site : sites) {
-        Files.write(site.genesisFile(), encoded);
+      Path first = Files.write(sites.getFirst().genesisFile(), genesis.encode());
+      // It can be megabytes, and there can be a thousand machines.
+      for (Site site : sites.subList(1, sites.size())) {
+        Files.createLink(site.genesisFile(), first);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the genesis", e);

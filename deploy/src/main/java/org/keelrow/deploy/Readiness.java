@@ -1,10 +1,8 @@
 package org.keelrow.deploy;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
-import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import org.keelrow.ledger.client.LedgerClient;
@@ -40,7 +38,7 @@ public final class Readiness implements AutoCloseable {
       case LEDGER ->
           describe(process).filter(state -> state.role() != ReplicaState.Role.STARTING).isPresent();
       case KEEPER -> listens(process.listen());
-      case NODE -> answersReady(process.nodeSettings().api());
+      case NODE -> new LocalApi(process.nodeSettings()).isReady(PATIENCE_MS);
     };
   }
 
@@ -55,21 +53,6 @@ public final class Readiness implements AutoCloseable {
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.connect(address.resolve(), PATIENCE_MS);
       return true;
-    } catch (IOException down) {
-      return false;
-    }
-  }
-
-  private static boolean answersReady(Address api) {
-    try {
-      var request =
-          (HttpURLConnection)
-              URI.create("http://" + api + "/ready").toURL().openConnection(Proxy.NO_PROXY);
-      request.setConnectTimeout(PATIENCE_MS);
-      request.setReadTimeout(PATIENCE_MS);
-      int status = request.getResponseCode();
-      request.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
     } catch (IOException down) {
       return false;
     }

@@ -127,7 +127,7 @@ public final class ChannelCommands {
         Request.newBuilder()
             .setCloseChannel(CloseChannel.newBuilder().setChannel(channel).setReason(reason)),
         _ ->
-            "Channel %d is closing. It pays both ledger accounts in %s."
+            "Channel %d is closing. What is free in it goes to the ledger accounts in %s."
                 .formatted(channel, window));
   }
 

@@ -124,7 +124,7 @@ public final class LedgerCommands {
     var sponsor =
         SponsorParty.newBuilder()
             .setListing(listing)
-            .setConsent(ByteString.copyFrom(registration.consent().encode()))
+            .setConsent(ByteString.copyFrom(registration.consent().bytes()))
             .setFunds(funds.cents());
     order.send(
         Request.newBuilder().setSponsor(sponsor),

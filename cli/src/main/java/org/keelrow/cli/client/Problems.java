@@ -20,8 +20,8 @@ public final class Problems {
     if (code == ErrorCode.UNREACHABLE) {
       return new Failure(
           Exit.UNAVAILABLE,
-          "The node cannot be reached: %s%nSee 'keelrow status', or start it with 'keelrow up'."
-              .formatted(why.replaceAll("([a-z0-9]+\\.)+[\\w$]+Exception: ", "")));
+          "The node cannot be reached: %s%nOn its machine, see 'keelrow status'."
+              .formatted(why.replaceFirst(".*Connection refused: /?", "nothing listens on ")));
     }
     return Errors.isTransient(code)
         ? new Failure(Exit.UNAVAILABLE, "Try again shortly (%s): %s".formatted(code, why))

@@ -3,6 +3,7 @@ package org.keelrow.cli.client;
 import com.google.protobuf.MessageOrBuilder;
 import com.linecorp.armeria.client.ClientFactory;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -132,7 +133,7 @@ public final class Session {
 
   URI address() {
     if (url.isEmpty()) {
-      return home().api();
+      return home().api().uri();
     }
     if (!url.matches("https?://[\\w.:\\[\\]-]+/?")) {
       throw Failure.usage("--node must look like http://127.0.0.1:7401 or https://HOST:PORT.");
@@ -159,8 +160,12 @@ public final class Session {
   private ClientFactory factory() {
     var factory = ClientFactory.builder().workerGroup(1);
     Path trusted = authority;
-    if (trusted != null) {
+    if (trusted != null && !Files.isReadable(trusted)) {
+      throw Failure.usage(trusted + " cannot be read.");
+    } else if (trusted != null) {
       factory.tlsCustomizer(tls -> tls.trustManager(trusted.toFile()));
+    } else if (url.isEmpty()) {
+      home().api().trust().ifPresent(own -> factory.tlsCustomizer(tls -> tls.trustManager(own)));
     }
     return factory.build();
   }

@@ -29,7 +29,7 @@ record Actor(String name, KeelrowClient node) {
   static Actor of(Site site, String name) {
     Home home =
         site.homes().stream().filter(node -> node.parties().contains(name)).findAny().orElseThrow();
-    return new Actor(name, new KeelrowClient(home.api(), home.operatorToken()));
+    return new Actor(name, new KeelrowClient(home.api().uri(), home.operatorToken()));
   }
 
   /** Returns only if it is done. */

@@ -86,7 +86,7 @@ public final class DemoCommand implements Callable<Integer> {
         .forEach(
             home ->
                 consoles.row(
-                    home.api() + "/#token=" + home.operatorToken(),
+                    home.api().uri() + "/console/#token=" + home.operatorToken(),
                     String.join(", ", home.parties())));
     screen.blank();
     screen.say("The network stays up, and its desks go on trading.");

@@ -125,7 +125,7 @@ public final class LocalCommands {
         pid,
         replica.map(ReplicaState::height).orElse(0L),
         Cards.of(home.endpoint()),
-        home.isNode() ? home.api().toString() : "",
+        home.isNode() ? home.api().uri().toString() : "",
         home.parties());
   }
 

@@ -18,7 +18,10 @@ record Access(Host host, Names names) {
           !named.isEmpty() || !caller.isNodeWide() || host.accounts().isEmpty(),
           "this node hosts several parties, so name one");
       throw new ApiError(
-          ErrorCode.NOT_FOUND, "this node does not host the party " + Inputs.quoted(named));
+          ErrorCode.NOT_FOUND,
+          host.accounts().isEmpty()
+              ? "this node hosts no party until a sponsor has registered its key"
+              : "this node does not host the party " + Inputs.quoted(named));
     }
     return account;
   }

@@ -33,6 +33,11 @@ public final class Signature implements Writable {
     return new Signature(in.format(PLAIN).raw(64));
   }
 
+  /** The 64 bytes, without the scheme's tag. */
+  public byte[] bytes() {
+    return bytes.clone();
+  }
+
   public boolean isBy(@Nullable Verifier key, Hash digest) {
     if (key == null) {
       return false;

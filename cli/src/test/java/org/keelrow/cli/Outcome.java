@@ -1,0 +1,34 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+
+/** What a command printed, and how it ended. */
+record Outcome(int exit, String out, String err) {
+  /** Runs a command line whose words hold no spaces. */
+  static Outcome of(String line) {
+    String[] words = line.strip().split(" +");
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exit =
+        Keelrow.commandLine(words)
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(words);
+    return new Outcome(exit, out.toString(), err.toString());
+  }
+
+  /** The output of a command that must have succeeded. */
+  String done() {
+    assertThat(exit).as("%s%s", out, err).isZero();
+    return out;
+  }
+
+  /** The message of a command that must have ended with this code. */
+  String failed(int code) {
+    assertThat(exit).as("%s%s", out, err).isEqualTo(code);
+    return err;
+  }
+}

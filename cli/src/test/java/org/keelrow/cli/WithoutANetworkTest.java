@@ -1,0 +1,65 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.cli.text.Table;
+
+class WithoutANetworkTest {
+  @TempDir Path folder;
+
+  @Test
+  void helpListsEveryCommand() {
+    assertThat(Outcome.of("--help").done())
+        .contains("demo", "contract", "plan", "drill", "Exit codes");
+  }
+
+  @Test
+  void wrongValuesAreNamed() {
+    assertThat(Outcome.of("transfer miller 12,50").failed(2)).contains("'12,50' is not a number");
+    assertThat(Outcome.of("hub offer --rate 0.08").failed(2)).contains("not a percentage");
+    assertThat(Outcome.of("lease list --due-in 5").failed(2)).contains("not a time");
+    assertThat(Outcome.of("money --dir " + folder).failed(1)).contains("keelrow up");
+  }
+
+  @Test
+  void fixingsAreRefusedByLineAndColumn() throws IOException {
+    Path file = folder.resolve("fixings.csv");
+    Files.writeString(
+        file,
+        "index,date,value\nC5,03/04/2027,24\nC5,2027-03-05,\"1,250\"\nC5,2027-03-08,1\nC5,2027-03-08,2\n");
+    assertThat(Outcome.of("fixings post --unit day " + file).failed(1))
+        .contains(
+            "line 2, date: '03/04/2027' is ambiguous",
+            "line 3, value: '1,250' is ambiguous",
+            "line 5: a second, different value");
+
+    Files.writeString(file, "Index;Date;Value\r\nC5;24.03.2027;24,55\r\n");
+    assertThat(Outcome.of("fixings post " + file).failed(2)).contains("no unit");
+    assertThat(Outcome.of("fixings post --dry-run --unit tonne " + file).done())
+        .containsPattern("C5 +2027-03-24 +\\$24,550.00");
+  }
+
+  @Test
+  void neverWritesOverOrDeletesWhatItDidNotMake() throws IOException {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "a\nb\nc # a comment\nd 8 32\n");
+    assertThat(Outcome.of("up --dir " + folder).failed(1)).contains("is not empty");
+
+    String plan = "plan " + hosts + " --hubs 2 --traders 4 --out " + folder.resolve("net");
+    Outcome.of(plan).done();
+    assertThat(Outcome.of(plan).failed(1)).contains("already holds a network");
+    assertThat(Outcome.of("down --delete --dir " + folder.resolve("net/a")).failed(1))
+        .contains("real money");
+    assertThat(folder.resolve("net/a/hubs-0/party.keys")).exists();
+  }
+
+  @Test
+  void anotherPartysTextCannotDriveTheTerminal() {
+    assertThat(Table.facts().row("Reference", "a\u001b[2J\nb").lines())
+        .containsExactly("Reference  a?[2J?b");
+  }
+}

@@ -1,0 +1,62 @@
+package org.keelrow.deploy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.PinnedTrust;
+import org.keelrow.net.ProcessConfig.NodeSettings;
+
+/** A node's client API, as seen from the node's own machine. */
+public record LocalApi(NodeSettings settings) {
+  public URI uri() {
+    return URI.create((settings.tls() == null ? "http://" : "https://") + settings.api());
+  }
+
+  /** Trusts exactly the node's own certificate, which need not name the address it listens on. */
+  public Optional<TrustManager> trust() {
+    return Optional.ofNullable(settings.tls())
+        .map(tls -> new PinnedTrust(fingerprint(tls.certificate())::equals));
+  }
+
+  boolean isReady(int patienceMs) {
+    try {
+      var request =
+          (HttpURLConnection) uri().resolve("/ready").toURL().openConnection(Proxy.NO_PROXY);
+      if (request instanceof HttpsURLConnection secure) {
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust().stream().toArray(TrustManager[]::new), null);
+        secure.setSSLSocketFactory(tls.getSocketFactory());
+      }
+      request.setConnectTimeout(patienceMs);
+      request.setReadTimeout(patienceMs);
+      int status = request.getResponseCode();
+      request.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException down) {
+      return false;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Fingerprint fingerprint(Path certificate) {
+    try (InputStream in = Files.newInputStream(certificate)) {
+      return Fingerprint.of(CertificateFactory.getInstance("X.509").generateCertificate(in));
+    } catch (IOException | CertificateException e) {
+      throw new ConfigException(certificate, "is not a PEM certificate: " + e);
+    }
+  }
+}

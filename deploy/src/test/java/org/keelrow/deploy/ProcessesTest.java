@@ -1,0 +1,87 @@
+package org.keelrow.deploy;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.protocol.chain.Params;
+
+@Timeout(120)
+class ProcessesTest {
+  private final Ports ports = Ports.reserve();
+  @TempDir Path folder;
+
+  /** A parent that starts one process, pauses it and says its id. */
+  static final class Parent {
+    public static void main(String[] args) throws InterruptedException {
+      Child child = new Child(new Home(Path.of(args[0])));
+      child.start();
+      child.pause();
+      System.out.println(child.pid());
+      Thread.sleep(Duration.ofMinutes(2));
+    }
+  }
+
+  @AfterEach
+  void releasePorts() {
+    ports.close();
+  }
+
+  private Site ledgerOnly() {
+    List<Server> replicas =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Server("ledger-" + i, ports.next(), null, Resources.LIGHT))
+            .toList();
+    return Layout.write(
+        new Blueprint(Params.DEFAULT, null, replicas, List.of(), List.of(), List.of(), List.of()),
+        folder);
+  }
+
+  @Test
+  void aPausedChildDiesWithAParentThatIsKilled() throws Exception {
+    String home = ledgerOnly().home("ledger-0").folder().toString();
+    Process parent =
+        new ProcessBuilder(Jvm.command(Resources.LIGHT, Parent.class.getName(), home)).start();
+    ProcessHandle child =
+        ProcessHandle.of(Long.parseLong(parent.inputReader().readLine())).orElseThrow();
+    assertThat(child.info().command()).isPresent();
+
+    parent.destroyForcibly();
+
+    // A dead process that nobody has reaped still has an id, but no command.
+    while (child.info().command().isPresent()) {
+      Thread.sleep(20);
+    }
+    assertThat(parent.waitFor(10, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aProcessThatCannotStartSaysWhy() throws Exception {
+    Site site = ledgerOnly();
+    Files.writeString(site.home("ledger-1").identityFile(), "nonsense");
+    try (Fleet fleet = Fleet.start(site)) {
+      assertThatThrownBy(() -> fleet.awaitReady(Duration.ofMinutes(1)))
+          .hasMessageContaining("ledger-1 stopped")
+          .hasMessageContaining("PEM");
+    }
+  }
+
+  @Test
+  void twoNetworksNeverShareAPort() {
+    try (Ports others = Ports.reserve()) {
+      assertThat(IntStream.range(0, 400).mapToObj(i -> (i % 2 == 0 ? ports : others).next()))
+          .doesNotHaveDuplicates()
+          .allMatch(address -> address.port() < 32_768);
+    }
+  }
+}
