@@ -127,6 +127,7 @@ public final class ApiServer implements AutoCloseable {
         .supportedSerializationFormats(
             GrpcSerializationFormats.PROTO, GrpcSerializationFormats.JSON)
         .enableUnframedRequests(true)
+        .unframedGrpcErrorHandler((_, status, _) -> HttpErrors.of(status))
         .useClientTimeoutHeader(false)
         .maxRequestMessageLength(MAX_MESSAGE_BYTES)
         .jsonMarshallerFactory(_ -> new StrictJson())

@@ -46,7 +46,7 @@ final class PlainRoutes {
     Host.Health health = host.health();
     return health.isReady()
         ? HttpResponse.of("ready\n")
-        : text(HttpStatus.SERVICE_UNAVAILABLE, "waiting for " + NodeReport.waitingFor(health));
+        : HttpErrors.of(ErrorCode.NOT_READY, "the node waits for " + NodeReport.waitingFor(health));
   }
 
   private void metrics(Caller caller, CompletableFuture<HttpResponse> out) {
@@ -90,28 +90,10 @@ final class PlainRoutes {
     try {
       caller = gate.admit(context);
     } catch (ApiError refused) {
-      return refusal(refused);
+      return HttpErrors.of(refused);
     }
     CompletableFuture<HttpResponse> out = new CompletableFuture<>();
-    workers.run(() -> work.accept(caller, out), error -> out.complete(refusal(error)));
+    workers.run(() -> work.accept(caller, out), error -> out.complete(HttpErrors.of(error)));
     return HttpResponse.of(out);
-  }
-
-  private static HttpResponse refusal(ApiError error) {
-    HttpStatus status =
-        switch (error.code()) {
-          case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
-          case FORBIDDEN -> HttpStatus.FORBIDDEN;
-          case NOT_FOUND -> HttpStatus.NOT_FOUND;
-          case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
-          case NOT_READY -> HttpStatus.SERVICE_UNAVAILABLE;
-          case INTERNAL -> HttpStatus.INTERNAL_SERVER_ERROR;
-          default -> HttpStatus.BAD_REQUEST;
-        };
-    return text(status, error.code() + ": " + error.detail());
-  }
-
-  private static HttpResponse text(HttpStatus status, String line) {
-    return HttpResponse.of(status, MediaType.PLAIN_TEXT_UTF_8, line + "\n");
   }
 }

@@ -34,6 +34,7 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.LotUnit;
 
@@ -151,6 +152,25 @@ class ResultsTest extends ScriptedApiTestBase {
   void theSchemasDocsAreServed() throws Exception {
     assertThat(http("/docs/specification.json", "", null).body())
         .contains("ExecuteStream", "Where is my money?");
+  }
+
+  @Test
+  void theConsoleIsServedFromTheClassPathAndMayLoadNothingFromOutside() throws Exception {
+    var page = http("/console/probe.txt", "", null);
+    assertThat(page.body()).isEqualTo("served\n");
+    assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
+        .startsWith("default-src 'self'");
+  }
+
+  @Test
+  void aStatementKeepsAStrangersTextFromRunningInASpreadsheet() throws Exception {
+    Event event =
+        new Event(1, 1, Event.Kind.CHANNEL_CLOSED, Hash.ZERO, 0, -5, 0, 0, " =CMD(\"a,b\")\n");
+    host.events = List.of(event);
+    assertThat(http("/statement.csv?party=alice", host.operatorToken(), null).body().lines())
+        .anyMatch(line -> line.endsWith(",-0.05,0.00,-0.05,\"' =CMD(\"\"a,b\"\") \""))
+        .last()
+        .isEqualTo("1,,,channel 0,,CLOSING_BALANCE,,,,-0.05,");
   }
 
   private static List<String> names(Enum<?>[] values) {

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
@@ -38,9 +40,10 @@ import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
-/** A host of alice and bob with no records, whose replies and state a test decides. */
+/** A host of alice and bob with no records but events, whose replies and state a test decides. */
 final class ScriptedHost implements Host {
   static final int ALICE = 0;
   static final int BOB = 1;
@@ -50,9 +53,10 @@ final class ScriptedHost implements Host {
 
   final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
   volatile State state = State.SERVING;
+  volatile List<Event> events = List.of();
 
   /** Returns null to leave a command unanswered. */
-  volatile Function<Command, @Nullable Reply> script = ScriptedHost::agree;
+  volatile Function<Command, @Nullable Reply> script = this::agree;
 
   private final ProcessConfig config;
   private final Genesis genesis = new Genesis(Hash.ZERO, Params.DEFAULT, List.of(), List.of());
@@ -93,7 +97,7 @@ final class ScriptedHost implements Host {
     directory.apply(new Block(1, true, List.of(), listings));
   }
 
-  static Reply agree(Command command) {
+  private Reply agree(Command command) {
     return command instanceof Command.Summarise
         ? new Summary(
             1,
@@ -113,7 +117,7 @@ final class ScriptedHost implements Host {
             0,
             new TreeMap<>(Map.of(0L, 5)),
             0,
-            0,
+            events.size(),
             Policy.DEFAULT)
         : Reply.Done.with(1);
   }
@@ -175,7 +179,12 @@ final class ScriptedHost implements Host {
       }
 
       @Override
-      public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {}
+      public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+        byte[] key = Records.key(ALICE, Records.Kind.EVENTS, events.size());
+        if (Arrays.equals(prefix, Records.prefix(ALICE, Records.Kind.EVENTS))) {
+          var _ = visitor.test(key, Records.begin(null).list(events).toBytes());
+        }
+      }
     };
   }
 
@@ -186,7 +195,7 @@ final class ScriptedHost implements Host {
 
   @Override
   public long lastEvent(int account) {
-    return 0;
+    return events.size();
   }
 
   @Override

@@ -1,0 +1,30 @@
+# Listings without indexes
+
+**Problem.** Any page must take under a second for a hub with 400,000 leases or a desk with 50,000 contracts. Records are
+on disk in order of address. An index for each filter would add writes to every open, renewal and mark, so we did not build one.
+
+**Design.** A page scans for at most 400 ms and returns where it stopped, even if it found nothing. Totals and the
+calendar come from the party's running tally. Interest keeps its sums and reads only new events. Positions scan every contract,
+because each mark changes them.
+
+**Measured** through the API over loopback, three calls each, with a whole network in one JVM and every contract
+opened through the protocol between one pair of traders. Other work kept the 32-core machine at a load of 60 or more.
+
+| call | 50,000 contracts | 400,000 contracts |
+|---|---|---|
+| 100 leases | 21 to 53 ms | 10 to 29 ms |
+| 10,000 leases | 97 to 163 ms | 142 to 187 ms |
+| the same as JSON | 285 to 800 ms | 289 to 384 ms |
+| 10,000 contracts | 263 to 470 ms | 229 to 252 ms |
+| leases, with a filter that matches none | 140 to 234 ms, all scanned | 408 to 412 ms, about 30% scanned |
+| summary, calendar, first page of locked money | 7 to 45 ms | 5 to 11 ms |
+| interest: first call, later calls | 74 ms, 11 to 19 ms | 203 ms, 5 to 7 ms |
+| positions | 192 to 322 ms | 947 to 1,668 ms |
+| a whole statement, streamed (100,008 and 800,008 rows) | 396 to 604 ms | 2,329 to 2,749 ms |
+
+Positions grow with the book, and pass a second at about 300,000 contracts on one desk. A search with a rare filter takes
+about four pages at 400,000 leases.
+
+**Statements once events have been dropped.** Running balances are sums of events, which are kept for 45 lease lengths.
+After that the opening balance is the present balance less all changes since. A channel's record and the events cannot
+be read at one instant, so a reading is taken again if an event on that channel came in between.

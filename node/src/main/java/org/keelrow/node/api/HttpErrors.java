@@ -1,0 +1,37 @@
+package org.keelrow.node.api;
+
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import java.util.Map;
+import java.util.TreeMap;
+import org.keelrow.api.Errors;
+import org.keelrow.api.v1.ErrorCode;
+
+/** A refusal over plain HTTP: its status, and a JSON body with the code and the detail. */
+final class HttpErrors {
+  private HttpErrors() {}
+
+  static HttpResponse of(ErrorCode code, String detail) {
+    HttpStatus status =
+        switch (code) {
+          case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
+          case FORBIDDEN -> HttpStatus.FORBIDDEN;
+          case NOT_FOUND -> HttpStatus.NOT_FOUND;
+          case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
+          case NOT_READY, UNREACHABLE -> HttpStatus.SERVICE_UNAVAILABLE;
+          case INTERNAL -> HttpStatus.INTERNAL_SERVER_ERROR;
+          default -> HttpStatus.BAD_REQUEST;
+        };
+    return HttpResponse.ofJson(
+        status, new TreeMap<>(Map.of("code", code.name(), "detail", detail)));
+  }
+
+  static HttpResponse of(ApiError error) {
+    return of(error.code(), error.detail());
+  }
+
+  static HttpResponse of(io.grpc.Status status) {
+    Throwable failure = status.asRuntimeException();
+    return of(Errors.codeOf(failure), Errors.detailOf(failure));
+  }
+}
