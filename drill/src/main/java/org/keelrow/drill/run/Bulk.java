@@ -39,7 +39,7 @@ public final class Bulk<T> implements Driver.Source {
   private final long prompt;
   private final Deque<Place> places = new ArrayDeque<>();
   private final AtomicInteger finished = new AtomicInteger();
-  private double room = FEWEST;
+  private int room = FEWEST;
   private int taken;
   private long fastest;
 
@@ -86,7 +86,7 @@ public final class Bulk<T> implements Driver.Source {
     if (!place.free) {
       place.free = true;
       taken--;
-      room = Math.clamp(room + (now - place.taken < limit() ? 0.25 : -0.25), FEWEST, MOST);
+      room = Math.clamp(room + (now - place.taken < limit() ? 1 : -1), FEWEST, MOST);
     }
   }
 }

@@ -1,0 +1,67 @@
+package org.keelrow.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class DrillTest {
+  @TempDir Path folder;
+  private final StringWriter output = new StringWriter();
+
+  private int drill(String... arguments) {
+    PrintWriter writer = new PrintWriter(output);
+    return new CommandLine(new DrillCommand()).setOut(writer).setErr(writer).execute(arguments);
+  }
+
+  @Test
+  void aContractsWholeLifeRunsOnRealProcesses() throws IOException {
+    Path file = folder.resolve("report.json");
+
+    int code = drill("../scenarios/quick.toml", "--cores", "2", "--report", file.toString());
+
+    assertThat(code).as("%s", output).isZero();
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    assertThat(report.at("/book/contracts").asInt()).isEqualTo(60);
+    for (String meter :
+        List.of("0/update", "0/open", "0/close", "0/handoff", "0/reroute", "1/mark")) {
+      assertThat(report.at("/phases/" + meter + "/confirmed").asInt())
+          .as("%s%n%s", meter, output)
+          .isPositive();
+      assertThat(report.at("/phases/" + meter + "/failed").asInt(-1))
+          .as("%s%n%s", meter, output)
+          .isZero();
+    }
+    for (String count :
+        List.of(
+            "totals/renewals",
+            "totals/handoffs",
+            "totals/interest_cents",
+            "totals/channels_closed",
+            "audit/operations_checked")) {
+      assertThat(report.at("/" + count).asLong()).as(count).isPositive();
+    }
+    assertThat(
+            ProcessHandle.current()
+                .descendants()
+                .flatMap(process -> process.info().command().stream()))
+        .noneMatch(command -> command.endsWith("java"));
+  }
+
+  @Test
+  void aBadFileIsRefusedBeforeAnythingStarts() throws IOException {
+    Path file = Files.writeString(folder.resolve("bad.toml"), "[book]\ncontracts = -1\n");
+
+    assertThat(drill(file.toString())).isEqualTo(2);
+    assertThat(output.toString()).contains("bad.toml, line 2: contracts must be from 0 to");
+  }
+}
