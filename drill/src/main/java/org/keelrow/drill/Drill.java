@@ -32,6 +32,7 @@ public final class Drill {
   private final LocalNetwork network;
   private final Run run;
   private final Faults faults;
+  private final Publisher publisher;
   private final List<Hooks> hooks;
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
 
@@ -40,6 +41,7 @@ public final class Drill {
     this.network = network;
     this.run = new Run(market, Share.ALL, network.access(), threads, log);
     this.faults = new Faults(run, network);
+    this.publisher = new Publisher(run);
     Audit audit = new Audit(run);
     this.hooks = List.of(faults, new Acts(run, audit), audit);
   }
@@ -73,7 +75,7 @@ public final class Drill {
         .put("scale", scenario.scale());
     report.put("cores", cores).put("processes", network.children().size());
     run.start();
-    run.driver().submit(() -> run.driver().add(new Publisher(run)));
+    run.driver().submit(() -> run.driver().add(publisher));
     Opening opening = new Opening(run);
     opening.open();
     opening.report(report.putObject("book"));
@@ -118,6 +120,7 @@ public final class Drill {
     network.endWithholding();
     faults.awaitRecovery();
     acts.forEach(Threads::join);
+    publisher.stop();
     run.awaitNone("waiting for replies", run.driver()::unanswered);
     run.flushRecord();
     for (int i = 0; i < phases.size(); i++) {

@@ -5,19 +5,28 @@ import org.keelrow.drill.run.Driver;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
 
-/** Posts every index's value as each date begins, for as long as the drill runs. */
+/** Posts every index's value as each date begins, until it is stopped. */
 public final class Publisher implements Driver.Source {
   private final Run run;
   private final Complaints complaints;
   private int posted;
+  private boolean stopped;
 
   public Publisher(Run run) {
     this.run = run;
     this.complaints = new Complaints(run);
   }
 
+  /** Returns once it will send no more, so that the audit finds no request still on its way. */
+  public void stop() {
+    run.driver().call(() -> stopped = true);
+  }
+
   @Override
   public boolean tick(long now) {
+    if (stopped) {
+      return false;
+    }
     Indexes indexes = run.market().indexes();
     int today = indexes.dateAt(run.chain().height());
     if (today > posted) {
