@@ -80,7 +80,7 @@ final class Watch implements Vault.Observer, AutoCloseable {
   }
 
   @Override
-  public void onCopy() {
+  public void onOtherChange() {
     missedSaves.set(true);
   }
 

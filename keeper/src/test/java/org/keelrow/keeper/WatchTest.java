@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
@@ -46,7 +48,7 @@ class WatchTest {
       Keepers.await("the account is followed", () -> followed.contains(ACCOUNT));
       save(node, 4);
       watch.onBlock(BLOCK);
-      assertThat(shown).contains(4L);
+      Keepers.await("the latest save is shown", () -> shown.contains(4L));
       save(node, 5);
       Keepers.await("the new save is shown", () -> shown.contains(5L));
     }
@@ -70,6 +72,28 @@ class WatchTest {
     }
   }
 
+  @Test
+  void aVersionThatOnlyOneKeeperHoldsIsShownOnceASecondHasIt() throws Exception {
+    try (Keepers keepers = new Keepers(folder);
+        Watch watch = watch(keepers.get(0))) {
+      try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+        keepers.awaitCounting(0, 1, 2);
+        keepers.stop(2);
+        save(node, 3);
+        keepers.stop(1);
+        append(node, 4);
+        KeeperServer alone = keepers.get(0);
+        Keepers.await(
+            "keeper 0 holds version 4",
+            () -> alone.loop().call(() -> tailOf(alone, keepers).contains(4L)));
+      }
+      watch.onBlock(BLOCK);
+      assertThat(shown).doesNotContain(4L);
+      keepers.start(2);
+      Keepers.await("the version is shown", () -> shown.contains(4L));
+    }
+  }
+
   private Watch watch(KeeperServer server) {
     Watch watch =
         new Watch(
@@ -80,11 +104,23 @@ class WatchTest {
     return watch;
   }
 
+  private static List<Long> tailOf(KeeperServer server, Keepers keepers) {
+    return server.vault().replica(keepers.node.fingerprint()).stored().tail().stream()
+        .flatMap(entry -> Writes.decode(entry.writes()).stream())
+        .map(write -> (Answer.OnChannel) Records.answer(requireNonNull(write.value())))
+        .map(answer -> requireNonNull(answer).version().body().number())
+        .toList();
+  }
+
   private static void save(TestNode node, long number) throws InterruptedException {
+    append(node, number);
+    node.awaitSaved();
+  }
+
+  private static void append(TestNode node, long number) {
     Signature any = new Signature(new byte[64]);
     ChannelVersion version = new ChannelVersion(CHANNEL, number, 0, 0, NONE, Hash.ZERO);
     byte[] value = Records.begin(new Answer.OnChannel(new Cosigned<>(version, any, any))).toBytes();
     node.append(List.of(new Write(Records.key(ACCOUNT, Records.Kind.CHANNEL, CHANNEL), value)));
-    node.awaitSaved();
   }
 }

@@ -32,6 +32,9 @@ public final class Replica {
 
     /** The next entry that is known to be saved, and so may be applied to the records. */
     void commit(Entry entry);
+
+    /** {@link #shared} has grown. */
+    default void share() {}
   }
 
   /** All that a replica has to find again after a restart. */
@@ -44,6 +47,7 @@ public final class Replica {
   private long promised;
   private Position committed;
 
+  private Position sharedUpTo = Position.START;
   private long view;
   private boolean counts;
   private boolean waitedForPeers;
@@ -71,6 +75,16 @@ public final class Replica {
 
   public Position head() {
     return tail.isEmpty() ? committed : tail.getLast().position();
+  }
+
+  /**
+   * The part of the tail that another keeper is known to hold too, so that a restarted node will
+   * find it. An entry may carry the node's own signature, which must not be shown before that.
+   */
+  public List<Entry> shared() {
+    return holds(sharedUpTo)
+        ? List.copyOf(tail.subList(0, (int) (sharedUpTo.seq() - committed.seq())))
+        : List.of();
   }
 
   public boolean counts() {
@@ -132,6 +146,13 @@ public final class Replica {
   public void onSummary(int peer, Summary summary) {
     promise(summary.promised());
     peerHeads[peer] = summary.head();
+    boolean peerIsAhead =
+        summary.head().epoch() == head().epoch() && summary.head().isAfter(head());
+    Position common = peerIsAhead ? head() : summary.head();
+    if (holds(common) && common.isAfter(committed) && common.isAfter(sharedUpTo)) {
+      sharedUpTo = common;
+      storage.share();
+    }
     // Any answer since our start covers what we may have lost. The lowest is a target that stands
     // still under load, and that drops if the peer loses a tail that was never saved.
     Position lowest = lowestPeerHeads[peer];

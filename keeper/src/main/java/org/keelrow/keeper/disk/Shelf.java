@@ -40,9 +40,9 @@ final class Shelf implements Replica.Storage {
     return space;
   }
 
-  /** The entries that are not yet on their way to the database. */
+  /** The saved entries that are not yet on their way to the database. */
   List<List<Entry>> recent() {
-    return List.of(List.copyOf(committed), replica.stored().tail());
+    return List.of(List.copyOf(committed), replica.shared());
   }
 
   @Override
@@ -61,7 +61,12 @@ final class Shelf implements Replica.Storage {
   public void commit(Entry entry) {
     changed = true;
     committed.add(entry);
-    vault.countCommitted(entry);
+    vault.onCommitted(entry);
+  }
+
+  @Override
+  public void share() {
+    vault.onShared();
   }
 
   /** Takes the records in another space as its own. The replica has already agreed. */

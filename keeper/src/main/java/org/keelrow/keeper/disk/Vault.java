@@ -32,11 +32,11 @@ public final class Vault implements AutoCloseable {
 
   /** Hears of new records, on the vault's thread. */
   public interface Observer {
-    /** An entry was stored. It may not be saved yet, and may never be. */
+    /** An entry is now known to be saved. */
     void onEntry(Entry entry);
 
-    /** A full copy replaced a node's records. */
-    void onCopy();
+    /** A full copy replaced a node's records, or another keeper has confirmed part of a tail. */
+    void onOtherChange();
   }
 
   private final RandomGenerator random = new SecureRandom();
@@ -102,7 +102,7 @@ public final class Vault implements AutoCloseable {
     if (accepted) {
       shelf.install(copy.keep(), position);
       copy.accounts().forEach(account -> noteAccount(account, shelf));
-      observers.forEach(Observer::onCopy);
+      observers.forEach(Observer::onOtherChange);
       nextCheckpointNanos = System.nanoTime();
     }
     return accepted;
@@ -148,12 +148,16 @@ public final class Vault implements AutoCloseable {
     noteAccounts(appended.entry(), shelf);
     if (!replaying) {
       shelf.index.add(appended.entry(), log.append(appended.encode()));
-      observers.forEach(observer -> observer.onEntry(appended.entry()));
     }
   }
 
-  void countCommitted(Entry entry) {
+  void onCommitted(Entry entry) {
     committedBytes += entry.writes().length;
+    observers.forEach(observer -> observer.onEntry(entry));
+  }
+
+  void onShared() {
+    observers.forEach(Observer::onOtherChange);
   }
 
   private void recover() throws IOException {
