@@ -32,7 +32,7 @@ public final class HubCommands {
     while (!report.getComplete()) {
       report = session.calls().getInterest(session.query());
     }
-    Table neighbours = Table.of("neighbour", ">received", ">passed on", ">kept");
+    Table neighbours = Table.of("neighbour", ">received", ">passed on", ">net");
     report
         .getByNeighbourList()
         .forEach(
@@ -40,7 +40,7 @@ public final class HubCommands {
                 addLine(
                     neighbours, line.getNeighbour().getName(), line.getEarned(), line.getPaid()));
     addLine(neighbours, "In all", report.getEarned(), report.getPaid());
-    Table days = Table.of("day from (UTC)", ">received", ">passed on", ">kept");
+    Table days = Table.of("day from (UTC)", ">received", ">passed on", ">net");
     report
         .getByDayList()
         .forEach(line -> addLine(days, line.getBegan(), line.getEarned(), line.getPaid()));
