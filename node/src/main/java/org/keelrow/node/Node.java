@@ -181,7 +181,7 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public Views views(int account) {
     shardOf(account);
-    return new Views(account, network, directory, store);
+    return new Views(account, network, store);
   }
 
   @Override

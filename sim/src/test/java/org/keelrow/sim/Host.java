@@ -145,7 +145,7 @@ final class Host {
     if (current == null) {
       directory.apply(world.chain.ledger.snapshot(List.of(account)));
     }
-    return new Views(account, world.network, directory, keepers.disk);
+    return new Views(account, world.network, keepers.disk);
   }
 
   List<ContractView> contracts() {

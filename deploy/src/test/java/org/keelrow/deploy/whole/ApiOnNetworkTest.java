@@ -348,8 +348,7 @@ class ApiOnNetworkTest {
         (_, method, args) ->
             switch (method.getName()) {
               case "config" -> config;
-              case "views" ->
-                  new Views(OneJvmNetwork.ALICE, node.network(), node.directory(), store);
+              case "views" -> new Views(OneJvmNetwork.ALICE, node.network(), store);
               default -> method.invoke(node, args);
             };
     return (Host)

@@ -190,7 +190,7 @@ final class ScriptedHost implements Host {
 
   @Override
   public Views views(int account) {
-    return new Views(account, network, directory, store());
+    return new Views(account, network, store());
   }
 
   @Override

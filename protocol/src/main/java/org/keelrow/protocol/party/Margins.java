@@ -3,6 +3,7 @@ package org.keelrow.protocol.party;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.ledger.Capacity;
 
 /** Every wait and deadline of a party, derived from the ledger's window and lease length. */
 record Margins(Params params) {
@@ -93,6 +94,6 @@ record Margins(Params params) {
 
   /** How many hand-offs a block can take, without counting on bare ones. */
   long handOffsPerBlock() {
-    return (long) params.blockCap() * Math.min(params.itemsPerTx(), SHOWN_PER_TX);
+    return Capacity.handOffsPerBlock(params);
   }
 }

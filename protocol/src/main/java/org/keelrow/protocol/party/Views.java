@@ -3,7 +3,6 @@ package org.keelrow.protocol.party;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
@@ -27,7 +26,7 @@ public final class Views {
   private final Margins margins;
   private final Store store;
 
-  public Views(int account, Network network, Directory directory, Store store) {
+  public Views(int account, Network network, Store store) {
     this.account = account;
     this.store = store;
     params = network.params();
