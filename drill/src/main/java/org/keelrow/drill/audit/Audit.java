@@ -50,6 +50,10 @@ public final class Audit implements Hooks {
     return evidence.misconduct();
   }
 
+  Evidence evidence() {
+    return evidence;
+  }
+
   @Override
   public void atTimeZero() {
     exit.ifPresent(clock -> run.threads().start("exit", clock::watch));
@@ -80,7 +84,8 @@ public final class Audit implements Hooks {
   }
 
   private Inspection inspect(boolean cashedOut) {
-    Inspection inspection = new Inspection(run, evidence, findings, cashedOut);
+    Exports exports = new Exports(party -> run.client(party).calls(), run.patience());
+    Inspection inspection = new Inspection(run, evidence, exports, findings, cashedOut);
     inspection.perform();
     latest = inspection;
     return inspection;

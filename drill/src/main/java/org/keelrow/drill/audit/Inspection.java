@@ -38,12 +38,12 @@ final class Inspection {
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
   private long readAt;
 
-  Inspection(Run run, Evidence evidence, Findings findings, boolean cashedOut) {
+  Inspection(Run run, Evidence evidence, Exports exports, Findings findings, boolean cashedOut) {
     this.run = run;
     this.evidence = evidence;
     this.findings = findings;
     this.cashedOut = cashedOut;
-    this.exports = new Exports(party -> run.client(party).calls(), run.patience());
+    this.exports = exports;
     this.book = new LeaseBook(evidence.genesis(), evidence.ledger(), exports);
     List<Genesis.Channel> channels = evidence.genesis().channels();
     for (int id = 0; id < channels.size(); id++) {

@@ -1,0 +1,273 @@
+package org.keelrow.drill.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.ChannelPage;
+import org.keelrow.api.v1.ContractPage;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.LeasePage;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.drill.load.Opening;
+import org.keelrow.drill.local.LocalNetwork;
+import org.keelrow.drill.market.Market;
+import org.keelrow.drill.run.Contract;
+import org.keelrow.drill.run.Requests;
+import org.keelrow.drill.run.Run;
+import org.keelrow.drill.run.Share;
+import org.keelrow.drill.run.Threads;
+import org.keelrow.drill.scenario.ScenarioFile;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
+
+/**
+ * A real network does some honest trading. Each test then falsifies one thing that the audit reads.
+ */
+class PlantedErrorsTest {
+  private static final String SCENARIO =
+      """
+      [ledger]
+      block_ms = 100
+      window_blocks = 600
+
+      [network]
+      hubs = 6
+      traders = 4
+      interest_ppm = 190000
+
+      [book]
+      contracts = 6
+      collateral = [10000000000, 20000000000]
+
+      [[phase]]
+      name = "unused"
+      """;
+
+  private static LocalNetwork network;
+  private static Threads threads;
+  private static Run run;
+  private static Evidence evidence;
+  private static Contract marked;
+  private static Contract settled;
+  private static long firstMark;
+
+  @BeforeAll
+  static void trade(@TempDir Path folder) {
+    Market market = new Market(ScenarioFile.parse(SCENARIO, "planted", 1));
+    network = new LocalNetwork(market, folder, 2);
+    threads = new Threads();
+    network.awaitReady();
+    run = new Run(market, Share.ALL, network.access(), threads, _ -> {});
+    evidence = new Audit(run).evidence();
+    run.start();
+    new Opening(run).open();
+    marked = run.live().get(0);
+    settled = run.live().get(1);
+    firstMark = marked.deal().price() + 1;
+    confirm(marked, Requests.mark(marked.id(), firstMark));
+    long height = run.chain().height();
+    Threads.await(run.patience(), () -> run.chain().height() > height + 2);
+    confirm(settled, Requests.settle(settled.id(), 12_345));
+    // This waits for the settled contract's lease to be paid out.
+    assertThat(
+            audit(new Tampering<>(Result.class, UnaryOperator.identity()))
+                .path("violations")
+                .asInt())
+        .isZero();
+  }
+
+  @AfterAll
+  static void stop() {
+    threads.close();
+    network.close();
+  }
+
+  @Test
+  void aHubIsPaidOneCentTooLittle() {
+    int hub = settled.deal().hubs().getFirst();
+    int channel =
+        run.genesis().channels().stream()
+            .map(funded -> Set.of(funded.first(), funded.second()))
+            .toList()
+            .indexOf(Set.of(hub, settled.deal().first()));
+    JsonNode audit =
+        audit(
+            party -> party == hub,
+            new Tampering<>(
+                EventPage.class,
+                page -> {
+                  EventPage.Builder changed = page.toBuilder();
+                  changed.getEventsBuilderList().stream()
+                      .filter(
+                          event ->
+                              event.getKind() == PartyEvent.Kind.UNLOCKED
+                                  && event.getChannel() == channel)
+                      .forEach(event -> event.setChange(event.getChange() - 1));
+                  return changed.build();
+                }));
+    assertThat(audit.path("honest_hub_loss").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void everyoneSignsForOneCentTooMuchInterest() {
+    JsonNode audit =
+        audit(
+            closing(
+                closed -> {
+                  List<Long> interest = new ArrayList<>(closed.interest());
+                  assertThat(interest).allMatch(cents -> cents > 0);
+                  interest.set(0, interest.getFirst() + 1);
+                  return new LeaseVersion.Closed(closed.leftShare(), closed.asOf(), interest);
+                }));
+    assertThat(audit.path("examples").toString()).contains("its hubs are given");
+  }
+
+  @Test
+  void aLeaseClosesOneCentOffTheSettlement() {
+    JsonNode audit =
+        audit(
+            closing(
+                closed ->
+                    new LeaseVersion.Closed(
+                        closed.leftShare() + 1, closed.asOf(), closed.interest())));
+    assertThat(audit.path("examples").toString())
+        .contains("gains 12346 cents, and not one of [12345]");
+  }
+
+  @Test
+  void aChannelHasOneCentTooLittle() {
+    JsonNode audit =
+        audit(
+            party -> party == marked.deal().first(),
+            new Tampering<>(
+                ChannelPage.class,
+                page ->
+                    page.toBuilder()
+                        .setChannels(
+                            0,
+                            page.getChannels(0).toBuilder()
+                                .setFree(page.getChannels(0).getFree() - 1))
+                        .build()));
+    assertThat(audit.path("honest_trader_loss").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void theLedgerLosesOneCent() {
+    changeBalance(-1);
+    JsonNode audit = audit(new Tampering<>(Result.class, UnaryOperator.identity()));
+    changeBalance(1);
+    assertThat(audit.path("money_drift").asInt()).isEqualTo(1);
+    assertThat(audit.path("honest_hub_loss").asInt()).isEqualTo(1);
+  }
+
+  /** Each audit sends the contract a further update, so the first mark is by now an old one. */
+  @Test
+  void aConfirmedUpdateIsDropped() {
+    JsonNode audit =
+        audit(
+            contract(held -> held.getStateBuilder().setVersion(held.getState().getVersion() - 1)));
+    assertThat(audit.path("confirmed_lost").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aConfirmedMarkIsReplacedByAnOlderOne() {
+    JsonNode audit =
+        audit(contract(held -> held.getStateBuilder().getForwardBuilder().setMark(firstMark)));
+    assertThat(audit.path("confirmed_lost").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aContractEndsThoughNobodyClosedIt() {
+    JsonNode audit =
+        audit(contract(held -> held.setPhase(org.keelrow.api.v1.Contract.Phase.ENDED)));
+    assertThat(audit.path("contracts_killed").asInt()).isEqualTo(1);
+  }
+
+  private static Tampering<ContractPage> contract(
+      Consumer<org.keelrow.api.v1.Contract.Builder> change) {
+    return new Tampering<>(
+        ContractPage.class,
+        page -> {
+          ContractPage.Builder changed = page.toBuilder();
+          changed.getContractsBuilderList().stream()
+              .filter(held -> held.getId().equals(marked.id().toString()))
+              .forEach(change);
+          return changed.build();
+        });
+  }
+
+  private static Tampering<LeasePage> closing(UnaryOperator<LeaseVersion.Closed> change) {
+    return new Tampering<>(
+        LeasePage.class,
+        page -> {
+          LeasePage.Builder changed = page.toBuilder();
+          for (Lease.Builder lease : changed.getLeasesBuilderList()) {
+            SignedLease closed =
+                Exports.decode(lease.getDocuments().getClosed(), SignedLease::read);
+            if (closed != null) {
+              lease
+                  .getDocumentsBuilder()
+                  .setClosed(
+                      ByteString.copyFrom(
+                          new SignedLease(
+                                  change.apply((LeaseVersion.Closed) closed.version()),
+                                  closed.signatures())
+                              .encode()));
+            }
+          }
+          return changed.build();
+        });
+  }
+
+  private static void changeBalance(long cents) {
+    LedgerRecord ledger = evidence.ledger();
+    synchronized (ledger) {
+      Status changed = new Status.Balance(0, ledger.balance(0).free() + cents, 0, 0, 0, 0);
+      ledger.onBlock(
+          new Block(ledger.height(), true, List.of(), List.of(changed)), System.nanoTime());
+    }
+  }
+
+  private static JsonNode audit(Tampering<?> tampering) {
+    return audit(_ -> true, tampering);
+  }
+
+  private static JsonNode audit(IntPredicate lying, Tampering<?> tampering) {
+    Exports exports =
+        new Exports(
+            party ->
+                lying.test(party)
+                    ? run.client(party).calls().withInterceptors(tampering)
+                    : run.client(party).calls(),
+            run.patience());
+    Findings findings = new Findings(_ -> {});
+    new Inspection(run, evidence, exports, findings, false).perform();
+    ObjectNode audit = JsonNodeFactory.instance.objectNode();
+    findings.report(audit, run.market().roster(), evidence.misconduct());
+    return audit;
+  }
+
+  private static void confirm(Contract contract, Request.Builder command) {
+    Result result = run.execute(contract.deal().first(), command, contract.deal()).join();
+    assertThat(result.getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
+}
