@@ -13,7 +13,7 @@ import org.keelrow.protocol.doc.Side;
 class ArithmeticTest {
   @Test
   void interestIsRoundedDown() {
-    long micro = Arithmetic.microCents(12_000_000, 80_000, Duration.ofHours(48).toMillis());
+    long micro = Arithmetic.microCents(12_000_000, 80_000, Duration.ofDays(2).toMillis());
     assertThat(micro / Arithmetic.MILLION).isEqualTo(5260);
   }
 

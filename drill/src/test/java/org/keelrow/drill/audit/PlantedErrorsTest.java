@@ -56,7 +56,7 @@ class PlantedErrorsTest {
 
       [book]
       contracts = 6
-      collateral = [10000000000, 20000000000]
+      collateral = [5000000000, 10000000000]
 
       [[phase]]
       name = "unused"
