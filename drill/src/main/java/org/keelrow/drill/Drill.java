@@ -57,9 +57,12 @@ public final class Drill {
     try (LocalNetwork network = new LocalNetwork(market, folder, cores);
         Threads threads = new Threads()) {
       log.accept("starting " + network.children().size() + " processes in " + folder);
-      network.awaitReady();
-      threads.start("crashes", network::watchForCrashes);
-      return threads.supervise(() -> new Drill(market, network, threads, log).perform(cores));
+      return threads.supervise(
+          () -> {
+            network.awaitReady();
+            threads.start("crashes", network::watchForCrashes);
+            return new Drill(market, network, threads, log).perform(cores);
+          });
     }
   }
 

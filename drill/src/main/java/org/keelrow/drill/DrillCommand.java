@@ -5,8 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.Folders;
@@ -59,7 +60,15 @@ public final class DrillCommand implements Callable<Integer> {
     Scenario scenario = readInput();
     Path folder =
         work == null ? Files.createTempDirectory("keelrow-drill-") : Files.createDirectories(work);
-    Thread cleaner = cleanUpIfStopped(folder);
+    CompletableFuture<Boolean> ended = interruptOnShutdown();
+    try {
+      return perform(scenario, folder) ? 0 : 1;
+    } finally {
+      ended.complete(true);
+    }
+  }
+
+  private boolean perform(Scenario scenario, Path folder) throws IOException {
     boolean clean = false;
     try {
       ObjectNode report = Drill.run(scenario, folder, cores, this::log);
@@ -73,15 +82,15 @@ public final class DrillCommand implements Callable<Integer> {
           .println(clean ? "The audit is clean." : "The audit found violations.");
     } catch (DrillException | DeployException e) {
       log("The drill failed. " + e.getMessage());
-    } finally {
-      Runtime.getRuntime().removeShutdownHook(cleaner);
+    } catch (CancellationException e) {
+      log("The drill was stopped.");
     }
     if (clean && work == null) {
       Folders.delete(folder);
     } else {
       log("The processes' logs are in " + folder);
     }
-    return clean ? 0 : 1;
+    return clean;
   }
 
   private Scenario readInput() {
@@ -111,20 +120,20 @@ public final class DrillCommand implements Callable<Integer> {
     }
   }
 
-  /** The data can be tens of gigabytes, so it goes even if the drill is interrupted. */
-  private Thread cleanUpIfStopped(Path folder) {
-    Thread cleaner =
-        new Thread(
-            () -> {
-              List<ProcessHandle> children = ProcessHandle.current().children().toList();
-              children.forEach(ProcessHandle::destroyForcibly);
-              children.forEach(child -> child.onExit().join());
-              if (work == null) {
-                Folders.delete(folder);
-              }
-            });
-    Runtime.getRuntime().addShutdownHook(cleaner);
-    return cleaner;
+  /** The data can be tens of gigabytes, so a signal waits until the drill has deleted it. */
+  private static CompletableFuture<Boolean> interruptOnShutdown() {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    Thread drill = Thread.currentThread();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (!ended.isDone()) {
+                    drill.interrupt();
+                    ended.join();
+                  }
+                }));
+    return ended;
   }
 
   private void log(String line) {

@@ -37,12 +37,18 @@ public final class Threads implements AutoCloseable {
     return thread;
   }
 
-  /** Runs the main task until it returns, or until it or any other thread throws. */
+  /**
+   * Runs the main task until it returns, it or any other thread throws, or the caller is
+   * interrupted.
+   */
   public <T> T supervise(Supplier<T> main) {
     CompletableFuture<T> result = new CompletableFuture<>();
     start("main", () -> result.complete(main.get()));
     try {
-      CompletableFuture.anyOf(result, failure).join();
+      blocking(CompletableFuture.anyOf(result, failure).exceptionally(e -> e)::get);
+      if (failure.isDone()) {
+        failure.join();
+      }
       return result.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
