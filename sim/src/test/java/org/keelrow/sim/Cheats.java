@@ -32,6 +32,8 @@ final class Cheats {
   private final Loot loot;
   private final Claims claims;
   private final Forgeries forgeries;
+  private final Plots plots;
+  private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
   private final int withholdPercent;
@@ -60,6 +62,8 @@ final class Cheats {
     forgePercent = dice.oneOf(0, 10, 50);
     goneAt = (world.plan.blocks() + dice.oneOf(0, 1, 4) * world.window()) * Clock.BLOCK;
     quietAt = goneAt + (dice.percent(15) ? world.plan.params().lease() * Clock.BLOCK : 0);
+    plots = new Plots(world, loot, claims, forgeries, quietAt);
+    answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
   }
@@ -74,6 +78,7 @@ final class Cheats {
     for (int account : world.plan.cheats()) {
       Host host = world.host(account);
       host.keepers.watching = dice.percent(25);
+      host.answers = dice.percent(35);
       if (dice.percent(40)) {
         host.blinkers = Cheats::withoutDisputes;
       }
@@ -102,6 +107,7 @@ final class Cheats {
       soon(claims::collect);
     }
     for (Status status : block.statuses()) {
+      plots.onStatus(status);
       Subject.Dispute dispute = Subject.dispute(status);
       if (dispute != null
           && dispute.window() != null
@@ -129,7 +135,7 @@ final class Cheats {
     world.clock.after(
         (window.end() - window.opened()) * Clock.BLOCK - dice.oneOf(2, 20, 100),
         () -> {
-          if (dice.percent(60)) {
+          if (dice.percent(answerPercent)) {
             claims.answer(status);
           }
           if (dice.percent(70)) {
@@ -148,6 +154,7 @@ final class Cheats {
     if (!isActive()) {
       return true;
     }
+    plots.onMessage(letter.message());
     if (letter.message() instanceof LeaseMessage.Offer offer && dice.percent(forgePercent / 5)) {
       forgeries.push(offer.terms(), offer.draft());
     }
@@ -170,6 +177,9 @@ final class Cheats {
       return true;
     }
     forgeries.answer(letter, !refuses);
+    if (refuses) {
+      plots.onRefused(letter.message());
+    }
     return false;
   }
 

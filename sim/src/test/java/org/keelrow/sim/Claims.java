@@ -14,6 +14,7 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Release;
@@ -65,8 +66,20 @@ final class Claims {
         new Item.ClaimContract(terms, anyOrNone(loot.ofContract(terms))));
   }
 
+  void claimContract(ContractTerms terms, ContractVersion version) {
+    loot.cosign(version, terms.first(), terms.second())
+        .ifPresent(
+            signed ->
+                submit(
+                    List.of(terms.first(), terms.second()), new Item.ClaimContract(terms, signed)));
+  }
+
   /** From any hop of a cheat; bare, with any version, and if the channel is closed with a proof. */
   void handOff(LeaseTerms terms) {
+    handOff(terms, anyOrNone(loot.ofLease(terms)));
+  }
+
+  void handOff(LeaseTerms terms, @Nullable SignedLease version) {
     List<Integer> hops =
         IntStream.rangeClosed(0, terms.hubs())
             .filter(hop -> !cheatsAmong(terms.parties().subList(hop, hop + 2)).isEmpty())
@@ -84,7 +97,7 @@ final class Claims {
               int named = dice.percent(5) ? dice.below(terms.hubs() + 1) : hop;
               submit(
                   terms.parties().subList(hop, hop + 2),
-                  new Item.HandOff(terms, named, anyOrNone(loot.ofLease(terms)), proxy));
+                  new Item.HandOff(terms, named, version, proxy));
             });
   }
 

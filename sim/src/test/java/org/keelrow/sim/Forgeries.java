@@ -276,7 +276,7 @@ final class Forgeries {
   }
 
   /** Moves the contract to this lease, whatever its state, or settles it at any gain. */
-  private void proposeContract(LeaseTerms lease) {
+  void proposeContract(LeaseTerms lease) {
     ContractTerms terms = loot.seen.contracts.get(lease.contract());
     if (terms == null) {
       return;
@@ -301,7 +301,12 @@ final class Forgeries {
             Blob.EMPTY,
             gain,
             Hash.ZERO);
-    Ask ask = new Ask(step, Route.ANY, world.height() + 2L * world.window(), Ask.Stage.SENT);
+    Ask ask =
+        new Ask(
+            step,
+            Route.ANY,
+            world.height() + (long) dice.oneOf(1, 2) * world.window(),
+            Ask.Stage.SENT);
     send(from, to, new ContractMessage.Request(terms, "", ask));
     long number = nextNumber(loot.seen.versionsOfContract(lease.contract()), side);
     ContractVersion version =

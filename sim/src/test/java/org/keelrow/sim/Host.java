@@ -43,6 +43,9 @@ final class Host {
   /** What a cheat lets its own party see of a block. */
   UnaryOperator<Block> blinkers = UnaryOperator.identity();
 
+  /** Whether the party's own answers reach the ledger. A cheat keeps them for the last block. */
+  boolean answers = true;
+
   BiConsumer<Long, Reply> onReply = (_, _) -> {};
 
   private final World world;

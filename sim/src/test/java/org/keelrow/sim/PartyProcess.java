@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Status;
@@ -182,7 +183,9 @@ final class PartyProcess {
       effect(() -> world.wires.send(new Wires.Letter(host.account, send.to(), send.message())));
     }
     for (Submission submission : effects.submissions()) {
-      effect(() -> world.chain.send(host, submission, true));
+      if (host.answers || !(submission instanceof Answer)) {
+        effect(() -> world.chain.send(host, submission, true));
+      }
     }
     effects.replies().forEach(this::reply);
   }

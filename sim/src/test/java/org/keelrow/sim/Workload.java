@@ -102,7 +102,9 @@ final class Workload {
   private void open() {
     int first = dice.below(world.plan.traders());
     int second = (first + 1 + dice.below(world.plan.traders() - 1)) % world.plan.traders();
-    long maturity = dice.between(world.height() + 8, world.plan.blocks() + 3L * world.window());
+    long maturity =
+        dice.between(
+            world.height() + 8, world.plan.blocks() + (long) dice.oneOf(1, 3, 6) * world.window());
     long own = dice.percent(10) ? 0 : dice.between(1_000_00, 60_000_00);
     long other = dice.between(1_000_00, 60_000_00);
     boolean forward = dice.percent(50);
