@@ -19,13 +19,13 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
- * The losing side of keeper-log.md: the keepers as one Ratis group. Twenty nodes each send nine
+ * The losing side of keeper-log.md: the keepers as one Ratis group. Eight nodes each send 23
  * records every 3 ms, which is 60,000 a second. All runs in one JVM, with no TLS and no RocksDB.
  * Takes an empty folder; needs ratis-server, ratis-grpc and ratis-metrics-default.
  */
 public final class RatisKeepers {
-  private static final int NODES = 20;
-  private static final Message GROUP = Message.valueOf(ByteString.copyFrom(new byte[9 * 393]));
+  private static final int NODES = 8;
+  private static final Message GROUP = Message.valueOf(ByteString.copyFrom(new byte[23 * 393]));
 
   public static void main(String[] args) throws Exception {
     List<RaftPeer> peers = new ArrayList<>();
@@ -46,8 +46,8 @@ public final class RatisKeepers {
           RaftClient.newBuilder().setProperties(new RaftProperties()).setRaftGroup(group).build());
       nodes.getLast().async().send(GROUP).join();
     }
-    run("warm-up", nodes, 15);
-    run("steady", nodes, 15);
+    run("warm-up", nodes, 10);
+    run("steady", nodes, 10);
     for (RaftServer server : servers) {
       if (server.getDivision(group.getGroupId()).getInfo().isLeader()) {
         server.close();

@@ -100,8 +100,8 @@ public final class SyncedRocksKeeper {
           }
         };
     Replica replica = new Replica(1, Replica.Stored.EMPTY, storage);
-    replica.onSummary(0, new Message.Summary(0, Position.START));
-    replica.onSummary(1, new Message.Summary(0, Position.START));
+    replica.onSummary(0, new Message.Summary(0, Position.START, Position.START));
+    replica.onSummary(1, new Message.Summary(0, Position.START, Position.START));
     return replica;
   }
 }

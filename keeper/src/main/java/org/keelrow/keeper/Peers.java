@@ -91,6 +91,14 @@ final class Peers implements AutoCloseable {
     }
   }
 
+  /** The node may be dead, and its last entries then need a peer's word that they are saved. */
+  void onConnectionClosed(Fingerprint peer) {
+    Node known = nodes.get(peer);
+    if (known != null) {
+      known.writerHeardAt = -TICKS_A_SECOND;
+    }
+  }
+
   void tick() {
     new LinkedHashMap<>(nodes).forEach(this::tick);
   }
@@ -122,19 +130,21 @@ final class Peers implements AutoCloseable {
     if (!closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
       replica.source().ifPresent(peer -> catchUp(node, known, roster.peers(node).get(peer)));
     }
-    if (fed || !replica.counts() || known.age % TICKS_A_SECOND == 0) {
+    boolean settled = replica.counts() && replica.head().equals(replica.committed());
+    if (fed || !settled || known.age % TICKS_A_SECOND == 0) {
       probe(node, replica);
     }
   }
 
   private void probe(Fingerprint node, Replica replica) {
-    byte[] probe = new Packet(node, new Message.Probe(vault.incarnation())).encode();
+    byte[] probe =
+        new Packet(node, new Message.Probe(vault.incarnation(), replica.head())).encode();
     replica.onProbing();
     for (Endpoint peer : roster.peers(node)) {
       Link link = links.get(peer);
       Connection connection = link == null ? null : link.connection();
       if (connection != null) {
-        connection.send(probe);
+        loop.afterSync(() -> connection.send(probe));
       }
     }
   }

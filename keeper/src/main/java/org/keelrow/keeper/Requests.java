@@ -58,6 +58,7 @@ final class Requests implements FrameHandler {
   @Override
   public void onClose(Connection connection) {
     uploads.end(connection);
+    loop.execute(() -> peers.onConnectionClosed(connection.peer()));
   }
 
   private void handle(Connection from, Fingerprint node, Message message) {

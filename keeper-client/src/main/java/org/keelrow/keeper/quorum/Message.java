@@ -35,10 +35,15 @@ public sealed interface Message {
   }
 
   /** Keeper to keeper: asks for a {@link Summary}. The incarnation is new at each start. */
-  record Probe(long incarnation) implements Message {}
+  record Probe(long incarnation, Position head) implements Message {}
 
-  /** Keeper to keeper: how far its copy has come. */
-  record Summary(long promised, Position head) implements Message {}
+  /**
+   * Keeper to keeper: how far its copy has come.
+   *
+   * @param confirmed the head in the probe, if this keeper would confirm it to the node that wrote
+   *     it; else the start
+   */
+  record Summary(long promised, Position head, Position confirmed) implements Message {}
 
   /**
    * Node or keeper to keeper: asks for the {@link Entries} after the first of these positions that

@@ -140,16 +140,14 @@ public final class Replica {
       peerIncarnations[peer] = probe.incarnation();
       view++;
     }
-    return new Summary(promised, head());
+    return new Summary(promised, head(), confirms(probe.head()) ? probe.head() : Position.START);
   }
 
   public void onSummary(int peer, Summary summary) {
     promise(summary.promised());
     peerHeads[peer] = summary.head();
-    boolean peerIsAhead =
-        summary.head().epoch() == head().epoch() && summary.head().isAfter(head());
-    Position common = peerIsAhead ? head() : summary.head();
-    if (holds(common) && common.isAfter(committed) && common.isAfter(sharedUpTo)) {
+    Position common = summary.confirmed();
+    if (confirms(common) && common.isAfter(committed) && common.isAfter(sharedUpTo)) {
       sharedUpTo = common;
       storage.share();
     }
@@ -261,6 +259,13 @@ public final class Replica {
     tail.add(entry);
     storage.append(entry, committed.seq());
     return true;
+  }
+
+  /**
+   * Whether it holds the position, and has promised no later epoch that could have passed it by.
+   */
+  private boolean confirms(Position position) {
+    return promised == position.epoch() && !position.isAfter(head());
   }
 
   private long matched(Append append) {

@@ -139,7 +139,9 @@ public final class Writer {
       return; // It answers an earlier attempt to fence.
     }
     keeper.state = state;
-    keeper.sent = Math.max(keeper.sent, state.matched());
+    // A keeper can lose its match, by fetching from a peer before this epoch has an entry there.
+    keeper.sent =
+        state.matched() == State.NO_MATCH ? State.NO_MATCH : Math.max(keeper.sent, state.matched());
     if (!sameView) {
       newRound();
     } else if (phase == Phase.FENCING) {

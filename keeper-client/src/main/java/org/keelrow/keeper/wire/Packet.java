@@ -75,8 +75,9 @@ public record Packet(Fingerprint node, Message message) implements Writable {
         out.u8(3).count(state.round()).i64(state.view()).flag(state.counts());
         put(out.count(state.promised()), state.head()).signed(state.matched());
       }
-      case Probe probe -> out.u8(4).i64(probe.incarnation());
-      case Summary summary -> put(out.u8(5).count(summary.promised()), summary.head());
+      case Probe probe -> put(out.u8(4).i64(probe.incarnation()), probe.head());
+      case Summary summary ->
+          put(put(out.u8(5).count(summary.promised()), summary.head()), summary.confirmed());
       case Fetch fetch -> {
         out.u8(6).count(fetch.after().size());
         fetch.after().forEach(position -> put(out, position));
@@ -96,8 +97,8 @@ public record Packet(Fingerprint node, Message message) implements Writable {
               in.count(), in.count(), readPosition(in), in.count(), in.count(), readEntries(in));
       case 3 ->
           new State(in.count(), in.i64(), in.flag(), in.count(), readPosition(in), in.signed());
-      case 4 -> new Probe(in.i64());
-      case 5 -> new Summary(in.count(), readPosition(in));
+      case 4 -> new Probe(in.i64(), readPosition(in));
+      case 5 -> new Summary(in.count(), readPosition(in), readPosition(in));
       case 6 -> new Fetch(in.list(MAX_FETCH_POSITIONS, Packet::readPosition));
       case 7 -> new Entries(readPosition(in), in.count(), readEntries(in));
       case 8 -> new Copy(readPosition(in), in.id(), in.flag(), readRun(in));

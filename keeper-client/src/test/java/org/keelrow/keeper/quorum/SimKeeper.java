@@ -59,7 +59,9 @@ final class SimKeeper implements Replica.Storage {
           .source()
           .ifPresent(peer -> toPeers.get(peer).send(new Fetch(replica.fetchAfter(fetched[peer]))));
       replica.onProbing();
-      toPeers.forEach(peer -> peer.send(new Probe(incarnation)));
+      for (int peer = 0; peer < Replica.PEERS; peer++) {
+        sendAfterSync(peer, new Probe(incarnation, replica.head()));
+      }
     }
   }
 
@@ -73,9 +75,9 @@ final class SimKeeper implements Replica.Storage {
 
   void fromPeer(int peer, Message message) {
     switch (message) {
-      case Probe probe -> reply(peer, replica.onProbe(peer, probe));
+      case Probe probe -> sendAfterSync(peer, replica.onProbe(peer, probe));
       case Summary summary -> replica.onSummary(peer, summary);
-      case Fetch fetch -> reply(peer, upload(fetch));
+      case Fetch fetch -> sendAfterSync(peer, upload(fetch));
       case Copy copy -> replica.onCopy(copy.position());
       case Entries entries -> {
         if (replica.onEntries(entries)) {
@@ -102,9 +104,9 @@ final class SimKeeper implements Replica.Storage {
     return new Replica(incarnation, disks.getLast(), this);
   }
 
-  private void reply(int peer, Message message) {
-    Consumer<Message> asker = toPeers.get(peer).connection();
-    afterSync.add(() -> asker.accept(message));
+  private void sendAfterSync(int peer, Message message) {
+    Consumer<Message> connection = toPeers.get(peer).connection();
+    afterSync.add(() -> connection.accept(message));
   }
 
   private Message upload(Fetch fetch) {
