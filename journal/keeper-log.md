@@ -36,5 +36,6 @@ limit.
 - The watchtower first answered from entries that only one keeper held, since a node may die before
   it says what is saved. The protocol's simulator found the loss: such an answer can carry a signature
   that the restarted node knows nothing of. Now a second keeper must confirm the entry. Committing on
-  that word was tried, but it is safe only if both count, and then one dead keeper and one restart
-  leave a dead node undefended. So the entry is shown, and not committed.
+  that word was tried. It needs both to count, so one dead keeper and one restart left a dead node
+  undefended; and the simulation still broke it once in 14,576 seeds. So the entry is shown, and not
+  committed. The present rules pass 30,000 seeds. The seeds above are those of the code at each finding.

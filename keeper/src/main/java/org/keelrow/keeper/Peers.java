@@ -130,7 +130,7 @@ final class Peers implements AutoCloseable {
     if (!closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
       replica.source().ifPresent(peer -> catchUp(node, known, roster.peers(node).get(peer)));
     }
-    boolean settled = replica.counts() && replica.head().equals(replica.committed());
+    boolean settled = replica.counts() && replica.shared().size() == replica.stored().tail().size();
     if (fed || !settled || known.age % TICKS_A_SECOND == 0) {
       probe(node, replica);
     }

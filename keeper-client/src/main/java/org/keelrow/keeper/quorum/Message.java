@@ -40,8 +40,8 @@ public sealed interface Message {
   /**
    * Keeper to keeper: how far its copy has come.
    *
-   * @param confirmed the head in the probe, if this keeper would confirm it to the node that wrote
-   *     it; else the start
+   * @param confirmed the head in the probe, if this keeper holds it and has promised no later
+   *     epoch; else the start
    */
   record Summary(long promised, Position head, Position confirmed) implements Message {}
 
