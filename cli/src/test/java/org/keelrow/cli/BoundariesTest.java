@@ -1,0 +1,120 @@
+package org.keelrow.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+import org.keelrow.node.Node;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.ledger.Totals;
+
+/** The boundaries that Maven's modules cannot draw. It lives here, where every module is seen. */
+class BoundariesTest {
+  private static final String[] PURE = {
+    "org.keelrow.protocol..", "org.keelrow.rules..", "org.keelrow.keeper.quorum.."
+  };
+
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .withImportOption(location -> !location.contains("/org/keelrow/api/v1/"))
+          .importPackages("org.keelrow");
+
+  @Test
+  void theProtocolHasNoInputOutputThreadsOrChance() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "java.io..",
+                    "java.net..",
+                    "java.nio.file..",
+                    "java.nio.channels..",
+                    "org.slf4j..",
+                    "org.keelrow.net..")
+                .or(
+                    belongToAnyOf(
+                        Thread.class,
+                        Executor.class,
+                        Executors.class,
+                        CompletableFuture.class,
+                        Random.class,
+                        SecureRandom.class,
+                        ThreadLocalRandom.class,
+                        Clock.class)))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theProtocolReadsNoClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(LocalDate.class, "now")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void aKeeperCannotSign() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.keelrow.keeper..", "org.keelrow.protocol.watch..")
+        .should()
+        .dependOnClassesThat()
+        .haveSimpleName("Signer")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theApiSeesTheNodeOnlyAsAHost() {
+    classes()
+        .that(belongToAnyOf(Node.class).or(resideInAnyPackage("org.keelrow.node.store..")))
+        .should()
+        .onlyHaveDependentClassesThat()
+        .resideInAnyPackage("org.keelrow.node", "org.keelrow.node.store")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theAuditSharesNoCodeWithTheRulesThatItChecks() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.keelrow.drill.audit..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "org.keelrow.rules..",
+                    "org.keelrow.protocol.rules..",
+                    "org.keelrow.protocol.ledger..",
+                    "org.keelrow.protocol.party..",
+                    "org.keelrow.node..")
+                .or(belongToAnyOf(Interest.class))
+                // What the ledger reports, for the audit to check.
+                .and(not(belongToAnyOf(Totals.class))))
+        .check(PRODUCT);
+  }
+}
