@@ -83,7 +83,13 @@ public final class Node implements Host, AutoCloseable {
 
     Outbound outbound = new Outbound(dialing, directory, tally);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
-      var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
+      var outlets =
+          new Shard.Outlets(
+              saver,
+              () -> shards.stream().anyMatch(Shard::isBusy),
+              outbound,
+              this::toLedger,
+              lastEvents);
       shards.add(new Shard("shard-" + i, outlets, tally, staleAfter));
     }
     this.feed =

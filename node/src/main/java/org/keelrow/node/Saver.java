@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,14 @@ import org.keelrow.protocol.store.Write;
 
 /** Takes writes to the keepers and, once they are saved there, into the local store. */
 final class Saver implements KeeperLog.Listener, AutoCloseable {
+  private static final long GROUP_BYTES = 1 << 20;
+
+  /** The least time between two group commits. */
+  private static final Duration PACE = Duration.ofMillis(2);
+
+  /** How long one shard's writes wait for another that is still at work. */
+  private static final long GATHER_NANOS = Duration.ofMillis(2).toNanos();
+
   private final WriteBehindStore store;
   private final Tally tally;
   private final Runnable whenSaved;
@@ -26,6 +35,12 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private volatile @Nullable KeeperLog log;
   private volatile long saved;
 
+  // Guarded by this.
+  private List<Write> group = new ArrayList<>();
+  private long groupBytes;
+  private long groupSinceNanos;
+  private long committed;
+
   Saver(WriteBehindStore store, Tally tally, Runnable whenSaved, Runnable whenFenced) {
     this.store = store;
     this.tally = tally;
@@ -35,15 +50,32 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   /** Fences earlier copies of the node, and blocks until the cache has caught up. */
   void open(Transport transport, List<Endpoint> keepers, Cache cache) throws InterruptedException {
-    log = KeeperLog.open(transport, keepers, cache, this);
+    log = KeeperLog.open(transport, keepers, cache, this, PACE);
   }
 
-  /** Starts to save a batch, whole or not at all, and returns its ticket. */
-  synchronized long append(List<Write> batch) {
+  /** Adds a batch, to be saved whole or not at all by a later commit, and returns its ticket. */
+  synchronized long append(List<Write> batch, long bytes) {
     tally.recordsWritten.add(batch.size());
-    tally.bytesWritten.add(size(batch));
-    unsaved.add(batch);
-    return Objects.requireNonNull(log).append(batch);
+    tally.bytesWritten.add(bytes);
+    if (groupBytes + bytes > GROUP_BYTES) {
+      commit(false);
+    }
+    if (group.isEmpty()) {
+      groupSinceNanos = System.nanoTime();
+    }
+    group.addAll(batch);
+    groupBytes += bytes;
+    return committed + 1;
+  }
+
+  /** Sends the batches so far to the keepers, unless more are coming and these can wait. */
+  synchronized void commit(boolean moreComing) {
+    if (!group.isEmpty() && (!moreComing || System.nanoTime() - groupSinceNanos > GATHER_NANOS)) {
+      unsaved.add(group);
+      committed = Objects.requireNonNull(log).append(group);
+      group = new ArrayList<>();
+      groupBytes = 0;
+    }
   }
 
   /** The ticket up to which all batches are saved, and readable in the store. */

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
@@ -41,7 +42,11 @@ final class Shard {
 
   /** Where effects go. */
   record Outlets(
-      Saver saver, Outbound outbound, Consumer<Submission> ledger, Map<Integer, Long> lastEvents) {}
+      Saver saver,
+      BooleanSupplier anyShardBusy,
+      Outbound outbound,
+      Consumer<Submission> ledger,
+      Map<Integer, Long> lastEvents) {}
 
   private static final class Hosted {
     final int account;
@@ -69,6 +74,7 @@ final class Shard {
   private final AtomicInteger commands = new AtomicInteger();
   private final Unsaved<Held> unsaved;
   private volatile boolean idle;
+  private volatile boolean busy;
   private volatile boolean stopped;
 
   // Used by the shard's thread only.
@@ -147,9 +153,15 @@ final class Shard {
     return commands.get();
   }
 
+  /** Whether it is in a turn, which will end with a commit. */
+  boolean isBusy() {
+    return busy;
+  }
+
   /** More of the node's log is saved. */
   void onSaved() {
     if (unsaved.sendSavedMail()) {
+      busy = true; // Already, so that a shard that is quicker to wake waits for this one.
       LockSupport.unpark(thread);
     }
   }
@@ -177,6 +189,7 @@ final class Shard {
 
   private void run() {
     while (!stopped) {
+      busy = true;
       releaseSaved();
       boolean cutShort = runTasks();
       boolean full = outlets.saver.isFull();
@@ -189,6 +202,9 @@ final class Shard {
         cutShort |= flushParties();
       }
       mailNow.send();
+      busy = false;
+      // The last shard to end its turn commits for all.
+      outlets.saver.commit(outlets.anyShardBusy.getAsBoolean());
       if (!cutShort && !unsaved.hasSaved()) {
         rest(full, takesMail);
       }
