@@ -26,6 +26,11 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     return new Resources(threads, heapMb, List.of());
   }
 
+  /** For a process on several cores whose pauses its users wait for. It uses all of its heap. */
+  public static Resources pauseless(int threads, int heapMb) {
+    return new Resources(threads, heapMb, List.of("-XX:+UseZGC", "-Xms" + heapMb + "m"));
+  }
+
   List<String> jvmFlags() {
     List<String> all = new ArrayList<>();
     all.add("-Xmx" + heapMb + "m");

@@ -18,8 +18,9 @@ import org.keelrow.drill.scenario.Scenario;
  * an even number of processes, which keeps the two ends of every contract apart.
  */
 final class Hosting {
-  private static final int MOST_TRADER_PROCESSES = 8;
-  private static final int MOST_SHARED_HUB_PROCESSES = 6;
+  // Each process pays for its own group commits, connections and compiling, so few are cheaper.
+  private static final int MOST_TRADER_PROCESSES = 4;
+  private static final int MOST_SHARED_HUB_PROCESSES = 3;
 
   /** An open, close or re-route costs about as much as this many updates. */
   private static final int UPDATES_AN_OPEN = 10;
@@ -29,6 +30,8 @@ final class Hosting {
 
   /** Below this size, the optimising compiler costs more than it saves. */
   private static final double LIGHT = 0.3;
+
+  private static final String TRADERS = "traders-";
 
   private final Market market;
   private final int cores;
@@ -69,7 +72,11 @@ final class Hosting {
 
   Resources node(String name) {
     long held = contracts.getOrDefault(name, 0L);
-    return resources(Math.clamp(Math.min(cores / 8, (int) size), 1, 4), 640 + (int) (held / 1500));
+    int threads = Math.clamp(Math.min(cores / 5, (int) (size / 2)), 1, 6);
+    // Every update waits for its two traders' collectors, and for no hub's.
+    return threads > 1 && name.startsWith(TRADERS)
+        ? Resources.pauseless(threads, 896 + (int) (held / 1000))
+        : resources(threads, 640 + (int) (held / 1500));
   }
 
   private Resources resources(int threads, int heapMb) {
@@ -96,7 +103,7 @@ final class Hosting {
   private void placeTraders() {
     int pairs = Math.clamp(Math.min(cores / 8, 1 + (int) (size / 2)), 1, MOST_TRADER_PROCESSES / 2);
     for (int trader = 0; trader < market.roster().traders(); trader++) {
-      host("traders-" + trader % (2 * pairs));
+      host(TRADERS + trader % (2 * pairs));
     }
     hosts.add(hosts.getLast());
   }
