@@ -5,7 +5,7 @@ update is 300 µs of CPU in all processes, and 1.5 million contracts do not fit 
 
 **Choice.** "Saved" already means synced at two keepers, so the node's RocksDB is only a cache and is never synced.
 It stores a watermark in the same atomic batch as the records, and the keepers send what follows it. Saved writes
-wait on the heap for up to a second, so a record that is rewritten in that time costs RocksDB one put.
+wait on the heap for up to 250 ms, so a record that is rewritten in that time costs RocksDB one put.
 
 We kept RocksDB's write-ahead log. Without it a killed node falls back to its last flushed memtable, which on a
 quiet node can be older than what the keepers can replay, and that means a full copy. This was argued, not measured.
@@ -27,3 +27,6 @@ sorted batches. The lazier compactions save under 2 µs and cost disk, of which 
 
 **Wrong guess.** We expected compaction to be the main cost. It is a quarter or less; the read is over half. Keys
 are hashes, so a cached block holds nothing else that is hot, and filling the cache only costs time.
+
+With the whole book open, on an overloaded machine, the read was 29% of a trader's shard threads, twice their signing.
+It is the next thing to make cheaper.
