@@ -36,8 +36,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration REQUEST_LIMIT = Duration.ofSeconds(30);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
   private static final String CONSOLE_POLICY =
-      "default-src 'self'; img-src 'self' data:; style-src 'self' 'unsafe-inline';"
-          + " frame-ancestors 'none'";
+      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
   private final Server server;
   private final EventLoopGroup loops;

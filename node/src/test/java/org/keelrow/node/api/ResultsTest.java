@@ -156,8 +156,8 @@ class ResultsTest extends ScriptedApiTestBase {
 
   @Test
   void theConsoleIsServedFromTheClassPathAndMayLoadNothingFromOutside() throws Exception {
-    var page = http("/console/probe.txt", "", null);
-    assertThat(page.body()).isEqualTo("served\n");
+    var page = http("/console/", "", null);
+    assertThat(page.body()).contains("<title>Keelrow</title>");
     assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
         .startsWith("default-src 'self'");
   }

@@ -1,0 +1,83 @@
+// The node's public API, as JSON. The console uses nothing else.
+
+const TOKEN = 'keelrow.token';
+const WAIT_MS = 15_000;
+const TIME_LIMIT_MS = 45_000;
+const SHARED_FOR_MS = 500;
+
+export class ApiError extends Error {
+  constructor(code, detail) {
+    super(`${code}: ${detail}`);
+    this.code = code;
+  }
+}
+
+// Session storage lasts as long as the tab, and no other origin can read it.
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const useToken = (secret) => sessionStorage.setItem(TOKEN, secret);
+export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+async function send(path, options) {
+  const headers = {
+    Authorization: `Bearer ${encodeURI(sessionStorage.getItem(TOKEN))}`,
+    'Content-Type': 'application/json',
+  };
+  const response = await fetch(path, { ...options, headers }).catch(() => {
+    throw new ApiError('UNREACHABLE', 'the node does not answer');
+  });
+  if (!response.ok) {
+    const { code = response.status, detail = response.statusText } = await response
+      .json()
+      .catch(() => ({}));
+    throw new ApiError(code, detail);
+  }
+  return response;
+}
+
+export async function call(name, query = {}) {
+  const body = JSON.stringify(query, (_, value) => (typeof value === 'bigint' ? `${value}` : value));
+  const signal = AbortSignal.timeout(TIME_LIMIT_MS);
+  return (await send(`/keelrow.v1.Keelrow/${name}`, { method: 'POST', body, signal })).json();
+}
+
+const recent = new Map();
+
+/** A call whose answer several panels want at about the same time. */
+export function shared(name, query = {}) {
+  const key = name + JSON.stringify(query);
+  if (!recent.has(key)) {
+    const answer = call(name, query);
+    const forget = () => setTimeout(() => recent.delete(key), SHARED_FOR_MS);
+    answer.then(forget, forget);
+    recent.set(key, answer);
+  }
+  return recent.get(key);
+}
+
+/** Up to `most` entries of a list, whose pages may be short or empty before it ends. */
+export async function list(name, field, query, most, from = '') {
+  const entries = [];
+  let next = from;
+  do {
+    const page = await call(name, { ...query, page_size: most - entries.length, page_token: next });
+    entries.push(...page[field]);
+    next = page.next_page_token;
+  } while (next && entries.length < most);
+  return { entries, next };
+}
+
+/** A command under a new request id. Calling the function again repeats that same request. */
+export function request(party, command) {
+  const whole = { party, request_id: crypto.randomUUID(), wait_ms: WAIT_MS, ...command };
+  return () =>
+    call('Execute', whole).catch((error) =>
+      // A refusal of the call is certain. After a lost answer the command may still happen.
+      error instanceof ApiError && ['INVALID', 'UNAUTHENTICATED'].includes(error.code)
+        ? Promise.reject(error)
+        : { outcome: 'PENDING', detail: error.message },
+    );
+}
+
+export async function statement(party) {
+  return (await send(`/statement.csv?${new URLSearchParams({ party })}`)).blob();
+}

@@ -1,0 +1,166 @@
+// One contract: its terms, what can be done to it, and the path that carries it.
+
+import { shared } from './api.js';
+import { html } from './dom.js';
+import { clock, count, dollars, price, readCount, readDollars, readNames, readPrice, words } from './format.js';
+import { action, ask } from './forms.js';
+import {
+  describe, describeAsk, describeCollateral, firstsGainAt, isBuyer, nameOf, peerOf, positionOf, runsOut, sides,
+} from './forward.js';
+import { panel } from './panels.js';
+import { pathPanel } from './path.js';
+import { VIA } from './trade.js';
+import { badge, facts, gain, link, table, tiles, warning } from './widgets.js';
+
+export function contractView(party, { id }) {
+  const load = () => shared('GetContract', { party, id });
+  const drawing = (draw) => async () => draw(party, await load());
+  return [
+    panel({ width: 'bare', content: drawing(headline) }),
+    pathPanel(party, async () => {
+      const { state, leases } = await load();
+      return leases.includes(state.lease) ? state.lease : leases[0];
+    }),
+    panel({ title: 'Terms', width: 'half', content: drawing(terms) }),
+    panel({
+      title: 'Asks',
+      width: 'half',
+      content: drawing((_, contract) => asksTable(party, contract.asks.map((each) => ({ ...each, contract })))),
+    }),
+  ];
+}
+
+function headline(party, contract) {
+  const forward = contract.terms.forward;
+  return [
+    html('div', { class: 'heading' },
+      html('h1', {}, `${nameOf(contract)}: ${describe(contract)}, with ${peerOf(contract)} `, badge(contract.phase)),
+      actions(party, contract)),
+    contract.reason && warning(contract.reason),
+    contract.dispute &&
+      warning(`${contract.dispute.sender.name} has claimed it. The window ends ${clock.when(contract.dispute.end)}.`),
+    forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),
+  ];
+}
+
+function figures(contract, { unit }) {
+  const now = positionOf(contract);
+  const caps = sides(contract, contract.buyer_runs_out_at, contract.seller_runs_out_at);
+  return tiles(
+    ['Mark', price(now.mark, unit), `a ${words(unit)}, in version ${count(contract.state.version)}`],
+    ['Value to you', gain(contract.value), contract.state.settled ? 'as settled' : 'if settled at the mark'],
+    ['Your collateral', dollars(now.own), `runs out ${runsOut(caps.own, unit)}`],
+    ['Their collateral', dollars(now.theirs), `runs out ${runsOut(caps.theirs, unit)}`],
+    ['Matures', clock.relative(contract.maturity), `block ${count(contract.maturity)}`]);
+}
+
+function terms(_, contract) {
+  const forward = contract.terms.forward;
+  return facts(
+    ['Opened by', `${contract.first.name}, who pays the interest`],
+    forward && ['Lots at the open', count(forward.lots)],
+    forward && ['Settles on', `the average of ${forward.index}, as published by ${forward.publisher}`],
+    forward && ['Pricing dates', `${forward.dates.length}, from ${forward.dates[0]} to ${forward.dates.at(-1)}`],
+    ['Matures', clock.when(contract.maturity)],
+    contract.payout !== '0' && ['Paid to you', dollars(contract.payout)],
+    ['Id', html('code', {}, contract.id)]);
+}
+
+/** Each row is an ask, with its contract. */
+export function asksTable(party, asks) {
+  const decide = (row, verb, approve) =>
+    action('TRADING', verb, () => ask(party, {
+      title: `${verb} ${nameOf(row.contract)}`,
+      verb,
+      about: [`${peerOf(row.contract)} asks: ${describeAsk(row.contract, row)}.`, terms(party, row.contract)],
+      command: () => ({ decide: { contract: row.contract.id, ask: row.id, approve } }),
+    }), approve && 'primary');
+  return table(asks, {
+    Contract: ({ contract }) => link(nameOf(contract), 'contract', party, { id: contract.id }),
+    From: (row) => (row.by === row.contract.end ? 'you' : peerOf(row.contract)),
+    Ask: (row) => html('span', { class: 'wrap' }, describeAsk(row.contract, row)),
+    Expires: (row) => clock.relative(row.expiry),
+    '>': (row) => (row.needs_decision ? [decide(row, 'Reject', false), decide(row, 'Approve', true)] : badge(row.stage)),
+  }, 'Nothing waits.');
+}
+
+function actions(party, contract) {
+  const live = contract.phase === 'LIVE';
+  const offered = [
+    ...(live && contract.terms.forward ? updates(contract) : []),
+    ...(live || contract.phase === 'FROZEN' ? [settle(contract)] : []),
+    ...(live ? exits(contract) : []),
+  ];
+  return offered.map((form) =>
+    action('TRADING', form.verb, () => ask(party, { title: `${form.verb} ${nameOf(contract)}`, ...form })));
+}
+
+function priceField(contract) {
+  const { unit } = contract.terms.forward;
+  return { name: 'price', label: `Price a ${words(unit)}`, value: price(positionOf(contract).mark, unit) };
+}
+
+const priceIn = (read, contract) => read('price', readPrice(contract.terms.forward.unit));
+
+function updates(contract) {
+  const now = positionOf(contract);
+  const update = (operation) => ({ update: { contract: contract.id, operation } });
+  return [
+    {
+      verb: 'Mark',
+      about: "It moves no cash. A mark within the other end's band needs no approval.",
+      fields: [priceField(contract)],
+      command: (read) => update({ mark: priceIn(read, contract) }),
+    },
+    {
+      verb: 'Unwind',
+      about: `Settles some of the ${count(now.lots)} lots, and frees their collateral.`,
+      fields: [{ name: 'lots', label: 'Lots' }, priceField(contract)],
+      command: (read) => update({ unwind: { lots: read('lots', readCount), price: priceIn(read, contract) } }),
+    },
+    {
+      verb: 'Top up',
+      about: `The collateral is now ${describeCollateral(now)}.`,
+      fields: [
+        { name: 'own', label: 'Yours afterwards', value: dollars(now.own) },
+        { name: 'theirs', label: 'Theirs afterwards', value: dollars(now.theirs) },
+      ],
+      command(read) {
+        const both = [read('own', readDollars), read('theirs', readDollars)];
+        const [buyer, seller] = isBuyer(contract) ? both : both.reverse();
+        return update({ collateral: { buyer, seller } });
+      },
+    },
+  ];
+}
+
+function settle(contract) {
+  const forward = contract.terms.forward;
+  return {
+    verb: 'Settle',
+    about: 'Ends the contract by agreement, and frees all its collateral.',
+    fields: forward && [priceField(contract)],
+    command: (read) => ({
+      settle: { contract: contract.id, gain: forward && firstsGainAt(contract, priceIn(read, contract)) },
+    }),
+  };
+}
+
+const exits = ({ id }) => [
+  {
+    verb: 'Re-route',
+    about: 'Moves the collateral to other hubs. The contract goes on.',
+    fields: [VIA],
+    command: (read) => ({ reroute: { contract: id, route: { via: read('via', readNames) } } }),
+  },
+  {
+    verb: 'Hand off',
+    about: 'Moves the collateral to the ledger, for a fee. The contract goes on, and the interest stops.',
+    command: () => ({ hand_off: { id } }),
+  },
+  {
+    verb: 'Settle alone',
+    about: 'For when the other end is silent. It freezes the contract for good, and pays at maturity by the index.',
+    command: () => ({ freeze: { contract: id } }),
+  },
+];

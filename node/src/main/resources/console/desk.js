@@ -1,0 +1,128 @@
+// A desk's day: approvals, positions and contracts.
+
+import { call, shared } from './api.js';
+import { asksTable } from './contract.js';
+import { html } from './dom.js';
+import { clock, count, dollars, percent, plural, price, readNames, readPercent, words } from './format.js';
+import { action, ask, complain } from './forms.js';
+import { capUsed, describe, nameOf, peerOf, positionOf } from './forward.js';
+import { eventsPanel } from './money.js';
+import { panel } from './panels.js';
+import { newTrade } from './trade.js';
+import { address, badge, gain, link, meter, paged, table, tiles } from './widgets.js';
+
+const OPEN_PHASES = ['INVITED', 'OPENING', 'LIVE', 'SETTLED', 'DISPUTED', 'FROZEN'];
+const NEAR_CAP = 0.8;
+
+const capMeter = (share) =>
+  meter(share, `${Math.floor(share * 100)}%`, share >= 1 ? 'bad' : share >= NEAR_CAP ? 'warn' : '');
+
+export const deskView = (party, place) => [
+  panel({ width: 'bare', content: () => totals(party) }),
+  approvals(party),
+  panel({
+    title: 'Positions',
+    tools: [
+      action('ADMIN', 'Policy', () => policy(party).catch(complain)),
+      action('READ_ONLY', 'New trade', () => newTrade(party).catch(complain), 'primary'),
+    ],
+    content: () => positions(party),
+  }),
+  contracts(party, place),
+  eventsPanel(party),
+];
+
+async function totals(party) {
+  const [summary, { positions: all }] = await Promise.all([
+    shared('GetSummary', { party }),
+    shared('GetPositions', { party }),
+  ]);
+  const sum = (field) => all.reduce((total, each) => total + BigInt(each[field]), 0n);
+  return tiles(
+    ['Free to trade', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
+    ['Collateral', dollars(sum('own_collateral')), `behind ${plural(sum('contracts'), 'forward')}`],
+    ['Unrealised', gain(sum('unrealised')), 'at the signed marks'],
+    ['Realised', gain(sum('realised')), 'on lots unwound from open forwards'],
+    ['Near a cap', count(sum('near_cap')), `${count(sum('at_cap'))} at it`]);
+}
+
+function approvals(party) {
+  const draw = (waiting) =>
+    asksTable(party, waiting.flatMap((contract) =>
+      contract.asks.filter((each) => each.needs_decision).map((each) => ({ ...each, contract }))));
+  return panel({
+    title: 'Waiting for your approval',
+    content: paged('ListContracts', 'contracts', { party, needs_decision: true }, draw),
+  });
+}
+
+async function positions(party) {
+  return table((await shared('GetPositions', { party })).positions, {
+    Index: ({ index, month }) => link(index, 'desk', party, { index, month }),
+    Month: (row) => row.month,
+    Unit: (row) => words(row.unit),
+    '>Bought': (row) => count(row.lots_bought),
+    '>Sold': (row) => count(row.lots_sold),
+    '>Average price': (row) => price(row.average_price, row.unit),
+    '>Average mark': (row) => price(row.average_mark, row.unit),
+    '>Latest fixing': (row) => (row.latest_fixing ? price(row.latest_fixing, row.unit) : 'none'),
+    '>Unrealised': (row) => gain(row.unrealised),
+    '>Collateral': (row) => dollars(row.own_collateral),
+    'Nearest its cap': (row) =>
+      link(capMeter(row.nearest_cap_ppm / 1e6), 'contract', party, { id: row.nearest_cap }),
+  }, 'No open forwards.');
+}
+
+function contracts(party, { index = '', month = '', reference = '', ended }) {
+  const search = html('input', { type: 'search', value: reference, placeholder: 'Reference', 'aria-label': 'Reference' });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = address('desk', party, { reference: search.value.trim() });
+  };
+  const filtered = index || reference || ended;
+  const ifForward = (cell) => (row) => row.terms.forward && cell(row);
+  const query = { party, index, month, reference, phases: reference || ended ? [] : OPEN_PHASES };
+  return panel({
+    title: index ? `Contracts on ${index} ${month}` : 'Contracts',
+    tools: [
+      filtered ? link('Show all that are open', 'desk', party) : link('Include ended', 'desk', party, { ended: 1 }),
+      html('form', { onsubmit }, search),
+    ],
+    content: paged('ListContracts', 'contracts', query, (rows) =>
+      table(rows, {
+        Reference: (row) => link(nameOf(row), 'contract', party, { id: row.id }),
+        With: peerOf,
+        Trade: describe,
+        '>Mark': ifForward((row) => price(positionOf(row).mark, row.terms.forward.unit)),
+        '>Value': (row) => gain(row.value),
+        'Cap used': ifForward((row) => capMeter(capUsed(row))),
+        Matures: (row) => clock.relative(row.maturity),
+        Phase: (row) => badge(row.phase),
+      }, 'No contracts.')),
+  });
+}
+
+async function policy(party) {
+  const now = (await call('GetSummary', { party })).policy;
+  ask(party, {
+    title: 'Trading policy',
+    verb: 'Save',
+    about: now.trust_anyone
+      ? 'This party now approves every request from anyone.'
+      : "A trusted party's opens, unwinds, marks and settlements are approved at any price, unseen.",
+    fields: [
+      { name: 'trusted', label: 'Trusted parties', value: now.trusted.parties.join(', '), optional: true },
+      { name: 'band', label: 'Accept marks this near the index', value: percent(now.mark_band_ppm) },
+      { name: 'rate', label: 'Highest rate to pay a hub', value: percent(now.max_rate_ppm) },
+      { name: 'reroute', label: 'Find other hubs when a renewal fails', type: 'checkbox', value: now.reroute },
+    ],
+    command: (read) => ({
+      set_policy: {
+        trusted: { parties: read('trusted', readNames) },
+        mark_band_ppm: read('band', readPercent),
+        max_rate_ppm: read('rate', readPercent),
+        reroute: read('reroute'),
+      },
+    }),
+  });
+}

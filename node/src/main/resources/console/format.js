@@ -1,0 +1,85 @@
+// Money, rates and times in words, and back. Money is BigInt cents: it never passes through a float.
+
+const UNITS_PER_LOT = { DAY: 1n, TONNE: 1000n, CONTAINER: 1n };
+const NO_LIMIT = 1n << 53n;
+
+export const count = (number) => BigInt(number).toLocaleString('en-US');
+export const plural = (number, noun) => `${count(number)} ${noun}${BigInt(number) === 1n ? '' : 's'}`;
+export const words = (name) => name.toLowerCase().replaceAll('_', ' ');
+export const shortId = (id) => id.slice(0, 8);
+
+/** `value / scale`, where the scale is a power of ten, with at least two decimals. */
+function decimal(value, scale) {
+  const fraction = `${scale + (value % scale)}`.slice(1).replace(/0+$/, '').padEnd(2, '0');
+  return `${count(value / scale)}.${fraction}`;
+}
+
+function money(value, scale) {
+  return value < 0n ? `-$${decimal(-value, scale)}` : `$${decimal(value, scale)}`;
+}
+
+export const dollars = (cents) => money(BigInt(cents), 100n);
+export const change = (cents) => (BigInt(cents) > 0n ? '+' : '') + dollars(cents);
+export const percent = (ppm) => `${decimal(BigInt(ppm), 10_000n)}%`;
+
+/** A lot's price as a desk quotes it: for one day, tonne or container. */
+export const price = (cents, unit) => money(BigInt(cents), 100n * UNITS_PER_LOT[unit]);
+
+/** Empty for a limit that is not set. */
+export const limit = (cents) => (BigInt(cents) >= NO_LIMIT ? '' : dollars(cents));
+
+function scaled(text, scale) {
+  const match = /^\$?(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?%?$/.exec(text);
+  if (!match) throw new Error('is not a number such as 1,250.50');
+  const fraction = match[2] ?? '';
+  const value = BigInt(match[1].replaceAll(',', '') + fraction) * scale;
+  const divisor = 10n ** BigInt(fraction.length);
+  if (value % divisor !== 0n) throw new Error('has too many decimals');
+  return value / divisor;
+}
+
+export const readCount = (text) => scaled(text, 1n);
+export const readDollars = (text) => scaled(text, 100n);
+export const readPercent = (text) => scaled(text, 10_000n);
+export const readPrice = (unit) => (text) => scaled(text, 100n * UNITS_PER_LOT[unit]);
+export const readLimit = (text) => (text ? readDollars(text) : NO_LIMIT);
+export const readNames = (text) => text.split(/[\s,]+/).filter(Boolean);
+
+const MS = { s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
+
+export function readSpan(text) {
+  const match = /^(\d{1,6}) ?([smhd])$/.exec(text);
+  if (!match) throw new Error('is not a time such as 90s, 15m, 48h or 30d');
+  return match[1] * MS[match[2]];
+}
+
+function span(ms) {
+  if (ms >= 3 * MS.d) return `${count(Math.floor(ms / MS.d))} days`;
+  if (ms >= 2 * MS.h) return `${Math.floor(ms / MS.h)} h`;
+  if (ms >= 2 * MS.m) return `${Math.floor(ms / MS.m)} min`;
+  return `${Math.ceil(ms / MS.s)} s`;
+}
+
+/** The ledger has no wall clock, so times are estimates from its height and block interval. */
+export const clock = {
+  height: 0,
+  blockMs: 1,
+  length(blocks) {
+    return span(blocks * this.blockMs);
+  },
+  relative(block) {
+    const ahead = Number(block) - this.height;
+    if (ahead === 0) return 'now';
+    return ahead > 0 ? `in ${this.length(ahead)}` : `${this.length(-ahead)} ago`;
+  },
+  /** For what has happened, which may be in a block newer than the height known here. */
+  ago(block) {
+    return this.relative(Math.min(block, this.height));
+  },
+  when(block) {
+    return `${this.relative(block)} (block ${count(block)})`;
+  },
+  heightIn(ms) {
+    return this.height + Math.ceil(ms / this.blockMs);
+  },
+};

@@ -1,0 +1,72 @@
+// What a contract's fields mean for the party that looks at it.
+
+import { change, count, dollars, plural, price, shortId, words } from './format.js';
+
+export const nameOf = (contract) => contract.reference || shortId(contract.id);
+export const peerOf = (contract) => (contract.end === 'FIRST' ? contract.second : contract.first).name;
+export const isBuyer = (contract) => contract.terms.forward.buyer === contract.end;
+
+/** What is left of a forward. Before version 1, that is what it would open with. */
+export function positionOf(contract) {
+  const terms = contract.terms.forward;
+  const now = contract.state.forward ?? { ...terms, mark: terms.price, realised: 0 };
+  return { ...now, ...sides(contract, now.buyer_collateral, now.seller_collateral) };
+}
+
+export const sides = (contract, buyer, seller) =>
+  isBuyer(contract) ? { own: buyer, theirs: seller } : { own: seller, theirs: buyer };
+
+function buyersOpenGain(contract, at) {
+  const now = positionOf(contract);
+  const moved = (BigInt(at) - BigInt(contract.terms.forward.price)) * BigInt(now.lots);
+  const [least, most] = [-BigInt(now.buyer_collateral), BigInt(now.seller_collateral)];
+  return moved < least ? least : moved > most ? most : moved;
+}
+
+/** What the first end gains by settling at a price. */
+export function firstsGainAt(contract, at) {
+  const buyers = BigInt(positionOf(contract).realised) + buyersOpenGain(contract, at);
+  return contract.terms.forward.buyer === 'FIRST' ? buyers : -buyers;
+}
+
+/** How much of the losing side's collateral the mark has used, from 0 to 1. */
+export function capUsed(contract) {
+  const now = positionOf(contract);
+  const open = Number(buyersOpenGain(contract, now.mark));
+  return open === 0 ? 0 : open < 0 ? -open / now.buyer_collateral : open / now.seller_collateral;
+}
+
+export function describe(contract) {
+  const terms = contract.terms.forward;
+  if (!terms) return contract.terms.balance ? 'running balance' : contract.terms.raw.rules;
+  const side = isBuyer(contract) ? 'buy' : 'sell';
+  return `${side} ${count(positionOf(contract).lots)} ${terms.index} ${terms.month} at ${price(terms.price, terms.unit)}`;
+}
+
+export function describeCollateral({ own, theirs }) {
+  return `${dollars(own)} yours, ${dollars(theirs)} theirs`;
+}
+
+/** All that a person must know in order to approve an ask. */
+export function describeAsk(contract, ask) {
+  const terms = contract.terms.forward;
+  const operation = ask.operation ?? {};
+  if (ask.kind === 'SETTLE') {
+    return `Settle, with ${change(BigInt(ask.gain) * (contract.end === 'FIRST' ? 1n : -1n))} for you`;
+  }
+  if (operation.mark) return `Mark at ${price(operation.mark, terms.unit)}`;
+  if (operation.pay) return `Pay ${dollars(operation.pay)}`;
+  if (operation.unwind) {
+    return `Unwind ${plural(operation.unwind.lots, 'lot')} at ${price(operation.unwind.price, terms.unit)}`;
+  }
+  if (operation.collateral) {
+    const { buyer, seller } = operation.collateral;
+    return `Set the collateral to ${describeCollateral(sides(contract, buyer, seller))}`;
+  }
+  if (operation.raw) return `Apply the operation ${operation.raw}`;
+  if (contract.state.version !== '0') return 'Move to other hubs';
+  if (!terms) return `Open a ${describe(contract)}`;
+  return `Open: you ${describe(contract)} a ${words(terms.unit)}; collateral ${describeCollateral(positionOf(contract))}`;
+}
+
+export const runsOut = (at, unit) => (BigInt(at) < 0n ? 'never' : `at ${price(at, unit)}`);

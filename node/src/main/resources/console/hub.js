@@ -1,0 +1,203 @@
+// A hub's day: capital, deadlines, interest, its offer and limits, and its leases.
+
+import { call, shared } from './api.js';
+import { bars } from './charts.js';
+import { html } from './dom.js';
+import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readPercent, shortId } from './format.js';
+import { action, ask } from './forms.js';
+import { channelsPanel } from './money.js';
+import { panel } from './panels.js';
+import { pathPanel } from './path.js';
+import { badge, facts, gain, link, meter, note, paged, table, tiles, warning } from './widgets.js';
+
+const MOST_BARS = 60;
+const LEAST_BARS = 8;
+const LINES_SHOWN = 8;
+const HOLDING = ['INSTALLING', 'ACTIVE', 'LEAVING', 'RECOVERING'];
+
+export const hubView = (party) => [
+  panel({ width: 'bare', content: () => capital(party) }),
+  panel({ title: 'Deadline calendar', width: 'half', content: () => calendar(party) }),
+  panel({ title: 'Offer and limits', width: 'half', content: () => limits(party) }),
+  panel({ title: 'Interest', width: 'half', content: () => interest(party) }),
+  channelsPanel(party, 'half'),
+  leases(party),
+];
+
+async function capital(party) {
+  const summary = await shared('GetSummary', { party });
+  return [
+    summary.at_risk > 0 && warning(`${plural(summary.at_risk, 'lease')} failed to renew and will be handed off.`),
+    BigInt(summary.ledger.free) < BigInt(summary.fee_reserve) &&
+      warning(`The ledger account cannot pay for every hand-off: that takes ${dollars(summary.fee_reserve)}.`),
+    tiles(
+      ['Free', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
+      ['Lent', dollars(summary.lent), `in ${plural(summary.leases, 'lease')}`],
+      ['Being installed', dollars(summary.installing), `in ${plural(summary.installing_leases, 'lease')}`],
+      ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
+      ['On the ledger', dollars(summary.ledger.free), `${dollars(summary.fee_reserve)} covers every hand-off`]),
+  ];
+}
+
+async function calendar(party) {
+  const { spans, height, span_blocks, hand_offs_per_block, clearable } = await call('GetCalendar', { party });
+  if (spans.length === 0) return note('No lease has a deadline.');
+  const first = Math.min(Number(spans[0].from), height - (height % span_blocks));
+  const windows = (spans.at(-1).from - first) / span_blocks + 1;
+  const barBlocks = span_blocks * Math.ceil(windows / MOST_BARS);
+  const length = Math.max(LEAST_BARS, Math.ceil((windows * span_blocks) / barBlocks));
+  const all = Array.from({ length }, (_, place) => {
+    const from = first + place * barBlocks;
+    const within = spans.filter((span) => span.from >= from && span.from < from + barBlocks);
+    const due = within.reduce((total, span) => total + span.due, 0);
+    return {
+      label: from <= clock.height ? 'now' : clock.relative(from),
+      title: `${count(due)} due from block ${count(from)}`,
+      parts: [due],
+      late: within.some((span) => BigInt(span.due_by_end) > BigInt(span.clearable_by_end)),
+    };
+  });
+  const load = (span) => span.due_by_end / Math.max(1, span.clearable_by_end);
+  const tightest = spans.reduce((worst, span) => (load(span) > load(worst) ? span : worst));
+  return [
+    bars({
+      name: 'Leases by deadline',
+      width: 620,
+      all,
+      limit: barBlocks * hand_offs_per_block,
+      limitName: `What the ledger clears in ${clock.length(barBlocks)}`,
+    }),
+    (clearable ? note : warning)(
+      clearable ? 'Every lease could be handed off in time. ' : 'Not every lease could be handed off in time. ',
+      `At the tightest, ${count(tightest.due_by_end)} fall due in the time that the ledger could take ${count(tightest.clearable_by_end)}.`),
+  ];
+}
+
+async function interest(party) {
+  const report = await call('GetInterest', { party });
+  const net = (line) => BigInt(line.earned) - BigInt(line.paid);
+  const best = report.by_neighbour.toSorted((a, b) => Number(net(b) - net(a)));
+  const columns = {
+    '>Earned': (line) => dollars(line.earned),
+    '>Paid': (line) => dollars(line.paid),
+    '>Net': (line) => gain(net(line)),
+  };
+  return [
+    !report.complete && note('Still counting.'),
+    table(best.slice(0, LINES_SHOWN), { Neighbour: (line) => line.neighbour.name, ...columns }, 'None yet.'),
+    table(report.by_day.slice(-LINES_SHOWN).reverse(),
+      { 'Day, from (UTC)': (line) => line.began.slice(0, 16).replace('T', ' '), ...columns }),
+    Math.max(best.length, report.by_day.length) > LINES_SHOWN &&
+      note('These are the top neighbours and the latest days. For all: keelrow hub interest.'),
+  ];
+}
+
+async function limits(party) {
+  const { offer, policy, lent } = await shared('GetSummary', { party });
+  const caps = Object.entries(policy.caps.by_neighbour);
+  const form = (label, build, kind) => action('ADMIN', label, () => ask(party, build), kind);
+  return [
+    policy.draining && warning('Draining: it takes no new lease, and asks every contract to find another path.'),
+    facts(
+      ['Rate', offer ? `${percent(offer.rate_ppm)} a year` : 'not listed as a hub'],
+      offer && ['Sizes', `${dollars(offer.least)} to ${dollars(offer.most)}`],
+      ['Budget', limit(policy.budget) ? meter(lent / policy.budget, dollars(policy.budget)) : 'no limit'],
+      ['Cap for a neighbour', limit(policy.neighbour_cap) || 'no limit'],
+      ...caps.map(([name, cap]) => [`Cap for ${name}`, dollars(cap)]),
+      ['Renews leases', policy.renew ? 'yes' : 'no'],
+      ['Rebalances', policy.rebalance_high === '0' ? 'no'
+        : `to between ${dollars(policy.rebalance_low)} and ${dollars(policy.rebalance_high)} free in each channel`]),
+    html('div', { class: 'buttons' },
+      form('Rate and sizes', offerForm(offer)),
+      form('Limits', limitsForm(policy, caps)),
+      policy.draining
+        ? form('Stop draining', { title: 'Stop draining', verb: 'Lend again', command: () => ({ set_policy: { draining: false } }) })
+        : form('Drain', {
+          title: 'Drain',
+          verb: 'Drain',
+          about: 'The hub takes no new lease, and asks every contract to find another path now.',
+          command: () => ({ set_policy: { draining: true } }),
+        }, 'danger')),
+  ];
+}
+
+const offerForm = (offer) => ({
+  title: 'Rate and sizes',
+  verb: 'Publish',
+  about: 'It is published on the ledger, and applies to new leases and to renewals.',
+  fields: [
+    { name: 'rate', label: 'Rate a year', hint: '%', value: offer && percent(offer.rate_ppm) },
+    { name: 'least', label: 'Smallest lease', value: dollars(offer?.least ?? 0) },
+    { name: 'most', label: 'Largest lease', value: offer && dollars(offer.most) },
+  ],
+  command: (read) => ({
+    publish: {
+      offer: { rate_ppm: read('rate', readPercent), least: read('least', readDollars), most: read('most', readDollars) },
+    },
+  }),
+});
+
+function readCaps(text) {
+  return Object.fromEntries(text.split(';').filter((each) => each.trim()).map((each) => {
+    const [name, amount = ''] = each.split('=');
+    return [name.trim(), readDollars(amount.trim())];
+  }));
+}
+
+const limitsForm = (policy, caps) => ({
+  title: 'Limits',
+  verb: 'Save',
+  fields: [
+    { name: 'budget', label: 'Most to lend in all', value: limit(policy.budget), hint: 'no limit', optional: true },
+    { name: 'cap', label: 'Cap for a neighbour', value: limit(policy.neighbour_cap), hint: 'no limit', optional: true },
+    { name: 'low', label: 'Rebalance: deposit below', value: dollars(policy.rebalance_low) },
+    { name: 'high', label: 'Withdraw above (0 is off)', value: dollars(policy.rebalance_high) },
+    {
+      name: 'caps',
+      label: 'Caps by name',
+      value: caps.map(([name, cap]) => `${name}=${dollars(cap)}`).join('; '),
+      hint: 'london=5,000,000; athens=0',
+      optional: true,
+    },
+    { name: 'renew', label: 'Renew leases', type: 'checkbox', value: policy.renew },
+  ],
+  command: (read) => ({
+    set_policy: {
+      budget: read('budget', readLimit),
+      neighbour_cap: read('cap', readLimit),
+      rebalance_low: read('low', readDollars),
+      rebalance_high: read('high', readDollars),
+      caps: { by_neighbour: read('caps', readCaps) },
+      renew: read('renew'),
+    },
+  }),
+});
+
+const leases = (party) =>
+  panel({
+    title: 'Leases',
+    content: paged('ListLeases', 'leases', { party, stages: HOLDING }, (rows) =>
+      table(rows, {
+        Lease: ({ id }) => link(html('code', {}, shortId(id)), 'lease', party, { id }),
+        Path: (row) => row.path.map((each) => each.name).join(' → '),
+        '>Locked': (row) => dollars(row.locked),
+        '>Rate': (row) => row.rates_ppm[row.position - 1] && percent(row.rates_ppm[row.position - 1]),
+        '>Earned': (row) => row.interest[row.position - 1] && dollars(row.interest[row.position - 1]),
+        '>Term': (row) => count(row.term),
+        Deadline: (row) => row.term > 0 && clock.relative(row.deadline),
+        Stage: (row) => badge(row.stage),
+      }, 'No lease holds money.')),
+  });
+
+export function leaseView(party, { id = '' }) {
+  const form = (role, verb, about, command) =>
+    action(role, verb, () => ask(party, { title: `${verb}: lease ${shortId(id)}`, verb, about, command: () => command }));
+  return [
+    html('div', { class: 'heading bare' },
+      html('h1', {}, `Lease ${shortId(id)}`),
+      form('ADMIN', 'Decline renewal', 'The contract must find other hubs by the deadline, or be handed off.',
+        { decline_renewal: { lease: id } }),
+      form('TRADING', 'Hand off', 'Moves the collateral to the ledger now, for a fee.', { hand_off: { id } })),
+    pathPanel(party, () => id),
+  ];
+}

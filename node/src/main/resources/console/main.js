@@ -1,0 +1,120 @@
+// The shell: who is signed in, which view is shown, and how the node is.
+
+import { call, forgetToken, hasToken, list, useToken } from './api.js';
+import { contractView } from './contract.js';
+import { deskView } from './desk.js';
+import { html, show } from './dom.js';
+import { clock, count, words } from './format.js';
+import { caller } from './forms.js';
+import { hubView, leaseView } from './hub.js';
+import { ledgerView } from './ledger.js';
+import { moneyView } from './money.js';
+import { repeat } from './panels.js';
+import { address, button, note, warning } from './widgets.js';
+
+const MOST_PARTIES = 1000;
+const VIEWS = {
+  desk: { tab: 'Desk', draw: deskView },
+  hub: { tab: 'Hub', draw: hubView },
+  money: { tab: 'Money', draw: moneyView },
+  ledger: { tab: 'Ledger', draw: ledgerView },
+  contract: { under: 'desk', draw: contractView },
+  lease: { under: 'hub', draw: leaseView },
+};
+
+const part = (id) => document.getElementById(id);
+const wanted = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+
+/** The parties that the token covers; null until the node has said. */
+let parties = null;
+
+function route() {
+  const place = wanted();
+  if (place.token) {
+    // Out of the address bar and the history, where it could be seen or copied.
+    useToken(place.token);
+    history.replaceState(null, '', location.pathname);
+    start();
+  } else if (parties) {
+    draw(place);
+  }
+}
+
+function draw(place) {
+  const party = parties.find(({ name }) => name === place.party) ?? parties[0];
+  const home = (listing) => (listing.offer ? 'hub' : 'desk');
+  const view = !party ? 'ledger' : Object.hasOwn(VIEWS, place.view) ? place.view : home(party);
+  const current = VIEWS[view].under ?? view;
+  show(part('tabs'),
+    Object.entries(VIEWS)
+      .filter(([name, { tab }]) => tab && (party || name === 'ledger'))
+      .map(([name, { tab }]) =>
+        html('a', { href: address(name, party?.name ?? ''), 'aria-current': name === current && 'page' }, tab)));
+  const onchange = ({ target }) => {
+    const next = parties[target.selectedIndex];
+    location.hash = address(['desk', 'hub'].includes(current) ? home(next) : current, next.name);
+  };
+  part('who').replaceChildren(
+    party ? html('select', { 'aria-label': 'Party', onchange },
+      parties.map(({ name }) => html('option', { selected: name === party.name }, name))) : '',
+    html('small', {}, words(caller.role)),
+    button('Sign out', () => signIn()));
+  document.title = `${party?.name ?? 'Ledger'} · Keelrow`;
+  part('view').replaceChildren(...VIEWS[view].draw(party?.name, place));
+}
+
+function clear(...content) {
+  parties = null;
+  ['tabs', 'health', 'who'].forEach((id) => part(id).replaceChildren());
+  part('view').replaceChildren(...content);
+}
+
+function signIn(problem) {
+  forgetToken();
+  const token = html('input', { type: 'password', required: true, autocomplete: 'off' });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    useToken(token.value.trim());
+    start();
+  };
+  clear(html('section', { class: 'sign-in' },
+    html('form', { onsubmit },
+      html('h2', {}, 'Sign in'),
+      note('Use a token from "keelrow token create", or the one in operator.token. This tab keeps it until it closes.'),
+      html('label', {}, html('span', {}, 'Token'), token),
+      problem && warning(problem),
+      html('button', { class: 'primary' }, 'Sign in'))));
+  token.focus();
+}
+
+function start() {
+  clear(note('Waiting for the node…'));
+  const health = html('span');
+  part('health').append(health);
+  const say = (tone, text) => show(health, html('span', { class: `dot ${tone}` }), text);
+  repeat(health, async () => {
+    try {
+      const node = await call('GetNode');
+      clock.height = Number(node.height);
+      clock.blockMs = node.params.block_ms;
+      caller.role = node.caller.role;
+      const state = node.ready ? `${node.keepers_in_step} of 3 keepers` : `waits for ${node.waiting_for}`;
+      const tone = !node.ready ? 'bad' : node.keepers_in_step < 3 ? 'warn' : 'good';
+      say(tone, `${node.name} · block ${count(node.height)} · ${state}`);
+      if (!parties) {
+        const { entries } = await list('ListParties', 'parties', { hosted_only: true }, MOST_PARTIES);
+        if (!health.isConnected) return;
+        parties = entries;
+        route();
+      }
+    } catch (error) {
+      if (error.code === 'UNAUTHENTICATED' && health.isConnected) signIn(error.message);
+      else say('bad', error.message);
+    }
+  });
+}
+
+addEventListener('hashchange', route);
+if (wanted().token) route();
+else if (hasToken()) start();
+else signIn();

@@ -1,0 +1,110 @@
+// Where a party's money is: its locks, channels, statement and latest events.
+
+import { call, shared, statement } from './api.js';
+import { html } from './dom.js';
+import { clock, dollars, plural, readDollars, shortId, words } from './format.js';
+import { action, ask, complain } from './forms.js';
+import { panel } from './panels.js';
+import { badge, button, gain, link, paged, table, tiles } from './widgets.js';
+
+const EVENTS_SHOWN = 10;
+const wrap = (text) => html('span', { class: 'wrap' }, text);
+
+export const moneyView = (party) => [
+  panel({ width: 'bare', content: () => totals(party) }),
+  panel({
+    title: 'Where is my money?',
+    tools: button('Download the statement', () => download(party).catch(complain), 'primary'),
+    content: paged('ListMoney', 'locks', { party }, (locks) =>
+      table(locks, {
+        In: (lock) => holder(party, lock),
+        '>Amount': (lock) => dollars(lock.amount),
+        Why: (lock) => wrap(lock.why),
+        'Waiting for': (lock) => wrap(lock.waiting_for),
+        'Free at the latest': (lock) =>
+          [clock.relative(lock.back_by), html('small', {}, lock.back_at.replace('T', ' ').replace('Z', ' UTC'))],
+      }, 'Nothing is locked.')),
+  }),
+  channelsPanel(party, 'full'),
+  eventsPanel(party),
+];
+
+function holder(party, { kind, id }) {
+  const name = `${words(kind)} ${shortId(id)}`;
+  return ['LEASE', 'POT'].includes(kind) ? link(name, 'lease', party, { id }) : name;
+}
+
+async function totals(party) {
+  const summary = await shared('GetSummary', { party });
+  const { ledger } = summary;
+  return tiles(
+    ['Free in channels', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
+    ['Free on the ledger', dollars(ledger.free), `${dollars(ledger.fees_paid)} paid in fees`],
+    ['In leases', dollars(BigInt(summary.lent) + BigInt(summary.installing)), `and ${dollars(summary.reserved)} for interest`],
+    ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
+    ['In bonds', dollars(ledger.bonded), `${dollars(ledger.bonds_lost)} lost`]);
+}
+
+async function download(party) {
+  const href = URL.createObjectURL(await statement(party));
+  html('a', { href, download: `statement-${party}.csv` }).click();
+  URL.revokeObjectURL(href);
+}
+
+export function channelsPanel(party, width) {
+  const open = () => ask(party, {
+    title: 'Open a channel',
+    verb: 'Open',
+    fields: [{ name: 'peer', label: 'With' }, { name: 'amount', label: 'Deposit', hint: '$' }],
+    command: (read) => ({ open_channel: { peer: read('peer'), deposit: read('amount', readDollars) } }),
+  });
+  return panel({
+    title: 'Channels',
+    width,
+    tools: action('ADMIN', 'Open a channel', open),
+    content: paged('ListChannels', 'channels', { party }, (channels) =>
+      table(channels, {
+        With: (row) => [row.peer.name, html('small', {}, `channel ${row.id}`)],
+        '>Free': (row) => [dollars(row.free), html('small', {}, `theirs ${dollars(row.peer_free)}`)],
+        '>Proxies': (row) => `${row.proxies}`,
+        '>': (row) => (row.stage === 'OPEN' ? channelActions(party, row)
+          : [badge(row.stage), html('small', { class: 'wrap' }, row.reason)]),
+      }, 'No channels.')),
+  });
+}
+
+function channelActions(party, { id: channel, peer }) {
+  const form = (verb, about, field, command) =>
+    action('ADMIN', verb, () =>
+      ask(party, { title: `${verb}: channel ${channel} with ${peer.name}`, verb, about, fields: [field], command }));
+  const move = (verb, about) =>
+    form(verb, about, { name: 'amount', label: 'Amount', hint: '$' },
+      (read) => ({ [verb.toLowerCase()]: { channel, amount: read('amount', readDollars) } }));
+  return [
+    move('Deposit', 'From your ledger account into the channel.'),
+    move('Withdraw', 'From your free balance in the channel to your ledger account.'),
+    form('Close', 'Closes the channel for good, and hands off all that it carries.', { name: 'reason', label: 'Reason' },
+      (read) => ({ close_channel: { channel, reason: read('reason') } })),
+  ];
+}
+
+export const eventsPanel = (party) =>
+  panel({
+    title: 'Latest events',
+    async content() {
+      const after = Math.max(0, (await shared('GetSummary', { party })).last_event - EVENTS_SHOWN);
+      const query = { party, page_size: EVENTS_SHOWN };
+      // A quiet party may have fewer events left than are shown, and 0 starts at the oldest kept.
+      const { events } = await call('ListEvents', { ...query, after }).catch((error) =>
+        error.code === 'EXPIRED' ? call('ListEvents', query) : Promise.reject(error));
+      return table(events.reverse(), {
+        When: (event) => clock.ago(event.height),
+        What: (event) => words(event.kind),
+        About: ({ kind, subject: id }) =>
+          id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL)/.test(kind) ? 'contract' : 'lease', party, { id }),
+        Account: (event) => event.change !== '0' && (event.channel === undefined ? 'ledger' : `channel ${event.channel}`),
+        '>Change': (event) => event.change !== '0' && gain(event.change),
+        Note: (event) => wrap(event.text),
+      }, 'Nothing has happened yet.');
+    },
+  });

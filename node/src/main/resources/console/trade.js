@@ -1,0 +1,104 @@
+// A new forward: the quote, and then the open.
+
+import { call, list } from './api.js';
+import { show } from './dom.js';
+import { clock, count, dollars, percent, readCount, readDollars, readNames, readPrice, readSpan } from './format.js';
+import { caller, dialog, execute } from './forms.js';
+import { runsOut } from './forward.js';
+import { facts, note, table } from './widgets.js';
+
+const SUGGESTED = 200;
+
+/** The days that a publisher has, after the month, to post and revise its last values. */
+const GRACE_DAYS = 3;
+
+export const VIA = { name: 'via', label: 'Through these hubs', hint: 'the cheapest path', optional: true };
+
+export async function suggestions() {
+  const [parties, fixings] = await Promise.all([
+    list('ListParties', 'parties', {}, SUGGESTED),
+    list('ListFixings', 'fixings', {}, SUGGESTED),
+  ]);
+  const distinct = (pick) => [...new Set(fixings.entries.map(pick))];
+  return {
+    desks: parties.entries.filter((each) => !each.offer).map((each) => each.name),
+    indexes: distinct((each) => each.index),
+    publishers: distinct((each) => each.publisher.name),
+  };
+}
+
+export async function newTrade(party) {
+  const known = await suggestions();
+  const fields = [
+    { name: 'side', label: 'Side', options: ['buy', 'sell'] },
+    { name: 'peer', label: 'With', choices: known.desks.filter((name) => name !== party) },
+    { name: 'index', label: 'Index', choices: known.indexes },
+    { name: 'publisher', label: 'Publisher', choices: known.publishers },
+    { name: 'month', label: 'Month', hint: 'YYYY-MM' },
+    { name: 'life', label: 'Matures in', hint: 'three days after the month', optional: true },
+    { name: 'lots', label: 'Lots' },
+    { name: 'unit', label: 'Unit (a lot is 1,000 tonnes)', options: ['day', 'tonne', 'container'] },
+    { name: 'price', label: 'Price of one unit', hint: '$' },
+    { name: 'reference', label: 'Reference', hint: 'both ends see it', optional: true },
+    { name: 'own', label: 'Your collateral', hint: 'the most that you can lose' },
+    { name: 'theirs', label: 'Their collateral', hint: 'the same as yours', optional: true },
+    VIA,
+  ];
+  const quote = async (read, output) => {
+    const trade = readTrade(read);
+    show(output, drawQuote(party, trade, await call('GetQuote', { party, ...trade })));
+    return true;
+  };
+  const open = (read) =>
+    execute(party, `The trade with ${read('peer')}`, { open: { ...readTrade(read), reference: read('reference') } });
+  dialog({ title: 'New trade', fields, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
+}
+
+function untilUsualMaturity(text) {
+  const match = /^(\d{4})-(0[1-9]|1[0-2])$/.exec(text);
+  if (!match) throw new Error('is not a month such as 2030-03');
+  const ms = Date.UTC(match[1], match[2], 1 + GRACE_DAYS) - Date.now();
+  if (ms <= 0) throw new Error('is over');
+  return ms;
+}
+
+function readTrade(read) {
+  const buying = read('side') === 'buy';
+  const unit = read('unit').toUpperCase();
+  const own = read('own', readDollars);
+  const theirs = read('theirs') ? read('theirs', readDollars) : own;
+  const forward = {
+    buyer: buying ? 'FIRST' : 'SECOND',
+    index: read('index'),
+    publisher: read('publisher'),
+    month: read('month'),
+    cut_off: clock.heightIn(read('life') ? read('life', readSpan) : read('month', untilUsualMaturity)),
+    lots: read('lots', readCount),
+    unit,
+    price: read('price', readPrice(unit)),
+    buyer_collateral: buying ? own : theirs,
+    seller_collateral: buying ? theirs : own,
+  };
+  return { peer: read('peer'), terms: { forward }, route: { via: read('via', readNames) } };
+}
+
+function drawQuote(party, { peer, terms: { forward } }, quote) {
+  const caps = [quote.buyer_runs_out_at, quote.seller_runs_out_at].map((at) => runsOut(at, forward.unit));
+  const [own, theirs] = forward.buyer === 'FIRST' ? caps : caps.reverse();
+  return [
+    facts(
+      ['Path', [party, ...quote.path.map((each) => each.hub.name), peer].join(' → ')],
+      ['Interest you pay', `${dollars(quote.interest_per_term)} a term of ${clock.length(quote.term_blocks)}`],
+      ['For its whole life', `${dollars(quote.interest_for_life)} over ${count(quote.terms)} terms`],
+      ['A hand-off', `${dollars(quote.hand_off_fees)} in fees at most, and a bond of ${dollars(quote.hand_off_bond)}`],
+      ['Collateral runs out', `yours ${own}, theirs ${theirs}`],
+      ['Matures', clock.when(quote.maturity)]),
+    table(quote.path, {
+      Hub: (row) => row.hub.name,
+      '>Rate': (row) => percent(row.rate_ppm),
+      '>A term': (row) => dollars(row.interest_per_term),
+      '>Whole life': (row) => dollars(row.interest_for_life),
+    }, 'No hub lends for it.'),
+    note("At today's rates. Hubs may reprice at each renewal, and nothing is reserved."),
+  ];
+}

@@ -1,0 +1,223 @@
+// Works through a desk's and a hub's day in Chromium, on the network of `keelrow demo --keep`.
+// docs/console.md says how to run it.
+
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { readFile } from 'node:fs/promises';
+import { createRequire } from 'node:module';
+import { fileURLToPath } from 'node:url';
+import { parseArgs } from 'node:util';
+
+const { chromium } = createRequire(import.meta.url)('playwright-core');
+const { values: options, positionals: consoles } = parseArgs({
+  allowPositionals: true,
+  options: { shots: { type: 'string' }, sources: { type: 'boolean' } },
+});
+assert.equal(consoles.length, 3, 'give the three addresses that "keelrow demo --keep" printed');
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
+  args: ['--disable-gpu', '--disable-quic', '--disable-background-networking', '--disable-component-update'],
+});
+const faults = [];
+const run = Date.now().toString(36).slice(-4);
+const month = new Date(Date.now() + 100 * 86_400_000).toISOString().slice(0, 7);
+
+async function api({ origin, hash }, name, query) {
+  const headers = { Authorization: `Bearer ${hash.split('=')[1]}`, 'Content-Type': 'application/json' };
+  const response = await fetch(`${origin}/keelrow.v1.Keelrow/${name}`, { method: 'POST', headers, body: JSON.stringify(query) });
+  assert.equal(response.status, 200, name);
+  return response.json();
+}
+
+const nodeOf = {};
+for (const url of consoles.map((each) => new URL(each))) {
+  (await api(url, 'ListParties', { hosted_only: true })).parties.forEach(({ name }) => (nodeOf[name] = url));
+}
+
+async function visit(url) {
+  const page = await browser.newPage({ viewport: { width: 1400, height: 900 } });
+  page.on('pageerror', (error) => faults.push(error.stack));
+  page.on('console', (line) => /Content.Security.Policy/i.test(line.text()) && faults.push(line.text()));
+  page.on('request', (sent) => new URL(sent.url()).origin === url.origin || faults.push(`fetched ${sent.url()}`));
+  if (options.sources) {
+    await page.route('**/console/**', (route) =>
+      route.fulfill({ path: fileURLToPath(new URL(`../../main/resources${new URL(route.request().url()).pathname.replace(/\/$/, '/index.html')}`, import.meta.url)) }));
+  }
+  await page.goto(url.href);
+  return page;
+}
+
+async function signIn(party) {
+  const page = await visit(nodeOf[party]);
+  await page.getByLabel('Party').selectOption(party);
+  await page.waitForFunction((name) => document.title.startsWith(name), party);
+  return page;
+}
+
+const see = (within, text) => within.getByText(text).first().waitFor();
+const press = (within, name) => within.getByRole('button', { name, exact: true }).first().click();
+const follow = (within, name) => within.getByRole('link', { name, exact: true }).first().click();
+const card = (page, name) => page.getByRole('region', { name });
+
+async function fill(page, fields) {
+  for (const [name, value] of Object.entries(fields)) {
+    const field = page.locator(`dialog [name=${name}]`);
+    await (['side', 'unit'].includes(name) ? field.selectOption(value) : field.fill(value));
+  }
+}
+
+async function submit(page, verb) {
+  await press(page.locator('dialog'), verb);
+  await page.locator('dialog').waitFor({ state: 'detached' }).catch(async () =>
+    assert.fail(await page.locator('dialog').innerText()));
+}
+
+async function act(page, name, fields = {}, verb = name) {
+  await press(page, name);
+  await fill(page, fields);
+  await submit(page, verb);
+}
+
+async function look(page, name, fullPage = true) {
+  await page.getByText('Loading…').first().waitFor({ state: 'detached' });
+  assert.equal(await page.locator('.stale').count(), 0, `${name}: ${await page.locator('.warning').allInnerTexts()}`);
+  assert.doesNotMatch(await page.locator('main').innerText(), /undefined|NaN|\[object/, name);
+  if (options.shots) {
+    await page.evaluate(() => document.querySelector('.notice.good')?.remove());
+    await page.screenshot({ path: `${options.shots}/${name}.png`, fullPage });
+  }
+}
+
+async function step(name, work) {
+  await work();
+  console.log(`ok  ${name}`);
+}
+
+const trade = (peer, reference) => ({
+  side: 'buy', peer, index: 'IRON-ORE-DEMO', publisher: 'publisher', month, life: '1h',
+  lots: '30', unit: 'tonne', price: '24.55', own: '100,000', reference,
+});
+
+async function openContract(page, reference) {
+  await follow(page, 'Desk');
+  await page.getByRole('searchbox').fill(reference);
+  await page.keyboard.press('Enter');
+  await page.waitForURL(/reference=/);
+  await follow(card(page, 'Contracts'), reference);
+}
+
+try {
+  const desk = await signIn('charterer');
+  const miller = await signIn('miller');
+  const hub = await signIn('london');
+
+  await step('the token leaves the address, and a reload stays signed in', async () => {
+    assert.doesNotMatch(desk.url(), /token/);
+    await desk.reload();
+    await see(desk, 'Free to trade');
+    await look(desk, 'desk');
+  });
+
+  await step('a bad number is refused by name; then a quote and an open', async () => {
+    await press(desk, 'New trade');
+    await fill(desk, { ...trade('shipowner', `FFA-${run}`), price: '24,55' });
+    await press(desk, 'Quote');
+    await see(desk, "Price of one unit: '24,55' is not a number");
+    await fill(desk, { price: '24.55' });
+    await press(desk, 'Quote');
+    await see(desk, 'yours at $21.21666, theirs at $27.88334');
+    await look(desk, 'quote', false);
+    await submit(desk, 'Open');
+    await openContract(desk, `FFA-${run}`);
+  });
+
+  await step('mark, unwind, top up, hand off, re-route and settle', async () => {
+    await act(desk, 'Mark', { price: '25' });
+    await see(desk, '+$13,500.00');
+    await act(desk, 'Unwind', { lots: '10', price: '25.10' });
+    await see(desk, '+$14,500.00');
+    await act(desk, 'Top up', { own: '90,000' });
+    await see(desk.locator('.tiles'), '$90,000.00');
+    await look(desk, 'contract');
+    await act(desk, 'Hand off');
+    await see(desk, 'Ledger: a pot of');
+    await look(desk, 'handed-off');
+    await act(desk, 'Re-route', { via: 'london athens singapore' });
+    await see(desk.locator('svg.path .name'), 'athens');
+    await act(desk, 'Settle', { price: '26' });
+    await see(desk, '+$34,500.00');
+    await see(desk, 'as settled');
+  });
+
+  await step('an open waits for approval, and markup in its reference stays text', async () => {
+    const reference = `<b>${run}</b>`;
+    await follow(desk, 'Desk');
+    await act(desk, 'New trade', trade('miller', reference), 'Open');
+    await see(miller, 'Open: you sell 30 IRON-ORE-DEMO');
+    await act(miller, 'Approve');
+    await openContract(desk, reference);
+    await see(desk.locator('h1'), 'live');
+    assert.equal(await desk.locator('h1 b').count(), 0);
+    await press(desk.locator('.notice.warn'), 'Check');
+    await see(desk, 'The trade with miller: done.');
+    await act(desk, 'Settle alone');
+    await see(desk.locator('h1'), /disputed|frozen/);
+  });
+
+  await step('where is my money, and the statement', async () => {
+    await follow(desk, 'Money');
+    await see(desk, 'Free at the latest');
+    await look(desk, 'money');
+    const [download] = await Promise.all([desk.waitForEvent('download'), press(desk, 'Download the statement')]);
+    assert.match(await readFile(await download.path(), 'utf8'), /closing/i);
+  });
+
+  await step("a hub's rate, limits, deposit and lease", async () => {
+    await see(hub, 'Every lease could be handed off in time');
+    await act(hub, 'Rate and sizes', { rate: '8.25%' }, 'Publish');
+    await see(hub, '8.25% a year');
+    await act(hub, 'Limits', { budget: '60,000,000', caps: 'miller=15,000,000' }, 'Save');
+    await see(hub, 'Cap for miller');
+    await act(hub, 'Deposit', { amount: '1,000' });
+    await look(hub, 'hub');
+    await card(hub, 'Leases').getByRole('link').first().click();
+    await see(hub.locator('svg.path'), 'you');
+    await look(hub, 'lease');
+  });
+
+  await step('drain, and stop', async () => {
+    await hub.getByLabel('Party').selectOption('athens');
+    await act(hub, 'Drain');
+    await see(hub, 'Draining: it takes no new lease');
+    await act(hub, 'Stop draining', {}, 'Lend again');
+  });
+
+  await step('the ledger shows a dispute counting down', async () => {
+    await follow(hub, 'Ledger');
+    await see(hub, 'Time left to answer');
+    await look(hub, 'ledger');
+  });
+
+  await step('a read-only token gets no commands, and is signed out when revoked', async () => {
+    const token = await api(nodeOf.miller, 'CreateToken', { party: 'miller', role: 'READ_ONLY' });
+    const page = await visit(new URL('/console/', nodeOf.miller));
+    await page.getByLabel('Token').fill(token.secret);
+    await press(page, 'Sign in');
+    await see(page, 'Free to trade');
+    assert.deepEqual(await page.getByLabel('Party').locator('option').allInnerTexts(), ['miller']);
+    assert.equal(await page.getByRole('button', { name: 'Policy' }).count(), 0);
+    await page.setViewportSize({ width: 420, height: 800 });
+    await page.emulateMedia({ colorScheme: 'dark' });
+    await look(page, 'narrow', false);
+    await api(nodeOf.miller, 'RevokeToken', { id: token.id });
+    await see(page, 'UNAUTHENTICATED');
+    await page.getByLabel('Token').waitFor();
+  });
+
+  assert.deepEqual(faults, []);
+  console.log('No script error, policy violation or outside request.');
+} finally {
+  faults.forEach((fault) => console.error(fault));
+  await browser.close();
+}
