@@ -4,6 +4,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -28,6 +29,14 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   /** With this many results unsent, the stream is not read until some have gone. */
   private static final int MAX_OUTSTANDING = 100_000;
 
+  /**
+   * Nor is it read while this many recent commands are under way. A backlog then waits with the
+   * client, and not in the parties, where it would fill the heap and be sent twice. Commands that
+   * wait for an absent party stop being recent, so they do not hold up the others.
+   */
+  private static final int MAX_RECENT = 4096;
+
+  private static final int RECENT_TICKS = 10;
   private static final long TICK_MS = 100;
 
   private final Commands commands;
@@ -40,6 +49,8 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
 
   private final Set<Waiting> waiting = new HashSet<>();
   private final Queue<Result> unsent = new ArrayDeque<>();
+  private final int[] underWayByTick = new int[RECENT_TICKS];
+  private long ticks;
   private long nextExpiryNanos = System.nanoTime();
   private boolean reading;
   private boolean lastBatchSeen;
@@ -48,6 +59,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private final class Waiting implements Consumer<Reply> {
     final Commands.Accepted accepted;
     final long expiryNanos;
+    final long tick = ticks;
     Reply reply = Commands.waitElapsed();
 
     Waiting(Commands.Accepted accepted, long nowNanos) {
@@ -98,6 +110,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
         continue;
       }
       waiting.add(next);
+      count(next, 1);
       if (next.expiryNanos - nextExpiryNanos < 0) {
         nextExpiryNanos = next.expiryNanos;
       }
@@ -121,6 +134,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     drainDue.set(false);
     for (Waiting next = replied.poll(); next != null; next = replied.poll()) {
       if (waiting.remove(next)) {
+        count(next, -1);
         unsent.add(commands.result(next.accepted, next.reply));
       }
     }
@@ -134,8 +148,10 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       fail(revoked);
       return;
     }
+    underWayByTick[(int) (++ticks % RECENT_TICKS)] = 0;
     long now = System.nanoTime();
     if (now - nextExpiryNanos < 0) {
+      readMore();
       return;
     }
     nextExpiryNanos = now + TimeUnit.HOURS.toNanos(1);
@@ -143,6 +159,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       Waiting next = all.next();
       if (now - next.expiryNanos >= 0) {
         all.remove();
+        count(next, -1);
         unsent.add(commands.result(next.accepted, Commands.waitElapsed()));
       } else if (next.expiryNanos - nextExpiryNanos < 0) {
         nextExpiryNanos = next.expiryNanos;
@@ -167,8 +184,17 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     readMore();
   }
 
+  private void count(Waiting command, int change) {
+    if (ticks - command.tick < RECENT_TICKS) {
+      underWayByTick[(int) (command.tick % RECENT_TICKS)] += change;
+    }
+  }
+
   private void readMore() {
-    if (!ended && !reading && waiting.size() + unsent.size() < MAX_OUTSTANDING) {
+    if (!ended
+        && !reading
+        && waiting.size() + unsent.size() < MAX_OUTSTANDING
+        && Arrays.stream(underWayByTick).sum() < MAX_RECENT) {
       reading = true;
       results.request(1);
     }
