@@ -20,6 +20,7 @@
     <module>node</module>
     <module>deploy</module>
     <module>drill</module>
+    <module>check</module>
     <module>cli</module>
     <module>sim</module>
   </modules>
@@ -207,6 +208,11 @@
       <dependency>
         <groupId>org.keelrow</groupId>
         <artifactId>keelrow-deploy</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelrow</groupId>
+        <artifactId>keelrow-check</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

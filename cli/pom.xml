@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-check</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
       <artifactId>keelrow-api</artifactId>
     </dependency>
     <dependency>

@@ -16,6 +16,7 @@ import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Lease;
+import org.keelrow.check.CheckCommand;
 import org.keelrow.cli.client.ChannelCommands;
 import org.keelrow.cli.client.ContractCommands;
 import org.keelrow.cli.client.DeskCommands;
@@ -83,7 +84,8 @@ public final class Keelrow {
           JoinCommands.class,
           KeeperCommands.class,
           ReplicaCommands.class,
-          DrillCommand.class);
+          DrillCommand.class,
+          CheckCommand.class);
 
   @Option(
       names = {"-h", "--help"},

@@ -31,7 +31,7 @@ public final class Wires implements AutoCloseable {
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
   private final Map<String, Set<String>> muted = new ConcurrentHashMap<>();
 
-  Wires(Duration roundTrip, boolean cuts) {
+  public Wires(Duration roundTrip, boolean cuts) {
     this.oneWay = roundTrip.dividedBy(2);
     this.needed = cuts || roundTrip.isPositive();
   }
@@ -43,7 +43,7 @@ public final class Wires implements AutoCloseable {
   }
 
   /** Notes where a process listens, and returns the proxy that it must use, if any. */
-  @Nullable Address proxyFor(String process, Address listen) {
+  public @Nullable Address proxyFor(String process, Address listen) {
     if (!needed) {
       return null;
     }
@@ -52,7 +52,7 @@ public final class Wires implements AutoCloseable {
   }
 
   /** Nothing gets in or out. As in a real partition, connections hang and do not close. */
-  void setIsolated(String process, boolean cut) {
+  public void setIsolated(String process, boolean cut) {
     if (cut) {
       isolated.add(process);
     } else {

@@ -1,0 +1,45 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.keelrow</groupId>
+    <artifactId>keelrow</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>keelrow-check</artifactId>
+  <description>Checks the promises to clients under faults, through the client API alone</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-deploy</artifactId>
+    </dependency>
+    <!-- Only for its proxy, which cuts processes off. -->
+    <dependency>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-drill</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java-util</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,143 @@
+package org.keelrow.check;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.check.clients.Client;
+import org.keelrow.check.clients.Day;
+import org.keelrow.check.faults.Nemesis;
+import org.keelrow.check.faults.Testbed;
+import org.keelrow.check.judge.History;
+import org.keelrow.check.judge.Promise;
+import org.keelrow.check.judge.Verdict;
+import org.keelrow.check.record.RecordFile;
+import org.keelrow.deploy.Folders;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Records a run under faults, and judges the record. */
+@Command(
+    name = "check",
+    description = "Break a small network under many clients, and check every promise made to them.")
+public final class CheckCommand implements Callable<Integer> {
+  private static final int EXAMPLES = 5;
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Chooses the faults and the requests (default: 1).")
+  private long seed = 1;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "How long to trade under faults (default: 60).")
+  private int seconds = 60;
+
+  @Option(
+      names = "--work",
+      paramLabel = "FOLDER",
+      description = "Run in this new folder, and keep the record and the logs there.")
+  private @Nullable Path work;
+
+  @Option(
+      names = "--record",
+      paramLabel = "FILE",
+      description = "Run nothing, and judge this record of an earlier run.")
+  private @Nullable Path earlier;
+
+  private final long started = System.nanoTime();
+
+  @Override
+  public Integer call() throws IOException {
+    if (earlier != null) {
+      return judge(earlier) ? 0 : 1;
+    }
+    require(seconds >= 1 && seconds <= 900, "--seconds must be from 1 to 900");
+    require(work == null || !Files.exists(work), "--work: " + work + " already exists");
+    Path folder =
+        work == null ? Files.createTempDirectory("keelrow-check-") : Files.createDirectories(work);
+    Path file = folder.resolve("record.jsonl.gz");
+    record(folder, file);
+    boolean holds = judge(file);
+    if (holds && work == null) {
+      Folders.delete(folder);
+    } else {
+      log("The record and the processes' logs are in " + folder);
+    }
+    return holds ? 0 : 1;
+  }
+
+  private void record(Path folder, Path file) throws IOException {
+    Random random = new Random(seed);
+    try (RecordFile record = new RecordFile(file);
+        Testbed network = new Testbed(folder)) {
+      log("seed " + seed + ": starting a network");
+      network.awaitReady();
+      Function<String, Client> client = party -> new Client(party, network.apiOf(party), record);
+      Day day =
+          new Day(
+              Testbed.TRADERS.stream().map(client).toList(),
+              Testbed.HUBS.stream().map(client).toList(),
+              record,
+              new Random(random.nextLong()));
+      day.begin();
+      Nemesis nemesis = new Nemesis(network, record, new Random(random.nextLong()), this::log);
+      nemesis.run(Duration.ofSeconds(seconds));
+      log("cashing out");
+      day.end();
+      nemesis.noteCrashes();
+    }
+  }
+
+  private boolean judge(Path file) {
+    History history;
+    try {
+      history = new History(RecordFile.read(file));
+    } catch (IOException e) {
+      throw new ParameterException(
+          spec.commandLine(), "cannot read " + file + ": " + e.getMessage(), e);
+    }
+    Verdict verdict = Verdict.of(history);
+    PrintWriter out = spec.commandLine().getOut();
+    history.outcomes().forEach((command, counts) -> out.printf("%-16s %s%n", command, counts));
+    for (Promise promise : Promise.values()) {
+      List<String> broken = verdict.broken(promise);
+      out.printf(
+          "%-7s%7d checks  %s%n",
+          broken.isEmpty() ? "holds" : "BROKEN", verdict.checks(promise), promise.text());
+      broken.stream().limit(EXAMPLES).forEach(example -> out.println("    " + example));
+      if (broken.size() > EXAMPLES) {
+        out.println("    and " + (broken.size() - EXAMPLES) + " more");
+      }
+    }
+    out.println(verdict.holds() ? "Every promise holds." : "A promise is broken.");
+    out.flush();
+    return verdict.holds();
+  }
+
+  private void require(boolean holds, String problem) {
+    if (!holds) {
+      throw new ParameterException(spec.commandLine(), problem);
+    }
+  }
+
+  private void log(String text) {
+    spec.commandLine()
+        .getErr()
+        .printf("%6.1f s  %s%n", (System.nanoTime() - started) / 1e9, text)
+        .flush();
+  }
+}

@@ -1,0 +1,205 @@
+package org.keelrow.check.clients;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.OpenContract;
+import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.RouteChoice;
+import org.keelrow.api.v1.RunningBalance;
+import org.keelrow.api.v1.Split;
+import org.keelrow.api.v1.Terms;
+import org.keelrow.api.v1.UpdateContract;
+
+/** One contract's life, with both ends acting on it at once. */
+final class Deal {
+  static final long PRICE = 2_000_000;
+  private static final long STAKE = 1_000_000_000;
+  private static final int PAYERS_AN_END = 2;
+
+  private final Floor floor;
+  private final Random random;
+  private final List<Client> ends;
+  private final boolean forward;
+  private String id = "";
+  private volatile boolean over;
+
+  Deal(Floor floor, Random random) {
+    this.floor = floor;
+    this.random = random;
+    List<Client> traders = new ArrayList<>(floor.traders);
+    Collections.shuffle(traders, random);
+    ends = traders.subList(0, 2);
+    forward = random.nextBoolean();
+  }
+
+  void run() {
+    var open = OpenContract.newBuilder().setPeer(ends.getLast().name()).setTerms(terms());
+    Request request =
+        ends.getFirst().request("r", Request.newBuilder().setOpen(open.setRoute(route(random))));
+    Result opened = ends.getFirst().resolve(request, random);
+    if (opened.getOutcome() != Result.Outcome.DONE) {
+      return;
+    }
+    id = opened.getId();
+    Tasks tasks = new Tasks();
+    for (Client end : ends) {
+      // A forward's steps do not commute, so each end has one out at a time.
+      for (int i = 0; i < (forward ? 1 : PAYERS_AN_END); i++) {
+        Random own = new Random(random.nextLong());
+        tasks.start(() -> update(end, own));
+      }
+      Random reading = new Random(random.nextLong());
+      tasks.start(() -> watch(end, reading));
+      Random moving = new Random(random.nextLong());
+      tasks.start(() -> move(end, moving));
+    }
+    tasks.join();
+    ends.getFirst().resolve(request, random);
+  }
+
+  private Terms terms() {
+    long maturity = floor.height.get() + random.nextInt(60, 260);
+    long first = random.nextLong(STAKE, 2 * STAKE);
+    long second = random.nextLong(STAKE, 2 * STAKE);
+    if (!forward) {
+      Split stakes = Split.newBuilder().setFirst(first).setSecond(second).build();
+      return Terms.newBuilder()
+          .setBalance(RunningBalance.newBuilder().setStakes(stakes).setMaturity(maturity))
+          .build();
+    }
+    return Terms.newBuilder()
+        .setForward(
+            Forward.newBuilder()
+                .setBuyer(random.nextBoolean() ? End.FIRST : End.SECOND)
+                .setIndex(Floor.INDEX)
+                .setPublisher(floor.publisher().name())
+                .addAllDates(Floor.pricingDates())
+                .setCutOff(maturity)
+                .setLots(random.nextInt(500, 20_000))
+                .setPrice(price(random))
+                .setStep(random.nextInt(1, 100))
+                .setBuyerCollateral(first)
+                .setSellerCollateral(second))
+        .build();
+  }
+
+  static long price(Random random) {
+    return PRICE + random.nextLong(-PRICE / 25, PRICE / 25);
+  }
+
+  private RouteChoice route(Random own) {
+    List<String> hubs = new ArrayList<>(floor.hubs.stream().map(Client::name).toList());
+    Collections.shuffle(hubs, own);
+    return RouteChoice.newBuilder()
+        .addAllVia(hubs.subList(0, own.nextInt(4)))
+        .setStay(own.nextInt(4) == 0)
+        .build();
+  }
+
+  private void update(Client end, Random own) {
+    List<Request> done = new ArrayList<>();
+    while (floor.pause(own, 200) && !over) {
+      int dice = own.nextInt(20);
+      if (dice == 0 && !done.isEmpty()) {
+        end.resolve(Tasks.pick(own, done), own);
+      } else if (dice == 1) {
+        misuse(end, done, own);
+      } else {
+        Operation operation = operation(own);
+        Request request = end.request("r", updating(operation));
+        // Only a contract's last eight marks are remembered.
+        if (end.resolve(request, own).getOutcome() == Result.Outcome.DONE && !operation.hasMark()) {
+          done.add(request);
+        }
+      }
+    }
+    for (int i = 0; i < 3 && !done.isEmpty(); i++) {
+      end.resolve(Tasks.pick(own, done), own);
+    }
+  }
+
+  private Operation operation(Random own) {
+    Operation.Builder operation = Operation.newBuilder();
+    if (!forward) {
+      // Some are so large that whether they can be paid depends on what they race with.
+      return operation
+          .setPay(own.nextLong(1, own.nextInt(10) == 0 ? 2 * STAKE : STAKE / 100))
+          .build();
+    }
+    switch (own.nextInt(16)) {
+      case 0, 1 -> operation.getUnwindBuilder().setLots(own.nextInt(1, 200)).setPrice(price(own));
+      case 2 ->
+          operation
+              .getCollateralBuilder()
+              .setBuyer(own.nextLong(STAKE / 2, 3 * STAKE))
+              .setSeller(own.nextLong(STAKE / 2, 3 * STAKE));
+      case 3 -> operation.setMark(2 * price(own));
+      default -> operation.setMark(price(own));
+    }
+    return operation.build();
+  }
+
+  /** Sends something that must be refused. */
+  private void misuse(Client end, List<Request> done, Random own) {
+    if (!done.isEmpty() && own.nextBoolean()) {
+      Request.Builder other = Tasks.pick(own, done).toBuilder();
+      Operation.Builder operation = other.getUpdateBuilder().getOperationBuilder();
+      if (forward) {
+        operation.getUnwindBuilder().setLots(201).setPrice(PRICE);
+      } else {
+        operation.setPay(operation.getPay() + 1);
+      }
+      end.resolve(other.build(), own);
+      return;
+    }
+    Operation.Builder operation = Operation.newBuilder();
+    switch (own.nextInt(5)) {
+      case 0 -> operation.setPay(-own.nextLong(1, STAKE));
+      case 1 -> operation.setPay(Long.MAX_VALUE);
+      case 2 -> operation.setPay(5 * STAKE);
+      case 3 -> operation.getUnwindBuilder().setLots(30_000).setPrice(PRICE);
+      default -> operation.setMark(Long.MAX_VALUE);
+    }
+    end.resolve(end.request("bad", updating(operation.build())), own);
+  }
+
+  private Request.Builder updating(Operation operation) {
+    return Request.newBuilder()
+        .setUpdate(UpdateContract.newBuilder().setContract(id).setOperation(operation));
+  }
+
+  private void watch(Client end, Random own) {
+    while (floor.pause(own, 300) && !over) {
+      if (end.contract(id)
+          .filter(seen -> seen.getPhaseValue() >= Contract.Phase.FROZEN_VALUE)
+          .isPresent()) {
+        over = true;
+      }
+    }
+  }
+
+  private void move(Client end, Random own) {
+    while (floor.pause(own, 10_000) && !over) {
+      Request.Builder command = Request.newBuilder();
+      switch (own.nextInt(20)) {
+        case 0 -> command.getFreezeBuilder().setContract(id);
+        case 1 ->
+            command.getSettleBuilder().setContract(id).setGain(own.nextLong(-STAKE / 4, STAKE / 4));
+        case 2, 3, 4, 5, 6 -> command.getHandOffBuilder().setId(id);
+        default -> command.getRerouteBuilder().setContract(id).setRoute(route(own));
+      }
+      Request request = end.request("r", command);
+      if (end.resolve(request, own).getOutcome() == Result.Outcome.DONE
+          && (request.hasReroute() || request.hasSettle())) {
+        end.resolve(request, own);
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package org.keelrow.check.clients;
+
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What the clients of a run share: each other, the height, and whether to go on. */
+final class Floor {
+  static final String INDEX = "C5";
+
+  final List<Client> traders;
+  final List<Client> hubs;
+  final AtomicLong height = new AtomicLong();
+  volatile boolean trading = true;
+  volatile boolean watching = true;
+
+  Floor(List<Client> traders, List<Client> hubs) {
+    this.traders = traders;
+    this.hubs = hubs;
+  }
+
+  List<Client> everyone() {
+    return Stream.concat(traders.stream(), hubs.stream()).toList();
+  }
+
+  Client publisher() {
+    return hubs.getFirst();
+  }
+
+  /** Sleeps for up to this long, and says whether trading goes on. */
+  boolean pause(Random random, int mostMs) {
+    for (int left = random.nextInt(mostMs); left > 0 && trading; left -= 200) {
+      Tasks.sleep(Math.min(left, 200));
+    }
+    return trading;
+  }
+
+  static List<String> pricingDates() {
+    return IntStream.rangeClosed(1, 28).mapToObj("2030-02-%02d"::formatted).toList();
+  }
+}

@@ -1,0 +1,159 @@
+package org.keelrow.check.clients;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.keelrow.api.v1.Channel;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.DecideAsk;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.IndexValue;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.PostFixings;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+
+/** What a party does apart from trading: it decides, moves money and reads its books. */
+final class Office {
+  private static final long MOST_MOVED = 1_000_000_000;
+
+  private final Floor floor;
+  private final Client party;
+
+  Office(Floor floor, Client party) {
+    this.floor = floor;
+    this.party = party;
+  }
+
+  /**
+   * Approves most asks, rejects some and ignores a few. An ask's id decides, so it never wavers.
+   */
+  void decide(Random random) {
+    while (floor.watching) {
+      for (Contract contract :
+          party.contracts(ContractQuery.newBuilder().setNeedsDecision(true)).orElse(List.of())) {
+        for (ContractAsk ask : contract.getAsksList()) {
+          int lot = Math.floorMod(ask.getId(), 16);
+          if (ask.getNeedsDecision() && (lot > 0 || !floor.trading)) {
+            var decision = DecideAsk.newBuilder().setContract(contract.getId()).setAsk(ask.getId());
+            party.run(Request.newBuilder().setDecide(decision.setApprove(lot > 3)), random);
+          }
+        }
+      }
+      Tasks.sleep(150);
+    }
+  }
+
+  void moveMoney(Random random) {
+    List<Request> done = new ArrayList<>();
+    while (floor.pause(random, 2500)) {
+      List<Channel> channels = party.channels().orElse(List.of());
+      if (channels.isEmpty()) {
+        continue;
+      }
+      int channel = Tasks.pick(random, channels).getId();
+      String other =
+          Tasks.pick(random, floor.everyone().stream().filter(one -> !one.equals(party)).toList())
+              .name();
+      long amount = random.nextLong(1, MOST_MOVED);
+      Request.Builder command = Request.newBuilder();
+      String label = "r";
+      switch (random.nextInt(12)) {
+        case 0, 1, 2 -> command.getDepositBuilder().setChannel(channel).setAmount(amount);
+        case 3, 4, 5 -> command.getWithdrawBuilder().setChannel(channel).setAmount(amount);
+        case 6 -> command.getOpenChannelBuilder().setPeer(other).setDeposit(amount);
+        case 7 -> {
+          label = "bad";
+          command
+              .getTransferBuilder()
+              .setTo(other)
+              .setAmount(random.nextBoolean() ? -amount : 1L << 50);
+        }
+        default -> command.getTransferBuilder().setTo(other).setAmount(amount);
+      }
+      Request request = party.request(label, command);
+      if (party.resolve(request, random).getOutcome() == Result.Outcome.DONE) {
+        done.add(request);
+      }
+      if (!done.isEmpty() && random.nextBoolean()) {
+        party.resolve(Tasks.pick(random, done), random);
+      }
+    }
+  }
+
+  /**
+   * A hub declines renewals, reprices, raises a limit that binds nothing, and may close a channel.
+   */
+  void runHub(Random random) {
+    int limit = 100_000;
+    while (floor.pause(random, 5000)) {
+      Request.Builder command = Request.newBuilder();
+      int dice = random.nextInt(30);
+      if (dice == 0) {
+        party
+            .channels()
+            .ifPresent(
+                all ->
+                    command.getCloseChannelBuilder().setChannel(Tasks.pick(random, all).getId()));
+      } else if (dice < 10) {
+        party
+            .leases(LeaseQuery.newBuilder().addStages(Lease.Stage.ACTIVE))
+            .filter(leases -> !leases.isEmpty())
+            .ifPresent(
+                leases ->
+                    command
+                        .getDeclineRenewalBuilder()
+                        .setLease(Tasks.pick(random, leases).getId()));
+      } else if (dice < 16) {
+        command.getPublishBuilder().getOfferBuilder().setRatePpm(random.nextInt(100_000, 200_000));
+      } else {
+        command.getSetPolicyBuilder().setUnarmedCap(++limit);
+      }
+      if (command.getCommandCase() != Request.CommandCase.COMMAND_NOT_SET) {
+        party.run(command, random);
+      }
+    }
+  }
+
+  void postFixings(Random random) {
+    for (String date : Floor.pricingDates()) {
+      if (floor.pause(random, 5000)) {
+        var value =
+            IndexValue.newBuilder()
+                .setIndex(Floor.INDEX)
+                .setDate(date)
+                .setValue(Deal.price(random));
+        party.run(
+            Request.newBuilder().setPostFixings(PostFixings.newBuilder().addValues(value)), random);
+      }
+    }
+  }
+
+  /** Follows its events closely, and now and then reads old ones again and takes a statement. */
+  void followEvents(Random random) {
+    long cursor = 0;
+    while (floor.watching) {
+      cursor = party.events(cursor, 100, 1000).map(EventPage::getCursor).orElse(cursor);
+      switch (random.nextInt(40)) {
+        case 0 -> party.statement(Math.max(0, cursor - random.nextInt(30)));
+        case 1, 2 -> party.events(random.nextLong(cursor + 1), 10, 0);
+        default -> Tasks.sleep(100);
+      }
+    }
+  }
+
+  void readBalances(Random random) {
+    while (floor.watching) {
+      party
+          .summary()
+          .ifPresent(summary -> floor.height.accumulateAndGet(summary.getHeight(), Math::max));
+      if (random.nextInt(4) == 0) {
+        party.channels();
+      }
+      Tasks.sleep(random.nextInt(400));
+    }
+  }
+}

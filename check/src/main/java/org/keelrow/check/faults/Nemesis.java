@@ -1,0 +1,199 @@
+package org.keelrow.check.faults;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.keelrow.check.clients.Tasks;
+import org.keelrow.check.record.Entry;
+import org.keelrow.check.record.RecordFile;
+import org.keelrow.deploy.Child;
+import org.keelrow.deploy.Folders;
+
+/**
+ * Breaks a network in rounds, within what the documents assume: one keeper and one replica at a
+ * time unless everything goes at once, and no second bad disk until the first has caught up.
+ */
+public final class Nemesis {
+  private enum Fault {
+    KILL,
+    PAUSE,
+    CUT,
+    WIPE,
+    ROLL_BACK;
+
+    boolean spoilsDisk() {
+      return this == WIPE || this == ROLL_BACK;
+    }
+  }
+
+  private static final List<Fault> FAULTS = List.of(Fault.values());
+
+  private final Testbed network;
+  private final RecordFile record;
+  private final Random random;
+  private final Consumer<String> log;
+  private final Deque<Fault> deck = new ArrayDeque<>();
+  private boolean diskInDoubt;
+
+  public Nemesis(Testbed network, RecordFile record, Random random, Consumer<String> log) {
+    this.network = network;
+    this.record = record;
+    this.random = random;
+    this.log = log;
+  }
+
+  /** Returns once the time is up and the network is whole again, or never will be. */
+  public void run(Duration length) {
+    long began = System.nanoTime();
+    Tasks.sleep(2000);
+    Tasks.forEach(network.fleet.children(), Nemesis::keepDisk);
+    int everything = random.nextInt(1, 4);
+    for (int round = 0; System.nanoTime() - began < length.toNanos(); round++) {
+      Map<String, Fault> faults = round % 5 == everything ? everything() : some();
+      boolean spoils =
+          faults.entrySet().stream()
+              .anyMatch(
+                  fault ->
+                      fault.getValue().spoilsDisk() && !Testbed.NODES.contains(fault.getKey()));
+      if (spoils && diskInDoubt && !awaitWhole()) {
+        return;
+      }
+      diskInDoubt |= spoils;
+      Tasks.sleep(random.nextInt(500, 3000));
+      strike(faults);
+      // Half the time the next round hits processes that are still recovering.
+      if (random.nextBoolean()) {
+        if (!awaitWhole()) {
+          return;
+        }
+        keepDisk(Tasks.pick(random, network.fleet.children()));
+      }
+    }
+    awaitWhole();
+  }
+
+  /** Notes each process that has stopped by itself, and starts it again. */
+  public void noteCrashes() {
+    for (Child child : network.fleet.children()) {
+      if (!child.isAlive()) {
+        record.note(Entry.TROUBLE, child.name() + " stopped by itself");
+        child.start();
+      }
+    }
+  }
+
+  private Map<String, Fault> some() {
+    Map<String, Fault> faults = new TreeMap<>();
+    faults.put(Tasks.pick(random, Testbed.NODES), draw());
+    for (List<String> group : List.of(Testbed.NODES, Testbed.KEEPERS, Testbed.REPLICAS)) {
+      if (random.nextBoolean()) {
+        faults.put(Tasks.pick(random, group), draw());
+      }
+    }
+    return faults;
+  }
+
+  private Map<String, Fault> everything() {
+    Map<String, Fault> faults = new TreeMap<>();
+    Fault fault =
+        Tasks.pick(random, List.of(Fault.KILL, Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.CUT));
+    network.fleet.children().forEach(child -> faults.put(child.name(), fault));
+    for (List<String> group : List.of(Testbed.NODES, Testbed.KEEPERS, Testbed.REPLICAS)) {
+      faults.put(Tasks.pick(random, group), random.nextBoolean() ? Fault.WIPE : Fault.ROLL_BACK);
+    }
+    return faults;
+  }
+
+  /** From a shuffled deck, so that even a short run has every kind. */
+  private Fault draw() {
+    if (deck.isEmpty()) {
+      List<Fault> shuffled = new ArrayList<>(FAULTS);
+      Collections.shuffle(shuffled, random);
+      deck.addAll(shuffled);
+    }
+    return deck.remove();
+  }
+
+  private void strike(Map<String, Fault> faults) {
+    noteCrashes();
+    int millis = random.nextInt(200, random.nextInt(4) == 0 ? 10_000 : 3000);
+    String text = faults + " for " + millis + " ms";
+    log.accept(text);
+    record.note(Entry.FAULT, text);
+    Tasks.forEach(
+        faults.entrySet(),
+        fault -> {
+          Child child = network.fleet.child(fault.getKey());
+          begin(child, fault.getValue());
+          Tasks.sleep(millis);
+          network.wires.setIsolated(child.name(), false);
+          if (fault.getValue() == Fault.PAUSE) {
+            child.resume();
+          } else if (fault.getValue() != Fault.CUT) {
+            child.start();
+          }
+        });
+  }
+
+  private void begin(Child child, Fault fault) {
+    switch (fault) {
+      case KILL -> child.kill();
+      case PAUSE -> child.pause();
+      case CUT -> network.wires.setIsolated(child.name(), true);
+      case WIPE -> child.wipe();
+      case ROLL_BACK -> {
+        child.wipe();
+        copy(oldDisk(child), child.home().data());
+      }
+    }
+  }
+
+  private boolean awaitWhole() {
+    diskInDoubt =
+        !Tasks.await(
+            Testbed.PATIENCE,
+            () -> {
+              noteCrashes();
+              return network.isWhole();
+            });
+    if (diskInDoubt) {
+      record.note(Entry.TROUBLE, "the network did not come back");
+    }
+    return !diskInDoubt;
+  }
+
+  static Path oldDisk(Child child) {
+    return child.home().folder().resolve("old-data");
+  }
+
+  /** Copies a process's data while it is frozen, so that the copy is as after a crash. */
+  private static void keepDisk(Child child) {
+    Folders.delete(oldDisk(child));
+    child.pause();
+    Tasks.sleep(100);
+    copy(child.home().data(), oldDisk(child));
+    child.resume();
+  }
+
+  private static void copy(Path from, Path to) {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot copy " + from, e);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package org.keelrow.check.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.StatusRuntimeException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Child;
+import org.keelrow.deploy.Fleet;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.Ports;
+import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.Site;
+import org.keelrow.drill.local.Wires;
+import org.keelrow.net.Address;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.doc.Amounts;
+
+/** Three replicas, three keepers, two nodes of traders and two of hubs, on a fast clock. */
+public final class Testbed implements AutoCloseable {
+  public static final List<String> TRADERS = List.of("ann", "bob", "cat", "dan");
+  public static final List<String> HUBS = List.of("north", "east", "south", "west");
+
+  static final List<String> REPLICAS = List.of("ledger-0", "ledger-1", "ledger-2");
+  static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+  static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "hubs-1");
+  static final Duration PATIENCE = Duration.ofSeconds(120);
+
+  private static final Params CLOCK = new Params(150, 300, 40, 160, Params.AS_MANY_AS_FIT, 1, 500);
+  private static final long FUNDS = 100_000_000_000L;
+
+  private final Ports ports = Ports.reserve();
+  private final Map<String, KeelrowClient> apis = new HashMap<>();
+  final Wires wires = new Wires(Duration.ofMillis(4), true);
+  final Fleet fleet;
+
+  /** Lays the network out in a folder and starts it, without waiting for it. */
+  public Testbed(Path folder) {
+    Site site = Layout.write(blueprint(), folder);
+    fleet = Fleet.start(site);
+    NODES.forEach(
+        node ->
+            apis.put(
+                node,
+                new KeelrowClient(site.home(node).api().uri(), site.home(node).operatorToken())));
+  }
+
+  public void awaitReady() {
+    fleet.awaitReady(PATIENCE);
+  }
+
+  public KeelrowClient apiOf(String party) {
+    return requireNonNull(apis.get(nodeOf(party)));
+  }
+
+  /** Whether every process serves and every keeper has caught up. */
+  boolean isWhole() {
+    return fleet.children().stream().allMatch(fleet::isReady)
+        && apis.values().stream().allMatch(Testbed::hasAllKeepers);
+  }
+
+  private static boolean hasAllKeepers(KeelrowClient node) {
+    try {
+      return node.calls().getNode(NodeQuery.getDefaultInstance()).getKeepersInStep()
+          == KEEPERS.size();
+    } catch (StatusRuntimeException away) {
+      return false;
+    }
+  }
+
+  private static String nodeOf(String party) {
+    return HUBS.contains(party)
+        ? "hubs-" + HUBS.indexOf(party) % 2
+        : "traders-" + TRADERS.indexOf(party) % 2;
+  }
+
+  private Blueprint blueprint() {
+    List<Blueprint.Party> parties = new ArrayList<>();
+    HUBS.forEach(
+        hub ->
+            parties.add(
+                new Blueprint.Party(
+                    hub, nodeOf(hub), FUNDS, new Profile.Offer(150_000, 1, FUNDS))));
+    TRADERS.forEach(
+        trader -> parties.add(new Blueprint.Party(trader, nodeOf(trader), FUNDS, null)));
+    List<Genesis.Channel> channels = new ArrayList<>();
+    for (int hub = 0; hub < HUBS.size(); hub++) {
+      for (int other = hub + 1; other < parties.size(); other++) {
+        channels.add(new Genesis.Channel(hub, other, new Amounts(FUNDS, FUNDS)));
+      }
+    }
+    return new Blueprint(
+        CLOCK,
+        null,
+        REPLICAS.stream().map(this::server).toList(),
+        KEEPERS.stream().map(this::server).toList(),
+        NODES.stream()
+            .map(node -> new Blueprint.Node(server(node), ports.next(), KEEPERS, Map.of()))
+            .toList(),
+        parties,
+        channels);
+  }
+
+  private Blueprint.Server server(String name) {
+    Address address = ports.next();
+    return new Blueprint.Server(name, address, wires.proxyFor(name, address), Resources.LIGHT);
+  }
+
+  @Override
+  public void close() {
+    fleet.close();
+    for (Child child : fleet.children()) {
+      child.wipe();
+      Folders.delete(Nemesis.oldDisk(child));
+    }
+    wires.close();
+    ports.close();
+  }
+}

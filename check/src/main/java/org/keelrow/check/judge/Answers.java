@@ -1,0 +1,87 @@
+package org.keelrow.check.judge;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Result;
+import org.keelrow.check.record.Entry;
+
+/** Checks each request's answers by themselves. */
+final class Answers {
+  private Answers() {}
+
+  static void check(History history, Verdict verdict) {
+    verdict.that(Promise.RECOVERS, history.closingAt < Long.MAX_VALUE, "the record has no ending");
+    for (Entry entry : history.entries) {
+      if (entry.call().equals(Entry.FAULT) || entry.call().equals(Entry.TROUBLE)) {
+        verdict.that(Promise.RECOVERS, entry.call().equals(Entry.FAULT), entry.text());
+      } else if (entry.query() != null && entry.answer() == null) {
+        verdict.that(
+            Promise.REFUSES,
+            entry.text().matches("(?s)(UNREACHABLE|NOT_READY|OVERLOADED): .*"),
+            entry.call(),
+            entry.query(),
+            "failed with",
+            entry.text());
+      }
+    }
+    Set<String> ids = new HashSet<>();
+    for (Order order : history.orders) {
+      Result result = order.result();
+      verdict.that(
+          Promise.RESOLVES,
+          order.ending().isPresent(),
+          order,
+          "was last told",
+          order.tries().getLast().answer());
+      if (!ids.add(order.party() + " " + order.request().getRequestId())) {
+        verdict.that(
+            Promise.REFUSES,
+            result.getCode() == ErrorCode.REQUEST_REUSED,
+            order,
+            "reused an id and got",
+            result);
+      } else if (order.request().getRequestId().startsWith("bad")) {
+        verdict.that(
+            Promise.REFUSES,
+            result.getOutcome() == Result.Outcome.FAILED,
+            order,
+            "was bad and got",
+            result);
+      }
+      if (result.getOutcome() == Result.Outcome.FAILED) {
+        boolean clear =
+            result.getCode() != ErrorCode.NO_ERROR
+                && result.getCode() != ErrorCode.INTERNAL
+                && !result.getDetail().isBlank();
+        verdict.that(Promise.REFUSES, clear, order, "failed with", result);
+      }
+      if (order.isDone()) {
+        repeats(order, verdict);
+      }
+    }
+  }
+
+  private static void repeats(Order order, Verdict verdict) {
+    Result first = order.result();
+    long endedAt = order.endedAt();
+    for (Entry entry : order.tries()) {
+      if (entry.answered() > endedAt
+          && entry.answer() instanceof Result again
+          && again.getOutcome() != Result.Outcome.PENDING) {
+        boolean same =
+            again.getOutcome() == Result.Outcome.DONE
+                && again.getNumber() == first.getNumber()
+                && again.getId().equals(first.getId());
+        verdict.that(Promise.REPEATS, same, order, "got", first, "and then", again);
+      }
+    }
+    Entry last = order.tries().getLast();
+    verdict.that(
+        Promise.RESOLVES,
+        last.answer() instanceof Result result && result.getOutcome() != Result.Outcome.PENDING,
+        order,
+        "was done, but its repeat was last told",
+        last.answer());
+  }
+}

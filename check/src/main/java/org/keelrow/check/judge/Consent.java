@@ -1,0 +1,68 @@
+package org.keelrow.check.judge;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Request;
+
+/** Checks that the other end approved each open, unwind, change of collateral and settlement. */
+final class Consent {
+  /** The default band of 10%, around every price that the clients publish or mark at unasked. */
+  private static final long FAR_MARK = 3_000_000;
+
+  private Consent() {}
+
+  static void check(History history, Verdict verdict) {
+    Map<Long, ContractAsk> asks = new HashMap<>();
+    for (History.Seen<Contract> seen : history.contracts) {
+      for (ContractAsk ask : seen.value().getAsksList()) {
+        if (ask.getNeedsDecision()) {
+          asks.put(ask.getId(), ask);
+        }
+      }
+    }
+    Map<String, List<Order>> approvals =
+        history.orders.stream()
+            .filter(order -> order.request().getDecide().getApprove())
+            .collect(Collectors.groupingBy(order -> order.request().getDecide().getContract()));
+    // With nothing published the band is around the last mark, which may itself be far.
+    long published =
+        history.done(Request::hasPostFixings).stream()
+            .mapToLong(Order::endedAt)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    for (Order order :
+        history.done(request -> request.hasOpen() || request.hasSettle() || request.hasUpdate())) {
+      Operation operation = order.request().getUpdate().getOperation();
+      if (operation.hasPay()
+          || (operation.hasMark()
+              && (operation.getMark() < FAR_MARK || order.tries().getFirst().sent() < published))) {
+        continue;
+      }
+      boolean approved =
+          approvals.getOrDefault(order.contract(), List.of()).stream()
+              .anyMatch(
+                  approval ->
+                      !approval.party().equals(order.party())
+                          && approval.tries().getFirst().sent() < order.endedAt()
+                          && isFor(
+                              asks.get(approval.request().getDecide().getAsk()), order.request()));
+      verdict.that(Promise.CONSENT, approved, order, "was done with no approval");
+    }
+  }
+
+  private static boolean isFor(@Nullable ContractAsk ask, Request request) {
+    if (ask == null) {
+      return false;
+    }
+    return request.hasSettle()
+        ? ask.getKind() == ContractAsk.Kind.SETTLE && ask.getGain() == request.getSettle().getGain()
+        : ask.getKind() != ContractAsk.Kind.SETTLE
+            && ask.getOperation().equals(request.getUpdate().getOperation());
+  }
+}

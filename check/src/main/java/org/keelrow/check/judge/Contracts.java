@@ -1,0 +1,228 @@
+package org.keelrow.check.judge;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractState;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.IndexValue;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.check.record.Entry;
+
+/** Replays each contract from what its clients were told, and compares that with all they saw. */
+final class Contracts {
+  private final Verdict verdict;
+  private final Order open;
+  private final String id;
+  private final Model model;
+  private final List<Order> done;
+
+  /**
+   * By version, the states that the done requests allow. Steps of one version have no known order.
+   */
+  private final NavigableMap<Long, Set<ContractState>> allowed = new TreeMap<>();
+
+  private Contracts(Verdict verdict, Order open, List<Order> done) {
+    this.verdict = verdict;
+    this.open = open;
+    this.id = open.contract();
+    this.model = new Model(open.request().getOpen().getTerms(), open.party());
+    this.done = done;
+  }
+
+  /** Returns what each party should have gained on its contracts. */
+  static Map<String, Long> check(History history, Verdict verdict) {
+    Map<String, List<Order>> done =
+        history.done(_ -> true).stream().collect(Collectors.groupingBy(Order::contract));
+    var reads =
+        history.contracts.stream().collect(Collectors.groupingBy(seen -> seen.value().getId()));
+    var closing =
+        history.closing(history.contracts, seen -> seen.party() + seen.value().getId()).stream()
+            .map(History.Seen::value)
+            .collect(Collectors.groupingBy(Contract::getId));
+    Map<String, Long> stood = frozenAt(history);
+    List<IndexValue> fixings = Funds.fixings(history);
+    Map<String, Long> gains = new HashMap<>();
+    for (Order open : history.done(Request::hasOpen)) {
+      String id = open.contract();
+      Contracts contract = new Contracts(verdict, open, done.getOrDefault(id, List.of()));
+      contract.replay();
+      contract.compare(reads.getOrDefault(id, List.of()), stood.getOrDefault(id, Long.MAX_VALUE));
+      long gain =
+          contract.checkEnding(Objects.requireNonNullElse(closing.remove(id), List.of()), fixings);
+      gains.merge(open.party(), gain, Long::sum);
+      gains.merge(open.request().getOpen().getPeer(), -gain, Long::sum);
+    }
+    closing.values().stream()
+        .flatMap(List::stream)
+        .forEach(
+            contract ->
+                verdict.that(
+                    Promise.EXACTLY_ONCE,
+                    contract.getState().getVersion() == 0,
+                    "no open was done, yet there is",
+                    contract));
+    return gains;
+  }
+
+  /** For each contract that was claimed on the ledger, the version that it ended with. */
+  static Map<String, Long> frozenAt(History history) {
+    Set<String> claimed = new HashSet<>();
+    for (Entry entry : history.entries) {
+      if (entry.answer() instanceof EventPage page) {
+        page.getEventsList().stream()
+            .filter(event -> event.getKind() == PartyEvent.Kind.CONTRACT_DISPUTED)
+            .forEach(event -> claimed.add(event.getSubject()));
+      }
+    }
+    Map<String, Long> stood = new HashMap<>();
+    history.closing(history.contracts, seen -> seen.value().getId()).stream()
+        .map(History.Seen::value)
+        .filter(contract -> claimed.contains(contract.getId()))
+        .forEach(contract -> stood.put(contract.getId(), contract.getState().getVersion()));
+    return stood;
+  }
+
+  private void replay() {
+    Set<ContractState> states = Set.of(model.start());
+    allowed.put(0L, states);
+    var byVersion =
+        done.stream()
+            .collect(
+                Collectors.groupingBy(
+                    order -> order.result().getNumber(), TreeMap::new, Collectors.toList()));
+    for (Map.Entry<Long, List<Order>> version : byVersion.entrySet()) {
+      // Payments commute, and a version of a forward has at most one update from each end.
+      Set<ContractState> next = new HashSet<>();
+      for (List<Order> steps : List.of(version.getValue(), version.getValue().reversed())) {
+        for (ContractState before : states) {
+          ContractState state = before;
+          for (Order step : steps) {
+            state = model.after(state, step);
+          }
+          next.add(state);
+        }
+      }
+      states = next;
+      allowed.put(version.getKey(), states);
+    }
+  }
+
+  private void compare(List<History.Seen<Contract>> reads, long stood) {
+    List<ContractState> shown = new ArrayList<>();
+    reads.forEach(seen -> shown.add(seen.value().getState()));
+    for (Order order : done) {
+      for (Entry entry : order.tries()) {
+        if (entry.answer() instanceof Result result && result.hasState()) {
+          verdict.that(
+              Promise.ONE_HISTORY,
+              result.getState().getVersion() == result.getNumber(),
+              order,
+              "got",
+              result);
+          shown.add(result.getState());
+        }
+      }
+    }
+    Map<Long, ContractState> states = new HashMap<>();
+    Map<Long, String> leases = new HashMap<>();
+    for (ContractState state : shown) {
+      long version = state.getVersion();
+      ContractState plain = state.toBuilder().clearLease().build();
+      ContractState other = states.computeIfAbsent(version, _ -> plain);
+      boolean sameLease =
+          state.getLease().isEmpty()
+              || leases.computeIfAbsent(version, _ -> state.getLease()).equals(state.getLease());
+      verdict.that(
+          Promise.ONE_HISTORY,
+          other.equals(plain) && sameLease,
+          id,
+          "was shown as",
+          other,
+          "and as",
+          state);
+      if (version > 0 && version <= stood) {
+        Set<ContractState> expected = requireNonNull(allowed.floorEntry(version)).getValue();
+        verdict.that(
+            Promise.EXACTLY_ONCE,
+            expected.contains(Model.bare(state)) && !model.isOverdrawn(state),
+            id,
+            "was shown as",
+            plain,
+            "in place of",
+            expected);
+      }
+    }
+  }
+
+  /** Returns what the first end should have gained. */
+  private long checkEnding(List<Contract> ends, List<IndexValue> fixings) {
+    verdict.that(
+        Promise.KEPT, ends.size() == 2, id, "of", open, "is known to", ends.size(), "ends");
+    if (ends.isEmpty()) {
+      return 0;
+    }
+    ContractState last = ends.getFirst().getState();
+    verdict.that(
+        Promise.KEPT,
+        last.getVersion() >= allowed.lastKey(),
+        id,
+        "ended at version",
+        last.getVersion(),
+        "but",
+        allowed.lastKey(),
+        "was confirmed");
+    List<Long> agreed =
+        done.stream()
+            .map(Order::request)
+            .filter(Request::hasSettle)
+            .map(request -> request.getSettle().getGain())
+            .distinct()
+            .toList();
+    verdict.that(Promise.PAID, agreed.size() <= 1, id, "was settled at each of", agreed);
+    // The last state has been checked against the done requests, like every other.
+    long gain = agreed.isEmpty() ? model.outcome(last, fixings) : agreed.getFirst();
+    for (Contract end : ends) {
+      verdict.that(
+          Promise.ONE_HISTORY,
+          end.getState().equals(last),
+          id,
+          "ended as",
+          last,
+          "and as",
+          end.getState());
+      long due =
+          end.getEnd() == End.FIRST
+              ? end.getStakes().getFirst() + gain
+              : end.getStakes().getSecond() - gain;
+      verdict.that(
+          Promise.PAID,
+          end.getPhase() == Contract.Phase.ENDED && end.getPayout() == due,
+          id,
+          "is",
+          end.getPhase(),
+          "and paid its",
+          end.getEnd(),
+          "end",
+          end.getPayout(),
+          "in place of",
+          due,
+          "-",
+          end.getReason());
+    }
+    return gain;
+  }
+}

@@ -1,0 +1,106 @@
+package org.keelrow.check.judge;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.keelrow.api.v1.Channel;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.IndexValue;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Split;
+
+/** Checks the ledger's channels and fixings against the requests that were done. */
+final class Funds {
+  private Funds() {}
+
+  static void check(History history, Verdict verdict) {
+    Map<String, Long> deposited = new HashMap<>();
+    Map<String, Long> withdrawn = new HashMap<>();
+    for (History.Seen<Channel> seen : history.opening(history.channels, Funds::side)) {
+      deposited.put(side(seen), own(seen.value(), seen.value().getDeposited()));
+    }
+    for (Order order : history.done(_ -> true)) {
+      Request request = order.request();
+      switch (request.getCommandCase()) {
+        case OPEN_CHANNEL -> {
+          deposited.merge(
+              side(order.party(), order.result().getNumber()),
+              request.getOpenChannel().getDeposit(),
+              Long::sum);
+          deposited.putIfAbsent(
+              side(request.getOpenChannel().getPeer(), order.result().getNumber()), 0L);
+        }
+        case DEPOSIT ->
+            deposited.merge(
+                side(order.party(), request.getDeposit().getChannel()),
+                request.getDeposit().getAmount(),
+                Long::sum);
+        case WITHDRAW ->
+            withdrawn.merge(
+                side(order.party(), request.getWithdraw().getChannel()),
+                request.getWithdraw().getAmount(),
+                Long::sum);
+        default -> {}
+      }
+    }
+    for (History.Seen<Channel> seen : history.closing(history.channels, Funds::side)) {
+      Channel channel = seen.value();
+      Long in = deposited.remove(side(seen));
+      long out = withdrawn.getOrDefault(side(seen), 0L);
+      verdict.that(
+          Promise.FUNDS,
+          in != null
+              && in == own(channel, channel.getDeposited())
+              && out == own(channel, channel.getWithdrawn()),
+          side(seen),
+          "was told of deposits of",
+          in,
+          "and withdrawals of",
+          out,
+          "but has",
+          channel);
+      verdict.that(
+          Promise.BALANCES,
+          channel.getStage() == Channel.Stage.CLOSED && channel.getHolds() == 0,
+          side(seen),
+          "is left with",
+          channel);
+    }
+    verdict.that(Promise.FUNDS, deposited.isEmpty(), "gone:", deposited.keySet());
+
+    Map<String, Long> posted = new TreeMap<>();
+    history
+        .done(Request::hasPostFixings)
+        .forEach(
+            order ->
+                order
+                    .request()
+                    .getPostFixings()
+                    .getValuesList()
+                    .forEach(value -> posted.put(value.getDate(), value.getValue())));
+    Map<String, Long> listed = new TreeMap<>();
+    fixings(history).forEach(value -> listed.put(value.getDate(), value.getValue()));
+    verdict.that(
+        Promise.FUNDS, posted.equals(listed), "the fixings are", listed, "and not", posted);
+  }
+
+  /** The clients post one index, and each date once. */
+  static List<IndexValue> fixings(History history) {
+    return history.closing(history.fixings, seen -> seen.value().getDate()).stream()
+        .map(History.Seen::value)
+        .toList();
+  }
+
+  static String side(History.Seen<Channel> seen) {
+    return side(seen.party(), seen.value().getId());
+  }
+
+  private static String side(String party, long channel) {
+    return party + " in channel " + channel;
+  }
+
+  private static long own(Channel channel, Split split) {
+    return channel.getEnd() == End.FIRST ? split.getFirst() : split.getSecond();
+  }
+}

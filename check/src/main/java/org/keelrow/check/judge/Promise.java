@@ -1,0 +1,29 @@
+package org.keelrow.check.judge;
+
+/** What a client is promised. docs/promise-check.md says where each comes from. */
+public enum Promise {
+  RECOVERS("every process comes back, and everyone can cash out"),
+  RESOLVES("a pending request ends as done or failed"),
+  REPEATS("a repeat of a done request gives the same answer"),
+  REFUSES("bad input and reused ids are refused, and no call fails unexplained"),
+  ONE_HISTORY("both ends see one state for each version"),
+  EXACTLY_ONCE("each state is that of the done requests, once each, and of no failed one"),
+  KEPT("no confirmed version or setting is lost"),
+  NEVER_BACK("reads never go back"),
+  CONSENT("what needs approval happens only with it"),
+  EVENTS("events have no gaps and never change"),
+  STATEMENTS("statements agree with the events and the balances"),
+  FUNDS("deposits, withdrawals, new channels and fixings happen once if done, else never"),
+  PAID("each end is paid by its confirmed versions"),
+  BALANCES("final balances are right to the cent, and no hub loses");
+
+  private final String text;
+
+  Promise(String text) {
+    this.text = text;
+  }
+
+  public String text() {
+    return text;
+  }
+}

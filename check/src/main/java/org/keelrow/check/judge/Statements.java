@@ -1,0 +1,132 @@
+package org.keelrow.check.judge;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.StatementChunk;
+import org.keelrow.api.v1.StatementQuery;
+import org.keelrow.check.record.Entry;
+
+/** Checks statements, and summaries, against the sums of the events. */
+final class Statements {
+  private static final String LEDGER = "ledger";
+
+  private Statements() {}
+
+  static void check(History history, Events events, Verdict verdict) {
+    for (Entry entry : history.entries) {
+      if (entry.query() instanceof StatementQuery query
+          && entry.answer() instanceof StatementChunk statement) {
+        check(query, statement.getCsv(), events.of(query.getParty()), verdict);
+      }
+    }
+    Map<List<Object>, Map<String, Long>> sums = new HashMap<>();
+    for (History.Seen<PartySummary> seen : history.summaries) {
+      long last = seen.value().getLastEvent();
+      long sum =
+          sums.computeIfAbsent(
+                  List.of(seen.party(), last), _ -> balances(events.of(seen.party()), last))
+              .getOrDefault(LEDGER, 0L);
+      long free = seen.value().getLedger().getFree();
+      verdict.that(
+          Promise.STATEMENTS,
+          sum == free,
+          seen.party(),
+          "had",
+          free,
+          "on the ledger at event",
+          last,
+          "but the events add up to",
+          sum);
+    }
+    for (History.Seen<PartySummary> seen :
+        history.closing(history.summaries, History.Seen::party)) {
+      balances(events.of(seen.party()), Long.MAX_VALUE)
+          .forEach(
+              (account, cents) ->
+                  verdict.that(
+                      Promise.STATEMENTS,
+                      account.equals(LEDGER) || cents == 0,
+                      seen.party(),
+                      "is left with",
+                      cents,
+                      "in closed",
+                      account));
+    }
+  }
+
+  private static void check(
+      StatementQuery query, String csv, NavigableMap<Long, PartyEvent> events, Verdict verdict) {
+    Map<String, Long> running = balances(events, query.getAfter());
+    Set<Long> listed = new HashSet<>();
+    long last = -1;
+    for (NamedCsvRecord row : CsvReader.builder().ofNamedCsvRecord(csv)) {
+      long number = Long.parseLong(row.getField("event"));
+      String account = row.getField("account");
+      String kind = row.getField("kind");
+      if (kind.equals("CLOSING_BALANCE")) {
+        last = number;
+      } else if (!kind.equals("OPENING_BALANCE")) {
+        PartyEvent event = events.getOrDefault(number, PartyEvent.getDefaultInstance());
+        long change = cents(row.getField("change"));
+        running.merge(account, change, Long::sum);
+        boolean same =
+            kind.equals(event.getKind().name())
+                && account.equals(account(event))
+                && change == event.getChange()
+                && cents(row.getField("interest")) == event.getInterest();
+        verdict.that(
+            Promise.STATEMENTS,
+            listed.add(number) && same,
+            query.getParty(),
+            "has the row",
+            row.getFields(),
+            "for",
+            event);
+      }
+      long balance = cents(row.getField("balance"));
+      verdict.that(
+          Promise.STATEMENTS,
+          balance == running.getOrDefault(account, 0L) && balance >= 0,
+          query.getParty(),
+          "has the row",
+          row.getFields(),
+          "at a balance of",
+          running.get(account));
+    }
+    running.values().removeIf(cents -> cents == 0);
+    verdict.that(
+        Promise.STATEMENTS,
+        last >= query.getAfter() && running.equals(balances(events, last)),
+        query.getParty(),
+        "has a statement that leaves something out, after event",
+        query.getAfter());
+  }
+
+  /** The balances that are not zero, after an event. */
+  private static Map<String, Long> balances(NavigableMap<Long, PartyEvent> events, long through) {
+    Map<String, Long> balances = new HashMap<>();
+    events
+        .headMap(through, true)
+        .values()
+        .forEach(event -> balances.merge(account(event), event.getChange(), Long::sum));
+    balances.values().removeIf(cents -> cents == 0);
+    return balances;
+  }
+
+  private static String account(PartyEvent event) {
+    return event.hasChannel() ? "channel " + event.getChannel() : LEDGER;
+  }
+
+  private static long cents(String dollars) {
+    return new BigDecimal(dollars).movePointRight(2).longValueExact();
+  }
+}
