@@ -32,6 +32,10 @@ final class LeaseChecks {
             && draft.deadline() - draft.from() <= c.params.lease()
             && draft.loans().stream().allMatch(loan -> loan.accrued() == 0),
         "the first term must end over three windows from now and within the lease length");
+    // The ledger would give it no verdict, so a proxy in a closed channel could never be paid.
+    Refusal.NOT_FOUND.unless(
+        terms.parties().stream().allMatch(party -> c.directory.listing(party) != null),
+        "the path names an account that does not exist");
     for (int hop : lease.hops()) {
       ChannelState channel = c.channels.get(terms.channels().get(hop));
       if (channel == null || !channel.status.joins(lease.partyAt(hop), lease.partyAt(hop + 1))) {
