@@ -89,7 +89,7 @@ final class ChannelVersions {
         channel.wishes.remove(change.lease());
         LeaseState lease = c.lease(change.lease());
         // Any other objection may only mean that the lease's offer is late; the lease asks again.
-        if (lease != null && objection.code() == Refusal.NO_CAPACITY) {
+        if (lease != null && change.pays() == null && objection.code() == Refusal.NO_CAPACITY) {
           LeaseRounds.declineDraft(c, lease, lease.position + 1, objection.code());
         }
       }
