@@ -117,9 +117,13 @@ final class LeaseProxies {
     if (lease.draft instanceof LeaseVersion.Active draft) {
       funded = Math.max(funded, lease.reserveFor(draft, hop, c.params));
     }
-    // Only what the held term starts from moves, because every later version owes at least that.
+    // Only what the held term starts from moves, because every version signed from now on owes at
+    // least that. A higher one that is signed already may not.
     LeaseVersion.Active term = lease.active();
-    if (term != null && term.number() > 1 && Grounds.counts(c, lease)) {
+    if (term != null
+        && term.number() > 1
+        && term.number() == lease.signedNumber
+        && Grounds.counts(c, lease)) {
       long earned =
           Interest.onHop(term.earnedBy(term.from(), lease.terms.total(), c.params.blockMs()), hop);
       paid = Math.clamp(earned, paid, funded);
