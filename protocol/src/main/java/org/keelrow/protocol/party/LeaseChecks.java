@@ -69,7 +69,7 @@ final class LeaseChecks {
         || draft.number() <= lease.signedNumber
         || draft.from() < term.from()
         || draft.from() > Math.min(c.height, term.deadline())
-        || draft.deadline() < lease.greatestDeadline
+        || draft.deadline() < Math.max(lease.greatestDeadline, c.margins.shortestRenewal(c.height))
         || draft.deadline() > c.height + c.params.lease()) {
       return false;
     }
@@ -104,7 +104,9 @@ final class LeaseChecks {
     long earliest =
         Math.max(
             Math.max(lease.greatestDeadline, c.margins.earliestDeadline(lease.terms)),
-            c.height + c.params.lease() / 2);
+            Math.max(
+                c.height + c.params.lease() / 2,
+                c.margins.shortestRenewal(c.height) + c.margins.window()));
     long crowded = c.margins.handOffsPerBlock() * c.margins.window() / 8;
     long deadline = draft.deadline();
     while (lease.isHub()

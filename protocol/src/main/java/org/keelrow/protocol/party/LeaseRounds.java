@@ -145,7 +145,7 @@ final class LeaseRounds {
 
   /** Starts to keep a lease that has been admitted. */
   static void begin(Context c, LeaseState lease, LeaseVersion.Active draft, long renewAt) {
-    lease.renewAt = Math.min(renewAt, draft.deadline());
+    lease.renewAt = Math.min(renewAt, c.margins.latestRenewal(draft.deadline()));
     c.leases.add(lease);
     c.tally.update(lease, c.params);
     if (!lease.isHub()) {

@@ -31,6 +31,16 @@ record Margins(Params params) {
         - lease.spread(Math.min(params.lease() / 8, params.lease() - 3L * window()));
   }
 
+  /** A renewal that started later than this, and failed, would leave no time for a hand-off. */
+  long latestRenewal(long deadline) {
+    return deadline - window();
+  }
+
+  /** The earliest deadline of a renewal: its middle must not be past {@link #latestRenewal}. */
+  long shortestRenewal(long now) {
+    return now + 2L * window();
+  }
+
   /** When a renewal that has not completed is taken to have failed. */
   long giveUp(long renewAt, long deadline) {
     return renewAt + Math.max(2, (deadline - renewAt) / 4);
