@@ -240,7 +240,9 @@ final class ContractAsks {
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.add(ask);
-    if (c.policy().trading().trusts(contract.peer()) || ContractSteps.isPlainMove(contract, step)) {
+    // The first end pays the hubs, so it lets only a trusted second end choose them or the term.
+    boolean harmless = ContractSteps.isPlainMove(contract, step) && ask.route().equals(Route.ANY);
+    if (c.policy().trading().trusts(contract.peer()) || harmless) {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);
     } else {
