@@ -86,6 +86,8 @@ final class ContractSteps {
     boolean agreed = ask != null && step.fulfils(ask.step()) && isAgreed(contract, ask);
     Side proposer = contract.side.other();
     Blob params = contract.terms.params();
+    Refusal.CONTRACT_ENDED.unless(
+        step.kind() == Step.Kind.SETTLE || !isMature(c, contract), "the contract has matured");
     switch (step.kind()) {
       case APPLY ->
           Refusal.NEEDS_APPROVAL.unless(
