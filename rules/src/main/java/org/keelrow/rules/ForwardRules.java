@@ -67,8 +67,8 @@ public final class ForwardRules implements ContractRules {
       return false;
     }
     ForwardTerms terms = ForwardTerms.of(params);
-    long reference =
-        fixings.latest(terms.publisher(), terms.index()).orElse(ForwardState.of(state).mark());
+    // Not the last mark: with no fixing that decides the payout, and could be walked anywhere.
+    long reference = fixings.latest(terms.publisher(), terms.index()).orElse(terms.price());
     BigInteger distance = BigInteger.valueOf(price - reference).abs().multiply(MILLION);
     BigInteger band = BigInteger.valueOf(reference).abs().multiply(BigInteger.valueOf(bandPpm));
     return distance.compareTo(band) <= 0;

@@ -88,7 +88,16 @@ class ForwardRulesTest {
   }
 
   @Test
-  void aMarkIsAcceptableWithinTheBandAroundTheLatestValueOrElseTheLastMark() {
+  void marksCannotWalkAwayFromTheAgreedPrice() {
+    Blob params = terms(Side.FIRST, 10, 1000, 5000).toBlob();
+    Blob up = new ForwardOperation.Mark(1100).toBlob();
+    Blob marked = RULES.apply(params, RULES.start(params), Side.FIRST, up);
+    Blob further = new ForwardOperation.Mark(1200).toBlob();
+    assertThat(RULES.isAcceptable(params, marked, further, fixings, 100_000)).isFalse();
+  }
+
+  @Test
+  void aMarkIsAcceptableWithinTheBandAroundTheLatestValueOrElseTheAgreedPrice() {
     ForwardTerms terms = terms(Side.FIRST, 10, 1000, 5000);
     assertThat(accepts(terms, new ForwardOperation.Mark(1100))).isTrue();
     assertThat(accepts(terms, new ForwardOperation.Mark(1101))).isFalse();
