@@ -38,6 +38,7 @@ final class ChannelProxies {
       c.changed(lease);
     }
     channel.slots.tree.apply(ProxySlots.leaves(channel.unapplied));
+    c.changesInBatch += channel.unapplied.size();
     channel.applied = channel.versions.held;
     channel.unapplied = List.of();
     channel.overtaken = List.of();

@@ -214,6 +214,7 @@ final class ChannelVersions {
   private static void hold(
       Context c, ChannelState channel, List<Change> changes, List<Signature> given) {
     channel.unapplied = changes;
+    c.changesInBatch += changes.size();
     channel.removalsGiven = given;
     channel.completedIn = c.batch;
     c.changed(channel);

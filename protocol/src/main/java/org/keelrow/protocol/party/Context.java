@@ -23,6 +23,9 @@ import org.keelrow.protocol.store.Write;
 
 /** Everything that one party's behaviours share. They are static functions of it and a record. */
 final class Context {
+  /** A proxy's change or a contract's step writes under a kilobyte, and a batch has a limit. */
+  private static final int CHANGES_PER_FLUSH = 4096;
+
   final Setup setup;
   final int account;
   final Hash network;
@@ -45,6 +48,9 @@ final class Context {
 
   final Set<Hash> stirredContracts = new LinkedHashSet<>();
   final Set<ChannelState> stirredChannels = new LinkedHashSet<>();
+
+  /** Stirred channels that wait for the next flush, because this one has written enough. */
+  final Set<ChannelState> postponedChannels = new LinkedHashSet<>();
 
   /** Channels with something to repeat or to check at each block. */
   final Set<ChannelState> busyChannels = new LinkedHashSet<>();
@@ -71,6 +77,9 @@ final class Context {
   long batch = 1;
 
   long savedBatch;
+
+  /** How many changes to proxies and steps of contracts the batch has so far. */
+  int changesInBatch;
 
   Context(Setup setup) {
     this.setup = setup;
@@ -111,6 +120,15 @@ final class Context {
   /** Whether the record's newest complete version is on the keepers' disks. */
   boolean isSaved(Stored record) {
     return record.completedIn <= savedBatch;
+  }
+
+  /** Input stops at half, so that a stream of it cannot keep the channels from proposing. */
+  boolean hasRoomForInput() {
+    return changesInBatch < CHANGES_PER_FLUSH / 2;
+  }
+
+  boolean isBatchFull() {
+    return changesInBatch >= CHANGES_PER_FLUSH;
   }
 
   /** The height by which a silence that began at {@code since} has lasted too long. */

@@ -26,6 +26,7 @@ final class ContractOutcomes {
       Context c, ContractState contract, ContractVersion before, List<Step> steps) {
     ContractVersion version = contract.versions.held;
     contract.completedIn = c.batch;
+    c.changesInBatch += steps.size();
     if (!version.lease().equals(before.lease())) {
       contract.stakes = requireNonNull(c.lease(version.lease())).terms.stakes();
     }

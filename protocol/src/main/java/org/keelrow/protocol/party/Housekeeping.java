@@ -10,6 +10,9 @@ import org.keelrow.protocol.store.Write;
  * Rebuilds what a party keeps in memory from its records, and deletes history that has grown old.
  */
 final class Housekeeping {
+  /** So that a sweep fits one batch. */
+  private static final int MOST_DELETED = 50_000;
+
   private Housekeeping() {}
 
   static void restore(Context c) {
@@ -70,11 +73,11 @@ final class Housekeeping {
         });
   }
 
-  /** Deletes the events and request ids that are past their retention. */
-  static void sweep(Context c) {
+  /** Deletes events and request ids that are past their retention, and says if that was all. */
+  static boolean sweep(Context c) {
     long before = c.height - c.margins.retention();
     if (before <= 0) {
-      return;
+      return true;
     }
     byte[] events = Records.prefix(c.account, Records.Kind.EVENTS);
     c.setup
@@ -88,16 +91,21 @@ final class Housekeeping {
                 c.looseWrites.add(new Write(key, null));
                 c.journal.noteCount();
               }
-              return old;
+              return old && c.looseWrites.size() < MOST_DELETED;
             });
-    scan(
-        c,
-        Records.Kind.REQUEST,
-        (key, value) -> {
-          if (RequestState.decode(0, value).height < before) {
-            c.looseWrites.add(new Write(key, null));
-          }
-        });
+    byte[] requests = Records.prefix(c.account, Records.Kind.REQUEST);
+    c.setup
+        .store()
+        .scan(
+            requests,
+            requests,
+            (key, value) -> {
+              if (RequestState.decode(0, value).height < before) {
+                c.looseWrites.add(new Write(key, null));
+              }
+              return c.looseWrites.size() < MOST_DELETED;
+            });
+    return c.looseWrites.size() < MOST_DELETED;
   }
 
   private static void scan(Context c, Records.Kind kind, BiConsumer<byte[], byte[]> visitor) {

@@ -120,6 +120,7 @@ public final class Party {
         || blockIsNew
         || hasBacklog()
         || isStirred()
+        || !c.postponedChannels.isEmpty()
         || !c.outbox.isEmpty()
         || c.self.dirty
         || c.channels.hasChanges()
@@ -146,13 +147,14 @@ public final class Party {
   }
 
   private void work() {
+    c.stirredChannels.addAll(take(c.postponedChannels));
     // What was just saved counts before any new message is read, since messages build on it.
     settle(false);
     if (blockIsNew) {
       blockIsNew = false;
       atBlock();
     }
-    for (int i = 0; i < INPUTS_PER_FLUSH && !inbox.isEmpty(); i++) {
+    for (int i = 0; i < INPUTS_PER_FLUSH && !inbox.isEmpty() && c.hasRoomForInput(); i++) {
       switch (inbox.remove()) {
         case Order order -> Commands.run(c, order.ticket, order.requestId, order.command);
         case Delivery delivery -> deliver(delivery);
@@ -172,8 +174,7 @@ public final class Party {
     Contracts.atBlock(c);
     Errands.atBlock(c);
     if (c.height >= sweepAt) {
-      sweepAt = c.height + c.params.lease();
-      Housekeeping.sweep(c);
+      sweepAt = c.height + (Housekeeping.sweep(c) ? c.params.lease() : 1);
     }
   }
 
@@ -199,8 +200,10 @@ public final class Party {
     Set<ChannelState> channels = new LinkedHashSet<>();
     do {
       for (ChannelState channel : take(c.stirredChannels)) {
-        ChannelVersions.advance(c, channel);
-        channels.add(channel);
+        if (!postpone(channel)) {
+          ChannelVersions.advance(c, channel);
+          channels.add(channel);
+        }
       }
       if (!propose) {
         c.stirredChannels.addAll(channels);
@@ -210,13 +213,22 @@ public final class Party {
       take(c.stirredContracts).forEach(contract -> advanceContract(contract, false));
       if (!isStirred()) {
         for (ChannelState channel : take(channels)) {
-          ChannelVersions.propose(c, channel);
+          if (!postpone(channel)) {
+            ChannelVersions.propose(c, channel);
+          }
           if (c.policy().rebalancing().high() > 0) {
             c.busyChannels.add(channel);
           }
         }
       }
     } while (isStirred());
+  }
+
+  private boolean postpone(ChannelState channel) {
+    if (c.isBatchFull()) {
+      c.postponedChannels.add(channel);
+    }
+    return c.isBatchFull();
   }
 
   private void advanceLease(Hash address, boolean repeat) {
@@ -235,6 +247,7 @@ public final class Party {
 
   private Effects effects() {
     long batch = c.batch++;
+    c.changesInBatch = 0;
     List<Write> writes = new ArrayList<>(c.looseWrites);
     c.looseWrites.clear();
     c.channels.flush(c.account, batch, writes, _ -> {});

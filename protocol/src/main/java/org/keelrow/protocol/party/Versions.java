@@ -103,6 +103,7 @@ final class Versions<V extends Cosigned.Version, C extends Writable> {
   Proposal<V, C> propose(Context c, V version, List<C> changes) {
     Proposal<V, C> proposal = new Proposal<>(version, changes, c.sign(version.digest(c.network)));
     pending.add(proposal);
+    c.changesInBatch += changes.size();
     awaiting = true;
     proposedAt = c.height;
     resendAt = c.margins.resend(proposedAt, c.height);
