@@ -39,7 +39,8 @@ the same wake-ups (20,100 a second against 17,100 to 19,000). The machine was to
 
 **Eight trader processes, with shards woken on the save.** With the whole book at 20,000 a second: 51,200 wake-ups a
 second and 12.4 cores. Each process pays for its own commits and for a frame to each other process, so the drill
-now uses four.
+now uses four. With those, the shared commit and ZGC, a run of 120,000 contracts at the same rate had 29,200 wake-ups a
+second and 8.9 cores.
 
 ## The collector
 
