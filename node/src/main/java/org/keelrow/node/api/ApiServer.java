@@ -82,12 +82,14 @@ public final class ApiServer implements AutoCloseable {
       throw new ConfigException(
           "node.api: cannot listen on " + settings.api() + ": " + e.getCause());
     }
-    LOG.info("The API is on {}:{}", settings.api().host(), server.activeLocalPort());
-    return new ApiServer(server, loops);
+    ApiServer started = new ApiServer(server, loops);
+    LOG.info("The API is on {}:{}", settings.api().host(), started.port());
+    return started;
   }
 
   public int port() {
-    return server.activeLocalPort();
+    // Armeria's activeLocalPort throws for an address that is not loopback or the wildcard.
+    return server.activePorts().keySet().iterator().next().getPort();
   }
 
   /** Starts to close the port and its connections. Waiting would cost Netty's two quiet seconds. */
