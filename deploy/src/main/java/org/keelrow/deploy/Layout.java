@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Party;
 import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.ApiTls;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
@@ -166,8 +168,24 @@ public final class Layout {
     TextFiles.write(home.partiesFile(), String.join("\n", keys.keySet()));
     String token = HexFormat.of().formatHex(Keys.random());
     PrivateFiles.write(home.operatorTokenFile(), token + "\n");
-    var settings = new NodeSettings(node.api(), home.tokensFile(), home.keysFile(), node.policy());
+    boolean local = node.api().equals(Address.loopback(node.api().port()));
+    var settings =
+        new NodeSettings(
+            node.api(),
+            home.tokensFile(),
+            home.keysFile(),
+            node.policy(),
+            local ? null : writeApiTls(home));
     writeConfig(site, Role.NODE, node.server(), ledger, keepers, List.of(), settings);
+  }
+
+  /** A self-signed certificate, which clients pin. */
+  private static ApiTls writeApiTls(Home home) {
+    ApiTls tls = new ApiTls(home.folder().resolve("api.crt"), home.folder().resolve("api.pem"));
+    Identity identity = Identity.generate();
+    identity.write(tls.key());
+    TextFiles.write(tls.certificate(), identity.certificatePem());
+    return tls;
   }
 
   static void writeConfig(

@@ -1,5 +1,7 @@
 package org.keelrow.deploy;
 
+import java.nio.file.Path;
+import java.util.List;
 import org.keelrow.net.Address;
 
 /**
@@ -10,6 +12,15 @@ import org.keelrow.net.Address;
  */
 public record Machine(String name, Address first, int cores, int memoryMb) {
   public static final int USUAL_FIRST_PORT = 7400;
+
+  /** Reads a file with a line for each machine. A # starts a comment. */
+  public static List<Machine> read(Path file, int usualCores, int usualGib) {
+    return TextFiles.lines(file).stream()
+        .map(line -> line.replaceFirst("#.*", "").strip())
+        .filter(line -> !line.isEmpty())
+        .map(line -> parse(line, usualCores, usualGib))
+        .toList();
+  }
 
   /** Reads {@code HOST[:FIRST_PORT] [CORES GIB]}. */
   public static Machine parse(String line, int usualCores, int usualGib) {

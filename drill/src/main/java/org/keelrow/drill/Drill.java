@@ -1,7 +1,5 @@
 package org.keelrow.drill;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,36 +12,35 @@ import org.keelrow.drill.load.CashOut;
 import org.keelrow.drill.load.Opening;
 import org.keelrow.drill.load.Publisher;
 import org.keelrow.drill.load.Traffic;
-import org.keelrow.drill.local.Faults;
 import org.keelrow.drill.local.LocalNetwork;
 import org.keelrow.drill.market.Market;
+import org.keelrow.drill.remote.RemoteNetwork;
 import org.keelrow.drill.run.Hooks;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Share;
+import org.keelrow.drill.run.Testbed;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Scenario;
 
-/** One scenario from start to report, on a network of its own on this machine. */
+/** One scenario from start to report. */
 public final class Drill {
   private static final int REPORT_FORMAT = 1;
 
   private final Scenario scenario;
-  private final LocalNetwork network;
+  private final Testbed network;
   private final Run run;
-  private final Faults faults;
   private final Publisher publisher;
   private final List<Hooks> hooks;
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
 
-  private Drill(Market market, LocalNetwork network, Threads threads, Consumer<String> log) {
+  private Drill(Market market, Testbed network, Threads threads, Consumer<String> log) {
     this.scenario = market.scenario();
     this.network = network;
     this.run = new Run(market, Share.ALL, network.access(), threads, log);
-    this.faults = new Faults(run, network);
     this.publisher = new Publisher(run);
     Audit audit = new Audit(run);
-    this.hooks = List.of(faults, new Acts(run, audit), audit);
+    this.hooks = List.of(network.faults(run), new Acts(run, audit), audit);
   }
 
   /**
@@ -54,14 +51,27 @@ public final class Drill {
    */
   public static ObjectNode run(Scenario scenario, Path folder, int cores, Consumer<String> log) {
     Market market = new Market(scenario);
-    try (LocalNetwork network = new LocalNetwork(market, folder, cores);
-        Threads threads = new Threads()) {
-      log.accept("starting " + network.children().size() + " processes in " + folder);
+    try (LocalNetwork network = new LocalNetwork(market, folder, cores)) {
+      log.accept("starting " + network.processes() + " processes in " + folder);
+      return runOn(network, market, log).put("cores", cores);
+    }
+  }
+
+  /** The same on a new network that already runs on other machines, laid out in the folder. */
+  public static ObjectNode attach(Scenario scenario, Path folder, Consumer<String> log) {
+    Market market = new Market(scenario);
+    try (RemoteNetwork network = new RemoteNetwork(market, folder)) {
+      log.accept("attaching to " + network.processes() + " processes");
+      return runOn(network, market, log);
+    }
+  }
+
+  private static ObjectNode runOn(Testbed network, Market market, Consumer<String> log) {
+    try (Threads threads = new Threads()) {
       return threads.supervise(
           () -> {
-            network.awaitReady();
-            threads.start("crashes", network::watchForCrashes);
-            return new Drill(market, network, threads, log).perform(cores);
+            network.awaitReady(threads);
+            return new Drill(market, network, threads, log).perform();
           });
     }
   }
@@ -71,18 +81,20 @@ public final class Drill {
     return report.path("audit").path("violations").asLong(-1) == 0;
   }
 
-  private ObjectNode perform(int cores) {
+  private ObjectNode perform() {
     report
         .put("format", REPORT_FORMAT)
         .put("scenario", scenario.name())
         .put("scale", scenario.scale());
-    report.put("cores", cores).put("processes", network.children().size());
+    report.put("processes", network.processes());
     run.start();
     run.driver().submit(() -> run.driver().add(publisher));
     Opening opening = new Opening(run);
     opening.open();
     opening.report(report.putObject("book"));
-    report.withObjectProperty("book").put("disk_mb", network.diskBytes() >> 20);
+    if (network instanceof LocalNetwork local) {
+      report.withObjectProperty("book").put("disk_mb", local.diskBytes() >> 20);
+    }
     hooks.forEach(Hooks::beforeTimeZero);
     opening.awaitFirstHeight();
     runPhases();
@@ -120,8 +132,7 @@ public final class Drill {
       run.log(Summaries.phase(entry.setAll(run.driver().call(traffic::report))));
     }
 
-    network.endWithholding();
-    faults.awaitRecovery();
+    hooks.forEach(Hooks::atLastPhaseEnd);
     acts.forEach(Threads::join);
     publisher.stop();
     run.awaitNone("waiting for replies", run.driver()::unanswered);
@@ -138,9 +149,6 @@ public final class Drill {
             () -> {
               Threads.sleepUntil(run.nanosAt(act.atS()));
               run.log("act " + act.kind() + (act.hub() == null ? "" : " on hub " + act.hub()));
-              if (act.kind() == Act.Kind.WITHHOLD) {
-                network.withhold(requireNonNull(act.hub()));
-              }
               hooks.forEach(hook -> hook.perform(act));
             });
   }

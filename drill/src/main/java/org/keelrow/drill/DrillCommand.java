@@ -1,20 +1,28 @@
 package org.keelrow.drill;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Machine;
+import org.keelrow.drill.market.Market;
+import org.keelrow.drill.remote.Spread;
 import org.keelrow.drill.run.DrillException;
+import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.drill.scenario.ScenarioException;
 import org.keelrow.drill.scenario.ScenarioFile;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -53,11 +61,92 @@ public final class DrillCommand implements Callable<Integer> {
       description = "Run in this new folder, and keep the processes' logs there.")
   private @Nullable Path work;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable LayOut layOut;
+
+  @Option(
+      names = "--attach",
+      paramLabel = "FOLDER",
+      description = "Start nothing: use the running network that --lay-out wrote there.")
+  private @Nullable Path attach;
+
+  private static final class LayOut {
+    @Option(
+        names = "--lay-out",
+        paramLabel = "FOLDER",
+        required = true,
+        description = "Run nothing: write a folder there for each machine, for 'keelrow run'.")
+    Path folder;
+
+    @Option(
+        names = "--hosts",
+        paramLabel = "FILE",
+        required = true,
+        description = "The machines, one a line: HOST[:FIRST_PORT] [CORES GIB]. Default: 1 and 4.")
+    Path hosts;
+
+    @Option(
+        names = "--hub-share",
+        paramLabel = "X",
+        defaultValue = "0.5",
+        description = "The part of the machines that hosts hubs (default: ${DEFAULT-VALUE}).")
+    double hubShare;
+  }
+
   private final long started = System.nanoTime();
 
   @Override
   public Integer call() throws IOException {
     Scenario scenario = readInput();
+    if (layOut == null && attach == null) {
+      return runHere(scenario);
+    }
+    require(layOut == null || attach == null, "--lay-out and --attach are separate steps");
+    require(work == null, "--work is for a drill on this machine");
+    require(
+        scenario.faults().isEmpty()
+            && !scenario.has(Act.Kind.WITHHOLD)
+            && scenario.network().roundTripMs() == 0,
+        "On other machines, faults come from outside. Remove [[fault]], withhold and round_trip_ms.");
+    try {
+      if (layOut != null) {
+        return write(scenario, layOut);
+      }
+      return conclude(Drill.attach(scenario, requireNonNull(attach), this::log)) ? 0 : 1;
+    } catch (DrillException | DeployException e) {
+      log("The drill failed. " + e.getMessage());
+      return 1;
+    }
+  }
+
+  private int write(Scenario scenario, LayOut options) {
+    require(options.hubShare >= 0 && options.hubShare < 1, "--hub-share must be from 0 to below 1");
+    require(Files.isReadable(options.hosts), "--hosts: " + options.hosts + " cannot be read");
+    try {
+      List<Machine> machines = Machine.read(options.hosts, 1, 4);
+      new Spread(new Market(scenario), machines, options.hubShare)
+          .write(options.folder)
+          .forEach(spec.commandLine().getOut()::println);
+      return 0;
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), options.hosts + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes and prints the report, and says whether the audit is clean. */
+  private boolean conclude(ObjectNode report) throws IOException {
+    if (reportFile != null) {
+      new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(reportFile.toFile(), report);
+    }
+    Summaries.whole(report).forEach(spec.commandLine().getOut()::println);
+    boolean clean = Drill.isClean(report);
+    spec.commandLine()
+        .getOut()
+        .println(clean ? "The audit is clean." : "The audit found violations.");
+    return clean;
+  }
+
+  private int runHere(Scenario scenario) throws IOException {
     Path folder =
         work == null ? Files.createTempDirectory("keelrow-drill-") : Files.createDirectories(work);
     CompletableFuture<Boolean> ended = interruptOnShutdown();
@@ -71,15 +160,7 @@ public final class DrillCommand implements Callable<Integer> {
   private boolean perform(Scenario scenario, Path folder) throws IOException {
     boolean clean = false;
     try {
-      ObjectNode report = Drill.run(scenario, folder, cores, this::log);
-      if (reportFile != null) {
-        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(reportFile.toFile(), report);
-      }
-      Summaries.whole(report).forEach(spec.commandLine().getOut()::println);
-      clean = Drill.isClean(report);
-      spec.commandLine()
-          .getOut()
-          .println(clean ? "The audit is clean." : "The audit found violations.");
+      clean = conclude(Drill.run(scenario, folder, cores, this::log));
     } catch (DrillException | DeployException e) {
       log("The drill failed. " + e.getMessage());
     } catch (CancellationException e) {

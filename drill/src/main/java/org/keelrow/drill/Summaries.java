@@ -18,6 +18,7 @@ final class Summaries {
           "exit",
           "installs",
           "faults",
+          "outages",
           "acts",
           "audit");
 
@@ -25,14 +26,15 @@ final class Summaries {
 
   static String phase(JsonNode phase) {
     double seconds = phase.path("seconds").asDouble();
-    StringBuilder text =
-        new StringBuilder(
-            "%s: %.1f cores and %d MB; the driver %.1f cores"
-                .formatted(
-                    phase.path("name").asText(),
-                    phase.path("system_cpu_s").asDouble() / seconds,
-                    phase.path("system_rss_mb").asLong(),
-                    phase.path("driver_cpu_s").asDouble() / seconds));
+    StringBuilder text = new StringBuilder(phase.path("name").asText() + ": ");
+    if (phase.has("system_cpu_s")) {
+      text.append(
+          "%.1f cores and %d MB; "
+              .formatted(
+                  phase.path("system_cpu_s").asDouble() / seconds,
+                  phase.path("system_rss_mb").asLong()));
+    }
+    text.append("the driver %.1f cores".formatted(phase.path("driver_cpu_s").asDouble() / seconds));
     for (String kind : KINDS) {
       JsonNode meter = phase.path(kind);
       if (meter.path("offered").asLong() > 0) {

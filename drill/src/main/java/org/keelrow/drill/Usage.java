@@ -61,9 +61,11 @@ final class Usage {
     sample();
     synchronized (this) {
       ObjectNode entry = JsonNodeFactory.instance.objectNode();
-      entry.put("system_cpu_s", system.minus(systemCpu).toMillis() / 1000.0);
       entry.put("driver_cpu_s", driver.minus(driverCpu).toMillis() / 1000.0);
-      entry.put("system_rss_mb", mostResident / MB);
+      if (!children.isEmpty()) {
+        entry.put("system_cpu_s", system.minus(systemCpu).toMillis() / 1000.0);
+        entry.put("system_rss_mb", mostResident / MB);
+      }
       entry.put("renewals", counted.renewals());
       entry.put("signatures_made", counted.made()).put("signatures_checked", counted.checked());
       systemCpu = system;

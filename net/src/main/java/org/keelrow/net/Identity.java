@@ -82,11 +82,12 @@ public final class Identity {
   }
 
   public void write(Path file) {
+    PrivateFiles.write(file, pem("PRIVATE KEY", privateKey.getEncoded()) + certificatePem());
+  }
+
+  public String certificatePem() {
     try {
-      PrivateFiles.write(
-          file,
-          pem("PRIVATE KEY", privateKey.getEncoded())
-              + pem("CERTIFICATE", certificate.getEncoded()));
+      return pem("CERTIFICATE", certificate.getEncoded());
     } catch (CertificateException e) {
       throw new IllegalStateException("cannot encode the certificate", e);
     }

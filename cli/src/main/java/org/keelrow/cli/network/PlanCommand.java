@@ -18,7 +18,6 @@ import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Market;
 import org.keelrow.deploy.Placement;
 import org.keelrow.deploy.Site;
-import org.keelrow.deploy.TextFiles;
 import org.keelrow.protocol.chain.Params;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -137,7 +136,7 @@ public final class PlanCommand implements Runnable {
   @Override
   public void run() {
     try {
-      List<Machine> machines = machines();
+      List<Machine> machines = Machine.read(hosts, cores, gib);
       Market market = market(Placement.working(machines, replicas).size());
       Placement placement = new Placement(machines, replicas, market.nodes());
       Params usual = Params.DEFAULT;
@@ -157,14 +156,6 @@ public final class PlanCommand implements Runnable {
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
-  }
-
-  private List<Machine> machines() {
-    return TextFiles.lines(hosts).stream()
-        .map(line -> line.replaceFirst("#.*", "").strip())
-        .filter(line -> !line.isEmpty())
-        .map(line -> Machine.parse(line, cores, gib))
-        .toList();
   }
 
   private Market market(int machines) {

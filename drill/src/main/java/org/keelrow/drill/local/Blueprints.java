@@ -1,17 +1,14 @@
 package org.keelrow.drill.local;
 
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
+import org.keelrow.drill.market.Founders;
 import org.keelrow.drill.market.Market;
-import org.keelrow.drill.market.Roster;
 import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.net.Address;
-import org.keelrow.protocol.chain.Profile;
-import org.keelrow.protocol.doc.LeaseTerms;
 
 /** Describes a scenario's network for {@link Layout}. */
 final class Blueprints {
@@ -37,18 +34,15 @@ final class Blueprints {
 
   Blueprint build() {
     Scenario scenario = market.scenario();
-    return new Blueprint(
-        scenario.ledger(),
-        scenario.seed(),
-        IntStream.range(0, scenario.replicas())
-            .mapToObj(i -> server(replica(i), hosting.replica()))
-            .toList(),
-        IntStream.range(0, scenario.network().keepers())
-            .mapToObj(i -> server(keeper(i), hosting.keeper()))
-            .toList(),
-        IntStream.range(0, hosting.nodes().size()).mapToObj(this::node).toList(),
-        IntStream.range(0, market.roster().accounts()).mapToObj(this::party).toList(),
-        market.funding().channels());
+    return new Founders(market, hosting.hosts())
+        .on(
+            IntStream.range(0, scenario.replicas())
+                .mapToObj(i -> server(replica(i), hosting.replica()))
+                .toList(),
+            IntStream.range(0, scenario.network().keepers())
+                .mapToObj(i -> server(keeper(i), hosting.keeper()))
+                .toList(),
+            IntStream.range(0, hosting.nodes().size()).mapToObj(this::node).toList());
   }
 
   private Server server(String name, Resources resources) {
@@ -63,17 +57,6 @@ final class Blueprints {
         server(name, hosting.node(name)),
         ports.next(),
         IntStream.range(0, 3).mapToObj(i -> keeper((3 * number + i) % network.keepers())).toList(),
-        Map.of("trading", Map.of("trust_anyone", true, "max_rate_ppm", 2 * network.interestPpm())));
-  }
-
-  private Blueprint.Party party(int account) {
-    Roster roster = market.roster();
-    return new Blueprint.Party(
-        roster.name(account),
-        account < hosting.hosts().size() ? hosting.hosts().get(account) : null,
-        market.funding().balance(account),
-        roster.isHub(account)
-            ? new Profile.Offer(market.ratePpm(account), 1, LeaseTerms.MAX_TOTAL)
-            : null);
+        Founders.policy(market));
   }
 }

@@ -20,6 +20,7 @@ import org.keelrow.drill.run.DrillException;
 import org.keelrow.drill.run.Hooks;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Threads;
+import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Fault;
 import org.keelrow.drill.scenario.Target;
 import org.keelrow.ledger.client.ReplicaState;
@@ -65,8 +66,16 @@ public final class Faults implements Hooks {
     }
   }
 
-  /** Returns once every fault has ended and every process serves. */
-  public void awaitRecovery() {
+  @Override
+  public void perform(Act act) {
+    if (act.kind() == Act.Kind.WITHHOLD) {
+      network.withhold(Objects.requireNonNull(act.hub()));
+    }
+  }
+
+  @Override
+  public void atLastPhaseEnd() {
+    network.endWithholding();
     // A thread adds to these queues only before it ends.
     Stream.of(strikes, recoveries)
         .forEach(

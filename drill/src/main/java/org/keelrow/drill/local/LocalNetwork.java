@@ -20,11 +20,14 @@ import org.keelrow.deploy.TextFiles;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.run.Access;
 import org.keelrow.drill.run.DrillException;
+import org.keelrow.drill.run.Hooks;
 import org.keelrow.drill.run.NodeApi;
+import org.keelrow.drill.run.Run;
+import org.keelrow.drill.run.Testbed;
 import org.keelrow.drill.run.Threads;
 
 /** A scenario's processes on this machine. Closing it kills them and deletes their data. */
-public final class LocalNetwork implements AutoCloseable {
+public final class LocalNetwork implements Testbed {
   private static final Duration START_PATIENCE = Duration.ofMinutes(5);
   private static final Duration CRASH_POLL = Duration.ofMillis(500);
 
@@ -58,15 +61,33 @@ public final class LocalNetwork implements AutoCloseable {
     return new NodeApi(home.name(), new KeelrowClient(api, home.operatorToken()));
   }
 
+  @Override
   public Access access() {
     return access;
   }
 
+  @Override
+  public int processes() {
+    return members.size();
+  }
+
+  @Override
+  public Hooks faults(Run run) {
+    return new Faults(run, this);
+  }
+
+  @Override
   public List<Child> children() {
     return fleet.children();
   }
 
-  public void awaitReady() {
+  @Override
+  public void awaitReady(Threads threads) {
+    awaitReady();
+    threads.start("crashes", this::watchForCrashes);
+  }
+
+  void awaitReady() {
     fleet.awaitReady(START_PATIENCE);
   }
 
@@ -86,7 +107,7 @@ public final class LocalNetwork implements AutoCloseable {
   }
 
   /** Never returns: it throws as soon as a process stops that no fault killed. */
-  public void watchForCrashes() {
+  private void watchForCrashes() {
     while (true) {
       for (Member member : members.values()) {
         if (member.hasCrashed()) {

@@ -17,6 +17,9 @@ public interface Hooks {
   /** At the act's time, on a thread of its own. */
   default void perform(Act act) {}
 
+  /** The last phase is over. It returns once every process serves. */
+  default void atLastPhaseEnd() {}
+
   /** Every process serves again, every act has returned and the traffic has had its replies. */
   default void afterPhases() {}
 

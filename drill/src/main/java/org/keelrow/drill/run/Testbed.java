@@ -1,0 +1,24 @@
+package org.keelrow.drill.run;
+
+import java.util.List;
+import org.keelrow.deploy.Child;
+
+/** The network that a drill runs on, whether it started it or found it running. */
+public interface Testbed extends AutoCloseable {
+  Access access();
+
+  /** How many replicas, keepers and nodes there are. */
+  int processes();
+
+  /** Those of them that the drill started, and so can measure. */
+  List<Child> children();
+
+  /** Returns once the network serves. */
+  void awaitReady(Threads threads);
+
+  /** What does the faults, or notes those that come from outside. */
+  Hooks faults(Run run);
+
+  @Override
+  void close();
+}

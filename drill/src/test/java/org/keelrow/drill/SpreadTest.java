@@ -1,0 +1,70 @@
+package org.keelrow.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Machine;
+import org.keelrow.deploy.Site;
+import org.keelrow.drill.market.Market;
+import org.keelrow.drill.remote.RemoteNetwork;
+import org.keelrow.drill.remote.Spread;
+import org.keelrow.drill.scenario.ScenarioFile;
+
+class SpreadTest {
+  private static final String SCENARIO =
+      """
+      [network]
+      hubs = 8
+      traders = 40
+      [book]
+      contracts = 200
+      [[phase]]
+      seconds = 10
+      [[act]]
+      at_s = 5
+      do = "dispute_all"
+      hub = 2
+      """;
+
+  private static final List<Machine> MACHINES =
+      IntStream.range(0, 12).mapToObj(i -> Machine.parse("host-" + i, 1, 4)).toList();
+
+  private static Market market(double scale) {
+    return new Market(ScenarioFile.parse(SCENARIO, "spread", scale));
+  }
+
+  @Test
+  void keepsANamedHubAloneAndTheEndsOfAContractApart(@TempDir Path folder) {
+    Market market = market(1);
+    new Spread(market, MACHINES, 0.5).write(folder);
+    List<Home> nodes =
+        MACHINES.stream()
+            .flatMap(machine -> new Site(folder.resolve(machine.name())).homes().stream())
+            .filter(Home::isNode)
+            .toList();
+
+    assertThat(nodes).hasSize(9).allMatch(node -> node.api().trust().isPresent());
+    assertThat(nodes).extracting(Home::parties).contains(List.of("hub-2"));
+    assertThat(market.book())
+        .noneMatch(
+            deal -> {
+              List<String> ends =
+                  List.of(market.roster().name(deal.first()), market.roster().name(deal.second()));
+              return nodes.stream().anyMatch(node -> node.parties().containsAll(ends));
+            });
+  }
+
+  @Test
+  void refusesToAttachToAnotherScenariosNetwork(@TempDir Path folder) {
+    new Spread(market(1), MACHINES, 0.5).write(folder);
+
+    assertThatThrownBy(() -> new RemoteNetwork(market(2), folder))
+        .hasMessageContaining("another scenario");
+  }
+}
