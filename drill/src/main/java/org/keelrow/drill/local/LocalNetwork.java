@@ -87,7 +87,7 @@ public final class LocalNetwork implements Testbed {
     threads.start("crashes", this::watchForCrashes);
   }
 
-  void awaitReady() {
+  public void awaitReady() {
     fleet.awaitReady(START_PATIENCE);
   }
 

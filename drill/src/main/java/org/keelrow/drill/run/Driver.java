@@ -30,6 +30,9 @@ public final class Driver {
   /** A message costs a node far more than a request in it, so requests are gathered this long. */
   private static final long TICK = Duration.ofMillis(2).toNanos();
 
+  /** With many nodes, it gathers longer, so that it sends 10,000 messages a second at most. */
+  private static final long TICK_A_NODE = Duration.ofNanos(100_000).toNanos();
+
   /** Hears a call's outcome, on the driver's thread. */
   public interface Callback {
     void onResult(Result result, long nanos);
@@ -133,6 +136,7 @@ public final class Driver {
   }
 
   void loop() {
+    long tick = Math.max(TICK, TICK_A_NODE * pipes.size());
     while (!Thread.currentThread().isInterrupted()) {
       long started = System.nanoTime();
       for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
@@ -147,7 +151,7 @@ public final class Driver {
       }
       pipes.values().forEach(pipe -> pipe.flush(now));
       flushRecord();
-      LockSupport.parkNanos(started + TICK - System.nanoTime());
+      LockSupport.parkNanos(started + tick - System.nanoTime());
     }
   }
 }
