@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -29,6 +30,10 @@ public final class PrivateFiles {
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.writeString(draft, text, UTF_8, WRITE, SYNC);
       Files.move(draft, file, ATOMIC_MOVE);
+      // Or a power cut could lose a new key, or bring back a revoked token.
+      try (FileChannel names = FileChannel.open(folder)) {
+        names.force(true);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
     }
