@@ -6,14 +6,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.net.Connection;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 
 /** A replica's one port, for clients and other replicas alike: a {@link Session} for each. */
 final class Port implements FrameHandler {
+  private final ReplicaLinks links;
   private final Function<Connection, Session> opener;
   private final Map<Connection, Session> sessions = new ConcurrentHashMap<>();
 
-  Port(Function<Connection, Session> opener) {
+  Port(ReplicaLinks links, Function<Connection, Session> opener) {
+    this.links = links;
     this.opener = opener;
   }
 
@@ -41,7 +44,8 @@ final class Port implements FrameHandler {
   }
 
   @Override
-  public int maxFrameBytes() {
-    return Frames.MAX_BYTES;
+  public int maxFrameBytes(Fingerprint peer) {
+    // A client's request that is a little too long is still read, so that it can be told why.
+    return links.isReplica(peer) ? Frames.MAX_BYTES : 2 * Frames.MAX_CLIENT_BYTES;
   }
 }

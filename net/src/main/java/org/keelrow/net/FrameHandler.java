@@ -22,7 +22,7 @@ public interface FrameHandler {
   default void onClose(Connection connection) {}
 
   /** The longest frame to accept. A longer one closes the connection before it is read. */
-  default int maxFrameBytes() {
+  default int maxFrameBytes(Fingerprint peer) {
     return Connection.MAX_FRAME_BYTES;
   }
 }

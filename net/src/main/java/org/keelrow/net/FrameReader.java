@@ -105,7 +105,7 @@ final class FrameReader extends ByteToMessageDecoder {
     int length = in.getInt(in.readerIndex());
     if (length == KEEP_ALIVE) {
       in.skipBytes(Integer.BYTES);
-    } else if (length < 0 || length > handler.maxFrameBytes()) {
+    } else if (length < 0 || length > handler.maxFrameBytes(connection.peer())) {
       throw new ProtocolException("a frame of " + length + " bytes is over the limit");
     } else if (in.readableBytes() - Integer.BYTES >= length) {
       byte[] frame = new byte[length];

@@ -169,8 +169,8 @@ public final class Link implements AutoCloseable {
     }
 
     @Override
-    public int maxFrameBytes() {
-      return handler.maxFrameBytes();
+    public int maxFrameBytes(Fingerprint peer) {
+      return handler.maxFrameBytes(peer);
     }
   }
 }

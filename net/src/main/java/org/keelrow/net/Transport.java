@@ -112,6 +112,7 @@ public final class Transport implements AutoCloseable {
             .group(loops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new ConnectionLimit())
             .childHandler(pipeline(serverTls, null, admits, handler))
             .bind(address.resolve())
             .awaitUninterruptibly();

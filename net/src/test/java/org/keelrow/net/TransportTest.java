@@ -53,7 +53,7 @@ class TransportTest {
     }
 
     @Override
-    public int maxFrameBytes() {
+    public int maxFrameBytes(Fingerprint peer) {
       return 1 << 20;
     }
   }
@@ -85,6 +85,24 @@ class TransportTest {
     assertThat(accepted.peer()).isEqualTo(client.identity().fingerprint());
     accepted.send(new byte[0]);
     assertThat(next(atClient.frames)).isEmpty();
+  }
+
+  @Test
+  void oneAddressGetsOnlySoManyConnectionsAtATime() throws Exception {
+    Endpoint endpoint = listen();
+    Link first = client.connect(endpoint, atClient);
+    next(atServer.opened);
+    for (int i = 1; i < ConnectionLimit.PER_ADDRESS; i++) {
+      client.connect(endpoint, atClient);
+      next(atServer.opened);
+    }
+    try (Socket extra = new Socket(endpoint.address().host(), endpoint.address().port())) {
+      extra.setSoTimeout(5000); // A silent connection that was let in would last longer.
+      assertThat(extra.getInputStream().read()).isEqualTo(-1);
+    }
+    first.close();
+    client.connect(endpoint, atClient);
+    assertThat(next(atServer.opened).isOpen()).isTrue();
   }
 
   @Test
