@@ -1,18 +1,13 @@
 package org.keelrow.ledger;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.ConfigWatch;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs one replica of the ledger from a config file. */
 public final class LedgerMain {
-  private static final Logger LOG = LoggerFactory.getLogger(LedgerMain.class);
-  private static final Duration REREAD = Duration.ofSeconds(1);
-
   private LedgerMain() {}
 
   public static void main(String[] args) throws Exception {
@@ -21,38 +16,17 @@ public final class LedgerMain {
     Service.run(args, ProcessConfig.Role.LEDGER, config -> start(Path.of(args[0]), config));
   }
 
-  private static LedgerServer start(Path file, ProcessConfig config) {
+  private static AutoCloseable start(Path file, ProcessConfig config) {
     try {
       var server = new LedgerServer(config);
-      server.repeat("config", new ConfigWatch(file, server)::check);
-      return server;
+      // So that a replica can be replaced with no restart.
+      var reloader = new ConfigWatch(file, edited -> server.reseat(edited.ledgerEndpoints()));
+      return () -> {
+        reloader.close();
+        server.close();
+      };
     } catch (IllegalArgumentException e) {
       throw new ConfigException(file, String.valueOf(e.getMessage()));
-    }
-  }
-
-  /** Takes up edits to the list of replicas, so that one can be replaced with no restart. */
-  private static final class ConfigWatch {
-    private final Path file;
-    private final LedgerServer server;
-    private long modified;
-
-    ConfigWatch(Path file, LedgerServer server) {
-      this.file = file;
-      this.server = server;
-    }
-
-    void check() throws InterruptedException {
-      Thread.sleep(REREAD);
-      long now = file.toFile().lastModified();
-      if (now != modified) {
-        modified = now;
-        try {
-          server.reseat(ProcessConfig.read(file).ledgerEndpoints());
-        } catch (ConfigException | IllegalArgumentException e) {
-          LOG.warn("Ignoring the edited config: {}", e.getMessage());
-        }
-      }
     }
   }
 }

@@ -28,7 +28,7 @@ public final class LedgerServer implements AutoCloseable {
   private static final Duration GLANCE = Duration.ofMillis(50);
 
   /** One round of a thread's work. */
-  interface Step {
+  private interface Step {
     void run() throws InterruptedException;
   }
 
@@ -46,7 +46,8 @@ public final class LedgerServer implements AutoCloseable {
     this(config, ENTRIES_PER_SNAPSHOT);
   }
 
-  LedgerServer(ProcessConfig config, int entriesPerSnapshot) {
+  /** The same, with a snapshot after every so many entries of the log. */
+  public LedgerServer(ProcessConfig config, int entriesPerSnapshot) {
     Genesis genesis = GenesisFile.read(config.genesis());
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
@@ -100,7 +101,7 @@ public final class LedgerServer implements AutoCloseable {
   }
 
   /** Runs a step again and again, on a thread of its own, until the replica is closed. */
-  void repeat(String name, Step step) {
+  private void repeat(String name, Step step) {
     Runnable loop =
         () -> {
           try {
