@@ -64,7 +64,9 @@ public final class LedgerServer implements AutoCloseable {
     var intake = new Intake(chain, batcher, config.threads());
     this.desk = new Desk(genesis.params(), log, batcher, intake, chain, feed);
     transport.listen(
-        config.listen(), _ -> true, new Port(links, from -> new Session(from, network, links, desk)));
+        config.listen(),
+        _ -> true,
+        new Port(links, from -> new Session(from, network, links, desk)));
     repeat("batches", batcher::appendNext);
     repeat("blocks", this::tick);
     repeat("health", this::checkHealth);

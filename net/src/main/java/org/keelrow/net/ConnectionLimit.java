@@ -26,7 +26,8 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       open.merge(from, 1, Integer::sum);
       child
           .closeFuture()
-          .addListener(_ -> open.computeIfPresent(from, (_, count) -> count > 1 ? count - 1 : null));
+          .addListener(
+              _ -> open.computeIfPresent(from, (_, count) -> count > 1 ? count - 1 : null));
       context.fireChannelRead(child);
     } else {
       child.unsafe().closeForcibly(); // It has no event loop yet, which close() needs.
