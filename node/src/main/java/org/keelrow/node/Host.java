@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ProcessConfig;
-import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
@@ -58,9 +57,6 @@ public interface Host {
 
   /** The number of a party's latest saved event, or 0. Cheap enough to poll. */
   long lastEvent(int account);
-
-  /** From now on, calls the listener with each block, once the directory has applied it. */
-  void onBlock(Consumer<Block> listener);
 
   Health health();
 

@@ -10,10 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.ledger.client.Following;
 import org.keelrow.ledger.client.LedgerClient;
@@ -42,7 +40,7 @@ final class LedgerFeed implements Follower {
   private final BiFunction<Integer, Signer, Setup> setups;
   private final Map<Integer, Shard> hosted = new ConcurrentHashMap<>();
   private final Set<Fingerprint> listedNodes = ConcurrentHashMap.newKeySet();
-  private final List<Consumer<Block>> listeners = new CopyOnWriteArrayList<>();
+
   private final CompletableFuture<Following> following = new CompletableFuture<>();
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
   private volatile long height;
@@ -86,10 +84,6 @@ final class LedgerFeed implements Follower {
     return listedNodes.contains(node);
   }
 
-  void listen(Consumer<Block> listener) {
-    listeners.add(listener);
-  }
-
   long height() {
     return height;
   }
@@ -124,7 +118,7 @@ final class LedgerFeed implements Follower {
     giveToShards(block, starting);
     starting.forEach((shard, list) -> list.forEach(setup -> hosted.put(setup.account(), shard)));
     height = block.height();
-    listeners.forEach(listener -> listener.accept(block));
+
     if (followed.addAll(toFollow)) {
       following.join().add(toFollow);
     }

@@ -19,7 +19,6 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.node.store.WriteBehindStore;
-import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
@@ -193,11 +192,6 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public long lastEvent(int account) {
     return lastEvents.getOrDefault(account, 0L);
-  }
-
-  @Override
-  public void onBlock(Consumer<Block> listener) {
-    feed.listen(listener);
   }
 
   @Override

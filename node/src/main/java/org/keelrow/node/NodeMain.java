@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.node.api.ApiServer;
@@ -18,8 +20,20 @@ public final class NodeMain {
   private static AutoCloseable start(ProcessConfig config) throws Exception {
     Node node = new Node(config);
     node.fenced().thenRun(() -> Runtime.getRuntime().halt(EXIT_FENCED));
+    // Both take seconds, and neither needs the other.
+    FutureTask<Node> started =
+        new FutureTask<>(
+            () -> {
+              node.start();
+              return node;
+            });
+    Thread.ofPlatform().name("start").daemon().start(started);
     ApiServer api = ApiServer.start(node);
-    node.start();
+    try {
+      started.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    }
     return () -> {
       try (api) {
         node.close();

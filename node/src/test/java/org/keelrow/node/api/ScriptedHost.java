@@ -199,9 +199,6 @@ final class ScriptedHost implements Host {
   }
 
   @Override
-  public void onBlock(Consumer<Block> listener) {}
-
-  @Override
   public Health health() {
     return new Health(state, 1, Duration.ZERO, true, 3);
   }
