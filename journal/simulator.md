@@ -22,10 +22,13 @@ documents, and do not compare internal states. The audit therefore survives chan
 | a random half of the moves in each schedule; strikes while the victim is blind or cannot save; blind acceptances and refusals | 9 of those 10, and 7 others | 6 | 5,000 |
 | also three attacks of several steps (`Plots`), and cheats that keep their answers for the last block | all 45 | 3 | see below |
 
+After the first row we also widened two edits, `r2-pending-move` and `r5-hand-off`, to take out a
+second guard that covered for the first.
+
 ## What it found
 
 Seeds are left out because they change with the code. The first five came in the first few thousand
-schedules, before the party had run on a real network.
+schedules.
 
 | failure | effect | fix |
 |---|---|---|
@@ -107,6 +110,7 @@ Each survivor was given 2,500 seeds. The reasons are our reading, and not proofs
 - `late-arm` should cost a hub a channel claim and no money, and the audit does not count claims.
 - `no-expiry` is a real gap, and also survived 6,000 seeds. It needs a frozen contract, a release at
   a worse split than the outcome, and a cheat that keeps it until it expires but not until maturity.
+  `PayoutsTest` tests the expiry directly.
 
 The model's `naive` mutation, a deadline in each proxy, is another design and not an edit, so it was
 not tried. Nor were the four that the model itself does not catch, or its variants of rule 8 on how
