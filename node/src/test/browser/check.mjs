@@ -73,8 +73,9 @@ async function submit(page, verb) {
     assert.fail(await page.locator('dialog').innerText()));
 }
 
-async function act(page, name, fields = {}, verb = name) {
-  await press(page, name);
+async function act(within, name, fields = {}, verb = name) {
+  const page = within.page?.() ?? within;
+  await press(within, name);
   await fill(page, fields);
   await submit(page, verb);
 }
@@ -163,6 +164,33 @@ try {
     await see(desk, 'The trade with miller: done.');
     await act(desk, 'Settle alone');
     await see(desk.locator('h1'), /disputed|frozen/);
+  });
+
+  await step('blotters: a bad row, a dry run, a match and a difference', async () => {
+    const choose = (page, ...rows) => page.locator('dialog [name=file]').setInputFiles({
+      name: 'blotter.csv',
+      mimeType: 'text/csv',
+      buffer: Buffer.from(['trade_id,counterparty,side,price,index,month,lots,unit,own_collateral,their_collateral',
+        ...rows.map((row) => `${run}-${row},BOXES-DEMO,${month},10,container,5000,5000`)].join('\r\n')),
+    });
+    await follow(desk, 'Desk');
+    await press(desk, 'Import a file');
+    await fill(desk, { publisher: 'publisher' });
+    await choose(desk, 'a,miller,buy,2400', 'b,miller,buy,"2,410"');
+    await press(desk, 'Dry run');
+    await see(desk, "line 3, price: '2,410' is ambiguous");
+    await look(desk, 'import', false);
+    await choose(desk, 'a,miller,buy,2400', 'b,miller,buy,2410');
+    await submit(desk, 'Import');
+    await press(miller, 'Import a file');
+    await fill(miller, { publisher: 'publisher' });
+    await choose(miller, 'a,charterer,sell,2400', 'b,charterer,sell,2415');
+    await submit(miller, 'Import');
+    await see(miller, 'charterer has price $2410.00, not $2415.00');
+    await look(miller, 'blotter');
+    await act(card(desk, 'Blotter').getByRole('row', { name: `${run}-b` }), 'Cancel', {}, 'Cancel the trade');
+    await openContract(desk, `${run}-a`);
+    await see(desk.locator('h1'), 'live');
   });
 
   await step('where is my money, and the statement', async () => {

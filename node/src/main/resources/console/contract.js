@@ -55,12 +55,15 @@ function figures(contract, { unit }) {
 }
 
 function terms(_, contract) {
-  const forward = contract.terms.forward;
+  const { forward, balance, raw } = contract.terms;
   return facts(
     ['Opened by', `${contract.first.name}, who pays the interest`],
     forward && ['Lots at the open', count(forward.lots)],
     forward && ['Settles on', `the average of ${forward.index}, as published by ${forward.publisher}`],
     forward && ['Pricing dates', `${forward.dates.length}, from ${forward.dates[0]} to ${forward.dates.at(-1)}`],
+    forward && forward.step !== '1' && ['Rounded to', `a multiple of ${price(forward.step, forward.unit)}`],
+    balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
+    raw && ['Parameters', html('code', {}, raw.params)],
     ['Matures', clock.when(contract.maturity)],
     contract.payout !== '0' && ['Paid to you', dollars(contract.payout)],
     ['Id', html('code', {}, contract.id)]);

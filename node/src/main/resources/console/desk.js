@@ -1,6 +1,7 @@
 // A desk's day: approvals, positions and contracts.
 
 import { call, shared } from './api.js';
+import { blotterPanel } from './blotter.js';
 import { asksTable } from './contract.js';
 import { html } from './dom.js';
 import { clock, count, dollars, percent, plural, price, readNames, readPercent, words } from './format.js';
@@ -29,6 +30,7 @@ export const deskView = (party, place) => [
     content: () => positions(party),
   }),
   contracts(party, place),
+  blotterPanel(party),
   eventsPanel(party),
 ];
 

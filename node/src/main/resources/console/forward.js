@@ -49,6 +49,15 @@ export function describeCollateral({ own, theirs }) {
 
 /** All that a person must know in order to approve an ask. */
 export function describeAsk(contract, ask) {
+  if (contract.state.version !== '0') return describeStep(contract, ask);
+  const terms = contract.terms.forward;
+  const open = terms
+    ? `Open: you ${describe(contract)} a ${words(terms.unit)}; collateral ${describeCollateral(positionOf(contract))}`
+    : `Open: ${describe(contract)}`;
+  return ask.operation ? `${open}. Then at once: ${describeStep(contract, ask)}` : open;
+}
+
+function describeStep(contract, ask) {
   const terms = contract.terms.forward;
   const operation = ask.operation ?? {};
   if (ask.kind === 'SETTLE') {
@@ -64,9 +73,7 @@ export function describeAsk(contract, ask) {
     return `Set the collateral to ${describeCollateral(sides(contract, buyer, seller))}`;
   }
   if (operation.raw) return `Apply the operation ${operation.raw}`;
-  if (contract.state.version !== '0') return 'Move to other hubs';
-  if (!terms) return `Open a ${describe(contract)}`;
-  return `Open: you ${describe(contract)} a ${words(terms.unit)}; collateral ${describeCollateral(positionOf(contract))}`;
+  return 'Move to other hubs';
 }
 
 export const runsOut = (at, unit) => (BigInt(at) < 0n ? 'never' : `at ${price(at, unit)}`);

@@ -26,7 +26,7 @@ export function repeat(element, work) {
 }
 
 /**
- * A card whose content is `await content(refresh)`. It is hidden while that gives null.
+ * A card whose content is `await content(refresh)`.
  * If the node cannot answer, the last content stays, dimmed, under the reason.
  */
 export function panel({ title, tools, width = 'full', content }) {
@@ -38,12 +38,10 @@ export function panel({ title, tools, width = 'full', content }) {
     try {
       const drawn = await content(refresh);
       if (!isLatest()) return;
-      card.hidden = drawn === null;
       show(body, drawn);
       show(problem);
       body.classList.remove('stale');
     } catch (error) {
-      card.hidden = false;
       show(problem, warning(error.message));
       body.classList.add('stale');
     }

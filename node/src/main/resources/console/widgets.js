@@ -7,8 +7,8 @@ import { change, words } from './format.js';
 const PAGE = 12;
 const TONES = {
   good: ['LIVE', 'ACTIVE', 'OPEN', 'OPENED'],
-  warn: ['INVITED', 'OPENING', 'INSTALLING', 'LEAVING', 'RECOVERING', 'CLOSING', 'WAITING'],
-  bad: ['DISPUTED', 'FROZEN', 'FAILED', 'DIFFERS'],
+  warn: ['INVITED', 'OPENING', 'INSTALLING', 'LEAVING', 'RECOVERING', 'CLOSING', 'WAITING', 'RETRYING'],
+  bad: ['DISPUTED', 'FROZEN', 'FAILED', 'DIFFERS', 'OPENED_DIFFERENTLY', 'EXPIRED'],
 };
 
 export const note = (...text) => html('p', { class: 'note' }, text);
@@ -53,7 +53,7 @@ export const facts = (...all) =>
 
 /** Columns map a heading to a row's cell. A heading that starts with > is aligned to the right. */
 export function table(rows, columns, ifEmpty) {
-  if (rows.length === 0) return note(ifEmpty);
+  if (rows.length === 0) return ifEmpty && note(ifEmpty);
   const cells = (tag, content) =>
     Object.entries(columns).map(([heading, cell]) =>
       html(tag, { class: heading.startsWith('>') && 'right' }, content(heading, cell)));
@@ -61,7 +61,7 @@ export function table(rows, columns, ifEmpty) {
     html('table', {},
       html('thead', {}, html('tr', {}, cells('th', (heading) => heading.replace('>', '')))),
       html('tbody', {},
-        rows.map((row) => html('tr', { 'data-key': row.id }, cells('td', (_, cell) => cell(row)))))));
+        rows.map((row) => html('tr', { 'data-key': row.id ?? row.trade_id }, cells('td', (_, cell) => cell(row)))))));
 }
 
 /** A panel's content: one page of one of the API's lists, with buttons to move through it. */

@@ -17,6 +17,7 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.check.CheckCommand;
+import org.keelrow.cli.client.BlotterCommands;
 import org.keelrow.cli.client.ChannelCommands;
 import org.keelrow.cli.client.ContractCommands;
 import org.keelrow.cli.client.DeskCommands;
@@ -71,6 +72,7 @@ public final class Keelrow {
           LocalCommands.class,
           DeskCommands.class,
           ContractCommands.class,
+          BlotterCommands.class,
           ChannelCommands.class,
           LeaseCommands.class,
           HubCommands.class,

@@ -3,8 +3,12 @@ package org.keelrow.cli;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Year;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,6 +71,30 @@ class OnANetworkTest {
   }
 
   @Test
+  void blottersMatchInEitherOrderAndAcrossARestart() throws IOException {
+    enter("miller", "B1 buy 100", "B2 sell 200", "B3 buy 300", "B4 buy 400", "B5 sell 500");
+    keelrow("restart west-desks").done();
+    enter("tanker-pool", "B1 sell 100", "B2 buy 200", "B3 sell 301", "B4 sell 401", "B6 sell 600");
+    await("blotter unmatched --as tanker-pool", "miller has price $300.00, not $301.00");
+    await("blotter unmatched --as tanker-pool", "miller has price $400.00, not $401.00");
+
+    // The seller corrects one, and the buyer the other.
+    assertThat(enter("tanker-pool", "B3 sell 300")).contains("1 amended");
+    assertThat(enter("miller", "B1 buy 100", "B4 buy 401")).contains("1 amended, 1 unchanged");
+    for (String desk : List.of("miller", "tanker-pool")) {
+      await("blotter import " + blotter(desk) + " --wait 0s --as " + desk, "4 opened");
+      assertThat(as(desk, "contract list").done().lines().skip(1))
+          .map(line -> line.split(" +")[1])
+          .containsExactlyInAnyOrder("B1", "B2", "B3", "B4");
+    }
+    assertThat(as("miller", "blotter import " + blotter("miller", "B1 buy 101")).failed(1))
+        .contains("line 2: 'B1' is already agreed");
+    assertThat(as("miller", "blotter unmatched").done()).contains("B5").doesNotContain("B4");
+    as("miller", "blotter cancel B5").done();
+    assertThat(as("miller", "blotter unmatched").done()).contains("Nothing is unmatched");
+  }
+
+  @Test
   void aTokenActsForOnePartyUntilItIsRevoked() {
     Path token = folder.resolve("token");
     PrivateFiles.write(token, as("miller", "token create --role read-only").done());
@@ -121,6 +149,23 @@ class OnANetworkTest {
     keelrow("restart ledger-0").done();
     as("acme", "channel withdraw athens 500").done();
     assertThat(as("acme", "channel list").done()).containsPattern("athens +\\$1,500.00");
+  }
+
+  private static String enter(String desk, String... trades) throws IOException {
+    return as(desk, "blotter import --wait 0s " + blotter(desk, trades)).done();
+  }
+
+  /** A file of trades between miller and tanker-pool, each given as "ID SIDE PRICE". */
+  private static Path blotter(String desk, String... trades) throws IOException {
+    String rest =
+        ",%s,C5,%s-03,2,day,50,50,publisher\n"
+            .formatted(
+                desk.equals("miller") ? "tanker-pool" : "miller",
+                Year.now(ZoneOffset.UTC).plusYears(1));
+    return Files.writeString(
+        folder.resolve("blotter.csv"),
+        "trade_id,side,price,counterparty,index,month,lots,unit,own_collateral,their_collateral,publisher\n"
+            + Stream.of(trades).map(trade -> trade.replace(' ', ',') + rest).collect(joining()));
   }
 
   private static Site site() {

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 public final class Numbers {
   private static final Pattern CURRENCY = Pattern.compile("(?i)^(US\\$|USD|\\$)|(USD|\\$)$");
   private static final Pattern SPACING = Pattern.compile("[\\h'’]");
+  private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
   private static final int LONGEST = 40;
 
   /** What stands before the decimals. */
@@ -28,6 +29,11 @@ public final class Numbers {
   }
 
   private Numbers() {}
+
+  /** Whether it is like 1.23E+11, as a spreadsheet rounds a number that is too wide to show. */
+  public static boolean hasExponent(String text) {
+    return EXPONENT.matcher(text).matches();
+  }
 
   /** The marks under which this text is a number. */
   static Set<Mark> marksOf(String text) {
@@ -49,6 +55,9 @@ public final class Numbers {
             .map(mark -> read(text, mark))
             .distinct()
             .toList();
+    if (hasExponent(text)) {
+      throw new SheetException("may have lost digits; save the column without an exponent");
+    }
     if (readings.isEmpty()) {
       throw new SheetException("is not a number of 0 or more, such as 1250.50");
     }

@@ -10,6 +10,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -23,13 +24,16 @@ import java.util.stream.Stream;
 
 /**
  * Reads a CSV file with a header: UTF-8, UTF-16 or Windows-1252, separated by commas, semicolons or
- * tabs. Blank lines and unknown columns are skipped. "Own Collateral" names own_collateral.
+ * tabs. A title above the header, blank lines and unknown columns are skipped. "Own Collateral"
+ * names own_collateral.
  */
 public final class Sheet {
   public static final int MAX_BYTES = 32 << 20;
 
   private static final Pattern SEPARATOR_HINT = Pattern.compile("\"?sep=([,;\\t|])\"?(?=\\R)");
   private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
+
+  private static final int MOST_TITLE_LINES = 20;
 
   private Sheet() {}
 
@@ -43,11 +47,13 @@ public final class Sheet {
     if (file.length > MAX_BYTES) {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
-    List<CsvRecord> records = records(decode(file));
+    List<CsvRecord> records = records(decode(file), required);
     if (records.isEmpty()) {
       throw new SheetException("the file is empty");
     }
-    Map<String, Integer> columns = columns(cells(records.getFirst()));
+    int header =
+        headerAmong(records.stream().map(record -> String.join(",", cells(record))), required);
+    Map<String, Integer> columns = columns(cells(records.get(header)));
     List<String> missing = required.stream().filter(name -> !columns.containsKey(name)).toList();
     if (!missing.isEmpty()) {
       throw new SheetException("the header has no column " + String.join(", ", missing));
@@ -55,7 +61,7 @@ public final class Sheet {
     Set<Numbers.Mark> marks = EnumSet.allOf(Numbers.Mark.class);
     List<Row> rows =
         records.stream()
-            .skip(1)
+            .skip(header + 1L)
             .map(record -> new Row(record.getStartingLineNumber(), cells(record), columns, marks))
             .toList();
     marks.retainAll(marksOf(rows, numeric));
@@ -88,12 +94,12 @@ public final class Sheet {
     }
   }
 
-  private static List<CsvRecord> records(String text) {
+  private static List<CsvRecord> records(String text, List<String> required) {
     Matcher hint = SEPARATOR_HINT.matcher(text);
     boolean hinted = hint.lookingAt();
     try {
       return CsvReader.builder()
-          .fieldSeparator(hinted ? hint.group(1).charAt(0) : separator(text))
+          .fieldSeparator(hinted ? hint.group(1).charAt(0) : separator(text, required))
           .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
           .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
           .ofCsvRecord(hinted ? text.substring(hint.end()) : text)
@@ -105,9 +111,26 @@ public final class Sheet {
     }
   }
 
+  /** The place of the first of the top lines that names most of the columns. */
+  private static int headerAmong(Stream<String> lines, List<String> required) {
+    List<Long> named =
+        lines
+            .limit(MOST_TITLE_LINES)
+            .map(Sheet::columnName)
+            .map(line -> required.stream().filter(line::contains).count())
+            .toList();
+    return named.indexOf(Collections.max(named));
+  }
+
+  private static String columnName(String heading) {
+    return heading.toLowerCase(Locale.ROOT).replaceAll("[ -]+", "_");
+  }
+
   /** Whichever the header has most of. */
-  private static char separator(String text) {
-    String header = text.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+  private static char separator(String text, List<String> required) {
+    List<String> top =
+        text.lines().filter(line -> !line.isBlank()).limit(MOST_TITLE_LINES).toList();
+    String header = top.isEmpty() ? "" : top.get(headerAmong(top.stream(), required));
     return Stream.of(',', ';', '\t')
         .max(Comparator.comparingLong(mark -> header.chars().filter(c -> c == mark).count()))
         .orElseThrow();
@@ -120,7 +143,7 @@ public final class Sheet {
   private static Map<String, Integer> columns(List<String> header) {
     Map<String, Integer> columns = new HashMap<>();
     for (int i = 0; i < header.size(); i++) {
-      String name = header.get(i).toLowerCase(Locale.ROOT).replaceAll("[ -]+", "_");
+      String name = columnName(header.get(i));
       if (!name.isEmpty() && columns.put(name, i) != null) {
         throw new SheetException("the header has two columns called " + name);
       }

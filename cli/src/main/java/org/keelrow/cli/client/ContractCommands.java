@@ -79,7 +79,9 @@ public final class ContractCommands {
       @Option(
               names = "--phase",
               paramLabel = "PHASE",
-              description = "invited, opening, live, settled, disputed, frozen, ended or failed")
+              description =
+                  "invited, opening, live, settled, disputed, frozen, ended or failed."
+                      + " Default: all but failed")
           Optional<Contract.Phase> phase,
       @Option(names = "--waiting", description = "Only those that wait for your approval")
           boolean waiting,
@@ -92,7 +94,7 @@ public final class ContractCommands {
             .setIndex(index)
             .setMonth(month)
             .setNeedsDecision(waiting);
-    phase.ifPresent(query::addPhases);
+    query.addAllPhases(phase.map(List::of).orElse(Lookup.NOT_FAILED));
     ContractPage page = pages.fetch(query.build(), session.calls()::listContracts);
     session.print(
         page, screen -> screen.show(ContractText.list(page.getContractsList()), "No contracts."));

@@ -11,10 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
 import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.sheet.Units;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.cli.text.Dollars;
@@ -78,20 +78,11 @@ final class FixingsFile {
               + " has no unit. Add a unit column, or give --unit day, tonne or container.");
     }
     Forward.Unit unit =
-        row.optional("unit").isEmpty()
-            ? usualUnit.orElseThrow()
-            : row.read("unit", FixingsFile::unit);
+        row.optional("unit").isEmpty() ? usualUnit.orElseThrow() : row.read("unit", Units::read);
     return IndexValue.newBuilder()
         .setIndex(row.text("index"))
         .setDate(row.date("date").toString())
         .setValue(row.cents("value", Dollars.unitsPerLot(unit)))
         .build();
-  }
-
-  private static Forward.Unit unit(String text) {
-    return Stream.of(Forward.Unit.DAY, Forward.Unit.TONNE, Forward.Unit.CONTAINER)
-        .filter(unit -> text.matches("(?i)" + unit + "s?"))
-        .findAny()
-        .orElseThrow(() -> new SheetException("is not day, tonne or container"));
   }
 }

@@ -3,8 +3,8 @@ package org.keelrow.cli.client;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.YearMonth;
-import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.Maturity;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Terms;
@@ -16,9 +16,6 @@ import picocli.CommandLine.Parameters;
 
 /** A freight forward, as a desk says it: "buy 30 FROM at 15000". */
 final class ForwardOptions {
-  /** The time that a publisher has, after the month, to post and revise its last values. */
-  private static final Duration GRACE = Duration.ofDays(3);
-
   enum Side {
     BUY,
     SELL
@@ -123,8 +120,7 @@ final class ForwardOptions {
     if (life != null) {
       return now.plus(life);
     }
-    Instant usual =
-        month.plusMonths(1).atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().plus(GRACE);
+    Instant usual = Maturity.usualFor(month);
     if (usual.isBefore(now)) {
       throw Failure.usage(month + " is over. Choose a later month, or give --matures-in.");
     }

@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import java.util.EnumSet;
 import java.util.List;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelQuery;
@@ -14,6 +15,8 @@ final class Lookup {
   static final String CONTRACT = "Its id, the start of its id, or its reference";
   static final String LEASE = "Its id, or the start of its id";
   static final String CHANNEL = "Its number, or the name of the neighbour";
+  static final List<Contract.Phase> NOT_FAILED =
+      List.copyOf(EnumSet.range(Contract.Phase.INVITED, Contract.Phase.ENDED));
 
   private static final String WHOLE_ID = "[0-9a-f]{64}";
   private static final String ID_START = "[0-9a-f]{6,63}";
@@ -35,16 +38,15 @@ final class Lookup {
               .filter(c -> c.getId().startsWith(name))
               .toList();
     }
-    if (found.isEmpty() && !name.isEmpty()) {
-      found =
-          Pages.upTo(
-                  MOST_NAMESAKES, query.setReference(name).build(), session.calls()::listContracts)
-              .getContractsList();
+    // A trade that failed to open is usually offered again under the same reference.
+    for (List<Contract.Phase> phases : List.of(NOT_FAILED, List.of(Contract.Phase.FAILED))) {
+      if (found.isEmpty() && !name.isEmpty()) {
+        ContractQuery named = query.clone().setReference(name).addAllPhases(phases).build();
+        found =
+            Pages.upTo(MOST_NAMESAKES, named, session.calls()::listContracts).getContractsList();
+      }
     }
-    // A trade that failed to open is usually entered again under the same reference.
-    List<Contract> opened =
-        found.stream().filter(c -> c.getPhase() != Contract.Phase.FAILED).toList();
-    return only(opened.isEmpty() ? found : opened, "contract", name);
+    return only(found, "contract", name);
   }
 
   static Lease lease(Session session, String name) {

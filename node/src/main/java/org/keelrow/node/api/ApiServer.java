@@ -40,8 +40,10 @@ public final class ApiServer implements AutoCloseable {
 
   private final Server server;
   private final EventLoopGroup loops;
+  private final Blotters blotters;
 
-  private ApiServer(Server server, EventLoopGroup loops) {
+  private ApiServer(Server server, EventLoopGroup loops, Blotters blotters) {
+    this.blotters = blotters;
     this.loops = loops;
     this.server = server;
   }
@@ -54,6 +56,7 @@ public final class ApiServer implements AutoCloseable {
     Gate gate = new Gate(tokens);
     Access access = new Access(host, new Names(host.directory()));
     Commands commands = new Commands(host, access);
+    Blotters blotters = new Blotters(host, access.names());
     new PlainRoutes(access, commands, gate).addTo(builder);
     EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(host.config().threads(), "api", true);
     Server server =
@@ -67,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
             .idleTimeout(IDLE_LIMIT)
             .disableServerHeader()
             .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
-            .service(grpc(new KeelrowService(access, commands, tokens), gate))
+            .service(grpc(new KeelrowService(access, commands, blotters, tokens), gate))
             .serviceUnder("/docs", new DocService())
             .serviceUnder(
                 "/console",
@@ -82,7 +85,8 @@ public final class ApiServer implements AutoCloseable {
       throw new ConfigException(
           "node.api: cannot listen on " + settings.api() + ": " + e.getCause());
     }
-    ApiServer started = new ApiServer(server, loops);
+    blotters.resume();
+    ApiServer started = new ApiServer(server, loops, blotters);
     LOG.info("The API is on {}:{}", settings.api().host(), started.port());
     return started;
   }
@@ -95,6 +99,7 @@ public final class ApiServer implements AutoCloseable {
   /** Starts to close the port and its connections. Waiting would cost Netty's two quiet seconds. */
   @Override
   public void close() {
+    blotters.close();
     server.stop().whenComplete((_, _) -> loops.shutdownGracefully());
   }
 

@@ -13,6 +13,10 @@ record BlockClock(long height, Instant now, int blockMs) {
     return new BlockClock(host.health().height(), Instant.now(), host.network().params().blockMs());
   }
 
+  long heightAt(Instant time) {
+    return height + Math.ceilDiv(Duration.between(now, time).toMillis(), blockMs);
+  }
+
   String timeOf(long block) {
     long blocks = Math.min(block - height, FARTHEST_MS / blockMs);
     return now.plusMillis(blocks * blockMs).truncatedTo(ChronoUnit.SECONDS).toString();

@@ -11,6 +11,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.BlotterPage;
+import org.keelrow.api.v1.BlotterQuery;
+import org.keelrow.api.v1.BlotterReceipt;
+import org.keelrow.api.v1.BlotterRow;
+import org.keelrow.api.v1.BlotterRowId;
+import org.keelrow.api.v1.BlotterTotals;
+import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.Calendar;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelPage;
@@ -59,12 +66,14 @@ import org.keelrow.protocol.command.Summary;
 final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private static final int MAX_QUERIES = 1024;
   private static final int MAX_WATCHES = 4096;
+  private static final int MAX_IMPORTS = 4;
 
   private final Host host;
   private final Tokens tokens;
   private final Access access;
   private final Names names;
   private final Commands commands;
+  private final Blotters blotters;
   private final ViewMapping mapping;
   private final Listings listings;
   private final EventFeed events;
@@ -73,13 +82,15 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private final Map<Integer, InterestBook> interest = new ConcurrentHashMap<>();
   private final Workers queries = new Workers(MAX_QUERIES);
   private final Workers watches = new Workers(MAX_WATCHES);
+  private final Workers imports = new Workers(MAX_IMPORTS);
 
-  KeelrowService(Access access, Commands commands, Tokens tokens) {
+  KeelrowService(Access access, Commands commands, Blotters blotters, Tokens tokens) {
     this.host = access.host();
     this.tokens = tokens;
     this.access = access;
     this.names = access.names();
     this.commands = commands;
+    this.blotters = blotters;
     this.mapping = new ViewMapping(host, names);
     this.listings = new Listings(host, names, mapping);
     this.events = new EventFeed(host);
@@ -219,6 +230,26 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   }
 
   @Override
+  public void importBlotter(BlotterUpload upload, StreamObserver<BlotterReceipt> out) {
+    answer(imports, out, caller -> blotter(caller, upload.getParty()).upload(upload));
+  }
+
+  @Override
+  public void cancelBlotterRow(BlotterRowId row, StreamObserver<BlotterRow> out) {
+    answer(queries, out, caller -> blotter(caller, row.getParty()).cancel(row.getTradeId()));
+  }
+
+  @Override
+  public void listBlotter(BlotterQuery query, StreamObserver<BlotterPage> out) {
+    read(out, query.getParty(), false, id -> blotters.page(id, query));
+  }
+
+  @Override
+  public void getBlotterTotals(PartyQuery query, StreamObserver<BlotterTotals> out) {
+    read(out, query.getParty(), false, blotters::totals);
+  }
+
+  @Override
   public void listParties(DirectoryQuery query, StreamObserver<DirectoryPage> out) {
     readPublic(out, caller -> ledger.parties(query, access.covered(caller)));
   }
@@ -269,6 +300,10 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   @Override
   public void revokeToken(TokenId token, StreamObserver<AccessToken> out) {
     operate(out, _ -> tokens.revoke(token.getId()));
+  }
+
+  private Blotter blotter(Caller caller, String party) {
+    return blotters.of(access.reader(caller, party, Role.TRADING));
   }
 
   private Summary summary(int account) {

@@ -1,0 +1,23 @@
+# Matching blotters with the messages that exist
+
+**Problem.** A trade must open exactly once when two desks have entered the same terms, in either order, through restarts
+and corrections. The protocol has an open that waits for approval, and no way to withdraw one.
+
+**Options.** Only the last was built, so there are no measurements to compare.
+
+- A message that exchanges rows. Both sides would see what differs, but it adds to the protocol and the simulator.
+- Both sides send an open, and each compares the other's. A desk that trusts its counterparty approves unasked, so the
+  trade could open twice.
+- The buyer offers, and the seller leaves a differing offer standing. A buyer's correction then either waits a day for
+  the old offer to expire, or puts two offers out, of which both may be approved.
+- The buyer offers, and the seller rejects what differs. The old offer is dead, so a correction can follow at once.
+
+**Why the last.** A row never has two contracts under way, and that one rule gives "exactly once". It is checked against the
+saved contracts, after an empty save has shown that every earlier command is on disk. So there is no attempt counter or
+event cursor to get wrong in a crash, and a contract opened by hand is found the same way.
+
+**What it costs.** A seller's correction waits for the buyer's next offer, the buyer is not told what differs, and a pass
+reads all of a party's contracts. Passes run only on news, and rest four times as long as they read.
+
+**A wrong guess.** The rejected offers were expected to go unnoticed. On the first run one differing trade put six failed
+contracts into `contract list`, which now leaves failed ones out unless asked.

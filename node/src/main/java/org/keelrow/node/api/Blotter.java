@@ -1,0 +1,245 @@
+package org.keelrow.node.api;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.BlotterReceipt;
+import org.keelrow.api.v1.BlotterRow;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.rules.ForwardRules;
+
+/**
+ * Changes one party's blotter, and carries out its matching. Each change starts from the saved rows
+ * and contracts, so a restart loses only the pauses between offers. Its methods block.
+ */
+final class Blotter {
+  private static final int NOTES_PER_SAVE = 2000;
+  private static final int COMMANDS_PER_PASS = 5000;
+  private static final Duration SAVE_LIMIT = Duration.ofSeconds(10);
+
+  /** A pass reads all the party's contracts, so it rests this many times as long as that took. */
+  private static final int REST = 4;
+
+  /**
+   * Pauses between a row's offers double from the first to about this share of the longest term.
+   */
+  private static final int LONGEST_PAUSES_PER_TERM = 48;
+
+  private static final int FIRST_PAUSE_BLOCKS = 4;
+  private static final Set<Event.Kind> NEWS =
+      Set.of(Event.Kind.APPROVAL_NEEDED, Event.Kind.CONTRACT_OPENED, Event.Kind.CONTRACT_FAILED);
+
+  private final Host host;
+  private final Names names;
+  private final int account;
+  private final Map<String, Pause> pauses = new HashMap<>();
+
+  /** The height of the next pass if there is no news. The greatest long if no row is unfinished. */
+  private long dueAt;
+
+  private long lastEvent;
+  private long restUntilNanos = System.nanoTime();
+
+  private record Pause(long blocks, long until) {}
+
+  Blotter(Host host, Names names, int account) {
+    this.host = host;
+    this.names = names;
+    this.account = account;
+  }
+
+  synchronized BlotterReceipt upload(BlotterUpload upload) {
+    if (!upload.getDryRun()) {
+      awaitEarlierCommands();
+    }
+    TradeImport change =
+        new TradeImport(new TradeFile(account, names, upload), matching(), this::saved);
+    if (change.mayBeSaved()) {
+      change.tradeIds().forEach(pauses::remove);
+      dueAt = 0;
+      save(change.changes());
+    }
+    return change.receipt();
+  }
+
+  synchronized BlotterRow cancel(String id) {
+    awaitEarlierCommands();
+    TradeNote note = saved(Inputs.text("trade_id", id, TradeNote.MAX_LABEL));
+    if (note == null) {
+      throw new ApiError(ErrorCode.NOT_FOUND, "the blotter has no trade " + Inputs.quoted(id));
+    }
+    if (note.isBinding()) {
+      throw new ApiError(ErrorCode.WRONG_STATE, "it is already agreed, so settle its contract");
+    }
+    String detail =
+        note.contract().isZero() ? "" : "its last offer can be accepted until that expires";
+    TradeNote cancelled = note.with(State.CANCELLED, note.contract(), detail);
+    dueAt = 0;
+    save(List.of(cancelled));
+    return cancelled.show(names);
+  }
+
+  synchronized void matchIfDue() {
+    if (dueAt == Long.MAX_VALUE || System.nanoTime() - restUntilNanos < 0) {
+      return;
+    }
+    if (host.health().height() >= dueAt || hasNews()) {
+      // If the pass fails, it is still due.
+      dueAt = 0;
+      dueAt = pass();
+    }
+  }
+
+  private boolean hasNews() {
+    long after = lastEvent;
+    lastEvent = host.lastEvent(account);
+    List<Event> news = new ArrayList<>();
+    if (lastEvent > after) {
+      host.views(account).events(after, event -> !(NEWS.contains(event.kind()) && news.add(event)));
+    }
+    return !news.isEmpty();
+  }
+
+  /** Returns when the next is due. */
+  private long pass() {
+    awaitEarlierCommands();
+    long began = System.nanoTime();
+    lastEvent = host.lastEvent(account);
+    List<TradeNote> unfinished = unfinished();
+    if (unfinished.isEmpty()) {
+      pauses.clear();
+      return Long.MAX_VALUE;
+    }
+    Map<String, List<ContractView>> contracts = contractsOf(unfinished);
+    restUntilNanos = System.nanoTime() + REST * (System.nanoTime() - began);
+
+    TradeMatching matching = matching();
+    long height = matching.clock().height();
+    long next = height + host.network().params().lease() / 2;
+    List<TradeNote> changed = new ArrayList<>();
+    int commands = 0;
+    for (TradeNote note : unfinished) {
+      if (commands >= COMMANDS_PER_PASS) {
+        next = height;
+        break;
+      }
+      TradeMatching.Move move = matching.next(note, contracts.getOrDefault(note.id(), List.of()));
+      move.decisions().forEach(decision -> host.submit(account, "blotter", decision, _ -> {}));
+      commands += move.decisions().size();
+      TradeNote after = move.note();
+      if (move.offer()) {
+        if (pauseOf(note).until <= height) {
+          after = offer(after, matching);
+          commands++;
+        }
+        next = Math.min(next, pauseOf(note).until);
+      }
+      if (!after.equals(note)) {
+        changed.add(after);
+      }
+    }
+    save(changed);
+    return next;
+  }
+
+  private List<TradeNote> unfinished() {
+    List<TradeNote> notes = new ArrayList<>();
+    host.views(account)
+        .notes(
+            Blob.EMPTY,
+            (_, saved) -> {
+              TradeNote note = TradeNote.of(saved);
+              return note.isFinished() || notes.add(note);
+            });
+    return notes;
+  }
+
+  /** By trade id. It also finds a contract that was opened by hand under that reference. */
+  private Map<String, List<ContractView>> contractsOf(List<TradeNote> notes) {
+    Map<String, TradeNote> byId = new HashMap<>();
+    notes.forEach(note -> byId.put(note.id(), note));
+    Map<String, List<ContractView>> found = new HashMap<>();
+    host.views(account)
+        .contracts(
+            Hash.ZERO,
+            view -> {
+              TradeNote note = byId.get(view.reference());
+              if (note != null
+                  && (view.address().equals(note.contract())
+                      || view.terms().account(view.side().other()) == note.trade().peer())) {
+                found.computeIfAbsent(note.id(), _ -> new ArrayList<>()).add(view);
+              }
+              return true;
+            });
+    return found;
+  }
+
+  private TradeNote offer(TradeNote note, TradeMatching matching) {
+    Trade trade = note.trade();
+    long height = matching.clock().height();
+    Blob terms = trade.terms(matching.cutOff(trade)).toBlob();
+    var open = new Command.Open(trade.peer(), ForwardRules.NAME, terms, note.id(), Route.ANY);
+    String requestId = "blotter/" + height + "/" + note.id();
+    host.submit(account, requestId, open, _ -> {});
+
+    Params params = host.network().params();
+    long longest = Math.max(params.window(), params.lease() / LONGEST_PAUSES_PER_TERM);
+    long blocks = Math.min(Math.max(FIRST_PAUSE_BLOCKS, 2 * pauseOf(note).blocks), longest);
+    pauses.put(note.id(), new Pause(blocks, height + blocks));
+    return note.with(note.state(), open.terms(account, requestId).address(), note.detail());
+  }
+
+  private Pause pauseOf(TradeNote note) {
+    return pauses.getOrDefault(note.id(), new Pause(0, 0));
+  }
+
+  private TradeMatching matching() {
+    return new TradeMatching(BlockClock.of(host), names::nameOf);
+  }
+
+  private @Nullable TradeNote saved(String id) {
+    Blob note = host.views(account).note(TradeNote.keyOf(id));
+    return note == null ? null : TradeNote.of(note);
+  }
+
+  /**
+   * A party takes commands in order and answers once they are saved. So after this, the saved
+   * contracts include every offer that was sent, and none is sent twice.
+   */
+  private void awaitEarlierCommands() {
+    put(List.of());
+  }
+
+  private void save(List<TradeNote> notes) {
+    Lists.partition(notes, NOTES_PER_SAVE).forEach(this::put);
+  }
+
+  private void put(List<TradeNote> notes) {
+    Map<Blob, Blob> encoded = new HashMap<>();
+    notes.forEach(note -> encoded.put(TradeNote.keyOf(note.id()), new Blob(note.encode())));
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    host.submit(account, "blotter", new Command.PutNotes(encoded), reply::complete);
+    if (reply.orTimeout(SAVE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join()
+        instanceof Reply.Failed failed) {
+      throw failed.code().because(failed.detail());
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package org.keelrow.node.api;
+
+import java.math.BigDecimal;
+import java.time.YearMonth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PricingDates;
+
+/** A forward as one desk's blotter has it. The price is in cents a lot. */
+record Trade(
+    int peer,
+    boolean buying,
+    String index,
+    int publisher,
+    YearMonth month,
+    long lots,
+    LotUnit unit,
+    long price,
+    long ownCollateral,
+    long theirCollateral)
+    implements Writable {
+
+  /** A contract's terms as the given end would have entered them. */
+  static Trade of(ForwardTerms terms, Side side, int peer) {
+    boolean buying = terms.buyer() == side;
+    return new Trade(
+        peer,
+        buying,
+        terms.index(),
+        terms.publisher(),
+        TermsMapping.monthOf(terms),
+        terms.lots(),
+        terms.unit(),
+        terms.price(),
+        buying ? terms.buyerCollateral() : terms.sellerCollateral(),
+        buying ? terms.sellerCollateral() : terms.buyerCollateral());
+  }
+
+  static Trade read(In in) {
+    return new Trade(
+        in.id(),
+        in.flag(),
+        in.text(ForwardTerms.MAX_INDEX_BYTES),
+        in.id(),
+        YearMonth.of(in.id(), in.id()),
+        in.count(),
+        in.choice(LotUnit.values()),
+        in.cents(),
+        in.cents(),
+        in.cents());
+  }
+
+  /** With the buyer as the first end. Refuses what the rules would. */
+  ForwardTerms terms(long cutOff) {
+    return new ForwardTerms(
+        Side.FIRST,
+        index,
+        publisher,
+        PricingDates.weekdaysOf(month),
+        cutOff,
+        lots,
+        unit,
+        price,
+        1,
+        buying ? ownCollateral : theirCollateral,
+        buying ? theirCollateral : ownCollateral);
+  }
+
+  /** Empty exactly when the two are equal. Both are from this desk's side. */
+  List<String> differences(Trade offered, IntFunction<String> nameOf) {
+    List<String> found = new ArrayList<>();
+    for (Column column : columns(nameOf)) {
+      String own = column.show.apply(this);
+      String other = column.show.apply(offered);
+      if (!own.equals(other)) {
+        found.add(column.name + " " + other + ", not " + own);
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public void write(Out out) {
+    out.count(peer).flag(buying).text(index).count(publisher);
+    out.count(month.getYear()).count(month.getMonthValue()).count(lots).choice(unit);
+    out.count(price).count(ownCollateral).count(theirCollateral);
+  }
+
+  private record Column(String name, Function<Trade, String> show) {}
+
+  private static List<Column> columns(IntFunction<String> nameOf) {
+    return List.of(
+        new Column("counterparty", trade -> nameOf.apply(trade.peer)),
+        new Column("you", trade -> trade.buying ? "buy" : "sell"),
+        new Column("index", Trade::index),
+        new Column("publisher", trade -> nameOf.apply(trade.publisher)),
+        new Column("month", trade -> trade.month.toString()),
+        new Column("lots", trade -> Long.toString(trade.lots)),
+        new Column("unit", trade -> trade.unit.name().toLowerCase(Locale.ROOT)),
+        new Column("price", trade -> dollars(trade.price, trade.unit.perLot())),
+        new Column("own_collateral", trade -> dollars(trade.ownCollateral, 1)),
+        new Column("their_collateral", trade -> dollars(trade.theirCollateral, 1)));
+  }
+
+  private static String dollars(long cents, int units) {
+    return "$" + BigDecimal.valueOf(cents, 2).divide(BigDecimal.valueOf(units)).toPlainString();
+  }
+}

@@ -1,0 +1,118 @@
+package org.keelrow.node.api;
+
+import java.util.List;
+import java.util.Locale;
+import org.keelrow.api.sheet.Numbers;
+import org.keelrow.api.sheet.Row;
+import org.keelrow.api.sheet.Sheet;
+import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.sheet.Units;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+
+/** Reads the rows of one desk's blotter. */
+record TradeFile(int account, Names names, BlotterUpload upload) {
+  private static final List<String> NUMERIC =
+      List.of("price", "own_collateral", "their_collateral");
+  private static final List<String> REQUIRED =
+      List.of(
+          "trade_id",
+          "counterparty",
+          "side",
+          "index",
+          "month",
+          "lots",
+          "unit",
+          "price",
+          "own_collateral",
+          "their_collateral");
+
+  List<Row> rows() {
+    names.optional("publisher", upload.getPublisher());
+    try {
+      return Sheet.read(upload.getCsv().toByteArray(), REQUIRED, NUMERIC);
+    } catch (SheetException e) {
+      throw ApiError.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Throws a {@link SheetException} that names the line. */
+  TradeNote read(Row row) {
+    try {
+      return new TradeNote(
+          Inputs.text("trade_id", row.read("trade_id", TradeFile::id), TradeNote.MAX_LABEL),
+          row.optional("trade_time").isEmpty() ? "" : row.date("trade_time").toString(),
+          Inputs.text("book", row.optional("book"), TradeNote.MAX_LABEL),
+          trade(row),
+          State.ENTERED,
+          Hash.ZERO,
+          "");
+    } catch (ApiError | Refused refused) {
+      throw problem(row, ApiError.of(refused).detail());
+    }
+  }
+
+  static SheetException problem(Row row, String detail) {
+    return new SheetException("line " + row.line() + ": " + detail);
+  }
+
+  private Trade trade(Row row) {
+    LotUnit unit = LotUnit.valueOf(row.read("unit", Units::read).name());
+    Trade trade =
+        new Trade(
+            row.read("counterparty", this::party),
+            row.read("side", TradeFile::isBuy),
+            Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES),
+            publisher(row),
+            Inputs.month(row.month("month").toString()),
+            row.count("lots"),
+            unit,
+            row.cents("price", unit.perLot()),
+            row.cents("own_collateral", 1),
+            row.cents("their_collateral", 1));
+    Inputs.require(trade.peer() != account, "the counterparty is this party itself");
+    trade.terms(Long.MAX_VALUE / 2);
+    return trade;
+  }
+
+  /** Anyone may post values for an index, so the publisher is never guessed. */
+  private int publisher(Row row) {
+    if (!row.optional("publisher").isEmpty()) {
+      return row.read("publisher", this::party);
+    }
+    Inputs.require(
+        !upload.getPublisher().isEmpty(),
+        "it has no publisher; add that column, or name one for the whole file");
+    return names.account("publisher", upload.getPublisher());
+  }
+
+  /** By name only: a number here is more likely a desk's own code than an account. */
+  private int party(String name) {
+    Integer exact = names.directory().accountNamed(name);
+    Integer party =
+        exact != null ? exact : names.directory().accountNamed(name.toLowerCase(Locale.ROOT));
+    if (party == null) {
+      throw new SheetException("is not a party in the directory");
+    }
+    return party;
+  }
+
+  private static String id(String text) {
+    if (Numbers.hasExponent(text)) {
+      throw new SheetException("was rounded by a spreadsheet; format the column as text");
+    }
+    return text;
+  }
+
+  private static boolean isBuy(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "buy", "b", "bought" -> true;
+      case "sell", "s", "sold" -> false;
+      default -> throw new SheetException("is not buy or sell");
+    };
+  }
+}

@@ -1,0 +1,101 @@
+package org.keelrow.node.api;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.sheet.Row;
+import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.v1.BlotterReceipt;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.protocol.crypto.Hash;
+
+/** What a file would change in a blotter. It saves nothing itself. */
+final class TradeImport {
+  private static final int MOST_SHOWN = 1000;
+
+  private final TradeFile file;
+  private final TradeMatching matching;
+  private final Function<String, @Nullable TradeNote> saved;
+  private final Map<String, Long> lines = new HashMap<>();
+  private final List<TradeNote> changes = new ArrayList<>();
+  private final BlotterReceipt.Builder receipt = BlotterReceipt.newBuilder();
+
+  TradeImport(TradeFile file, TradeMatching matching, Function<String, @Nullable TradeNote> saved) {
+    this.file = file;
+    this.matching = matching;
+    this.saved = saved;
+    for (Row row : file.rows()) {
+      try {
+        take(row, file.read(row));
+      } catch (SheetException problem) {
+        receipt.setBad(receipt.getBad() + 1);
+        if (receipt.getProblemsCount() < MOST_SHOWN) {
+          receipt
+              .addProblemsBuilder()
+              .setLine(row.line())
+              .setDetail(String.valueOf(problem.getMessage()));
+        }
+      }
+    }
+  }
+
+  boolean mayBeSaved() {
+    return !file.upload().getDryRun() && (receipt.getBad() == 0 || file.upload().getSkipBadRows());
+  }
+
+  List<TradeNote> changes() {
+    return changes;
+  }
+
+  Iterable<String> tradeIds() {
+    return lines.keySet();
+  }
+
+  BlotterReceipt receipt() {
+    return receipt.setSaved(mayBeSaved()).build();
+  }
+
+  private void take(Row row, TradeNote entered) {
+    // Even an exact repeat may be a second trade with a mistyped id, so it is not passed over.
+    Long earlier = lines.putIfAbsent(entered.id(), row.line());
+    if (earlier != null) {
+      throw TradeFile.problem(
+          row, "the trade_id " + Inputs.quoted(entered.id()) + " is also on line " + earlier);
+    }
+    TradeNote known = saved.apply(entered.id());
+    TradeNote next = merge(row, known, entered);
+    if (next.equals(known)) {
+      receipt.setUnchanged(receipt.getUnchanged() + 1);
+    } else if (known == null) {
+      receipt.setAdded(receipt.getAdded() + 1);
+      changes.add(next);
+    } else {
+      receipt.setAmended(receipt.getAmended() + 1);
+      changes.add(next);
+    }
+    if (file.upload().getDryRun() && receipt.getRowsCount() < MOST_SHOWN) {
+      receipt.addRows(next.show(file.names()));
+    }
+  }
+
+  /** A cancelled row stays so until its terms change, since a daily file may still have it. */
+  private TradeNote merge(Row row, @Nullable TradeNote known, TradeNote entered) {
+    if (known != null && known.trade().equals(entered.trade())) {
+      return entered.with(known.state(), known.contract(), known.detail());
+    }
+    if (known != null && known.isBinding()) {
+      List<String> changed = known.trade().differences(entered.trade(), matching.nameOf());
+      throw TradeFile.problem(
+          row,
+          "%s is already agreed, and this row has %s"
+              .formatted(Inputs.quoted(known.id()), String.join("; ", changed)));
+    }
+    if (matching.isOver(entered.trade())) {
+      throw TradeFile.problem(row, "the month " + entered.trade().month() + " is over");
+    }
+    return entered.with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), "");
+  }
+}

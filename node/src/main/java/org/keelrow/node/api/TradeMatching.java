@@ -1,0 +1,177 @@
+package org.keelrow.node.api;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.keelrow.api.Maturity;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.PricingDates;
+
+/**
+ * Decides what a blotter's row does next. The buyer offers, and the seller approves an offer that
+ * equals its own row and rejects any other. A row has at most one contract under way, so it cannot
+ * open twice, and an offer must be dead before an amended one follows it.
+ */
+record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
+  /** Each side works out the cut-off from its own clock, and perhaps a day apart. */
+  static final Duration CUT_OFF_TOLERANCE = Duration.ofHours(12);
+
+  /** The row afterwards, the decisions to make, and whether an offer should be sent. */
+  record Move(TradeNote note, List<Command.Decide> decisions, boolean offer) {
+    static Move to(TradeNote note) {
+      return new Move(note, List.of(), false);
+    }
+  }
+
+  /** The contracts are those with the row's counterparty and reference, and the row's own. */
+  Move next(TradeNote note, List<ContractView> contracts) {
+    for (ContractView contract : contracts) {
+      if (contract.version().number() > 0 && contract.phase() != Phase.FAILED) {
+        return Move.to(opened(note, contract));
+      }
+    }
+    for (ContractView contract : contracts) {
+      if (contract.phase() == Phase.OPENING) {
+        return underWay(note, contract, contracts);
+      }
+    }
+    if (note.state() == State.CANCELLED) {
+      return Move.to(note.with(State.CANCELLED, Hash.ZERO, ""));
+    }
+    if (isOver(note.trade())) {
+      return Move.to(note.with(State.EXPIRED, Hash.ZERO, "its month ended before it opened"));
+    }
+    return answer(idle(note, contracts), contracts, true);
+  }
+
+  boolean isOver(Trade trade) {
+    return cutOff(trade) <= clock.height();
+  }
+
+  long cutOff(Trade trade) {
+    return clock.heightAt(Maturity.usualFor(trade.month()));
+  }
+
+  private TradeNote opened(TradeNote note, ContractView contract) {
+    List<String> differences = differences(note.trade(), contract);
+    if (note.state() == State.CANCELLED) {
+      return note.with(
+          State.OPENED_DIFFERENTLY, contract.address(), "it opened although it was cancelled");
+    }
+    return differences.isEmpty()
+        ? note.with(State.OPENED, contract.address(), "")
+        : note.with(
+            State.OPENED_DIFFERENTLY,
+            contract.address(),
+            "the contract has " + String.join("; ", differences));
+  }
+
+  private Move underWay(TradeNote note, ContractView contract, List<ContractView> contracts) {
+    Hash address = contract.address();
+    if (note.state() == State.CANCELLED) {
+      return Move.to(note.with(State.CANCELLED, address, note.detail()));
+    }
+    if (contract.side() == Side.SECOND
+        || contract.asks().stream().allMatch(ask -> ask.stage() == Ask.Stage.GRANTED)) {
+      return Move.to(note.with(State.OPENING, address, ""));
+    }
+    TradeNote standing;
+    if (!differences(note.trade(), contract).isEmpty()) {
+      String detail = "the offer from before it was amended stands until it is answered or expires";
+      standing = note.with(State.WAITING, address, detail);
+    } else {
+      standing =
+          hasNews(note) ? note.with(note.state(), address, note.detail()) : waiting(note, address);
+    }
+    return answer(standing, contracts, false);
+  }
+
+  /** The row when it has no contract under way, with the reason if one has just failed. */
+  private TradeNote idle(TradeNote note, List<ContractView> contracts) {
+    for (ContractView last : contracts) {
+      if (last.address().equals(note.contract())
+          && note.state() != State.DIFFERS
+          && differences(note.trade(), last).isEmpty()) {
+        return note.with(State.RETRYING, Hash.ZERO, "the last try failed: " + last.reason());
+      }
+    }
+    return hasNews(note)
+        ? note.with(note.state(), Hash.ZERO, note.detail())
+        : waiting(note, Hash.ZERO);
+  }
+
+  /** Rejects the offers that differ and, if the row is free, takes one that does not. */
+  private Move answer(TradeNote note, List<ContractView> contracts, boolean free) {
+    List<Command.Decide> decisions = new ArrayList<>();
+    TradeNote next = note;
+    boolean matched = false;
+    for (ContractView offer : contracts) {
+      if (offer.phase() != Phase.INVITED) {
+        continue;
+      }
+      long ask = offer.asks().getFirst().step().id();
+      List<String> differences = differences(note.trade(), offer);
+      if (!differences.isEmpty()) {
+        decisions.add(new Command.Decide(offer.address(), ask, false));
+        String detail = peerOf(note) + " has " + String.join("; ", differences);
+        next = matched ? next : note.with(State.DIFFERS, note.contract(), detail);
+      } else if (free && !matched) {
+        decisions.add(new Command.Decide(offer.address(), ask, true));
+        next = note.with(State.OPENING, offer.address(), "");
+        matched = true;
+      }
+    }
+    return new Move(next, decisions, free && !matched && note.trade().buying());
+  }
+
+  private static boolean hasNews(TradeNote note) {
+    return note.state() == State.DIFFERS || note.state() == State.RETRYING;
+  }
+
+  private TradeNote waiting(TradeNote note, Hash contract) {
+    String awaited = note.trade().buying() ? "no answer from " : "no offer from ";
+    return note.with(State.WAITING, contract, awaited + peerOf(note) + " yet");
+  }
+
+  private String peerOf(TradeNote note) {
+    return nameOf.apply(note.trade().peer());
+  }
+
+  /** Covers every term, also those that a blotter has no column for. */
+  private List<String> differences(Trade trade, ContractView contract) {
+    ForwardTerms terms = TermsMapping.forwardOf(contract.terms());
+    if (terms == null) {
+      return List.of("terms that are not a forward's");
+    }
+    Trade offered =
+        Trade.of(terms, contract.side(), contract.terms().account(contract.side().other()));
+    List<String> found = new ArrayList<>(trade.differences(offered, nameOf));
+    if (!terms.dates().equals(PricingDates.weekdaysOf(offered.month()))) {
+      found.add("pricing dates that are not the month's weekdays");
+    }
+    if (terms.step() != 1) {
+      found.add("a rounding step of " + terms.step() + " cents");
+    }
+    if (contract.version().number() > 0) {
+      // The estimate of a far height drifts, so an open contract's cut-off is not judged again.
+      return found;
+    }
+    long tolerance = CUT_OFF_TOLERANCE.toMillis() / clock.blockMs();
+    if (Math.abs(terms.cutOff() - cutOff(offered)) > tolerance) {
+      found.add(
+          "a maturity at " + clock.timeOf(terms.cutOff()) + ", not three days after the month");
+    }
+    if (contract.asks().stream().anyMatch(ask -> ask.step().operation().size() > 0)) {
+      found.add("an update that comes with the open");
+    }
+    return found;
+  }
+}

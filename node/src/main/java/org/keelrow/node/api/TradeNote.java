@@ -1,0 +1,89 @@
+package org.keelrow.node.api;
+
+import java.nio.charset.StandardCharsets;
+import org.keelrow.api.v1.BlotterRow;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * A blotter's row and how far it has come, as it is saved among a party's notes.
+ *
+ * @param date the day of the trade, or empty
+ * @param contract the one that it opened or that is under way; otherwise zero
+ */
+record TradeNote(
+    String id, String date, String book, Trade trade, State state, Hash contract, String detail)
+    implements Writable {
+  static final int MAX_LABEL = 64;
+
+  private static final int FORMAT = 1;
+  private static final int MAX_DETAIL = 4096;
+
+  static Blob keyOf(String id) {
+    return new Blob(id.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static TradeNote of(Blob note) {
+    return In.decode(
+        note.bytes(),
+        in ->
+            new TradeNote(
+                in.format(FORMAT).text(MAX_LABEL),
+                in.text(MAX_LABEL),
+                in.text(MAX_LABEL),
+                Trade.read(in),
+                State.forNumber(in.u8()),
+                Hash.read(in),
+                in.text(MAX_DETAIL)));
+  }
+
+  TradeNote with(State next, Hash nextContract, String nextDetail) {
+    return new TradeNote(id, date, book, trade, next, nextContract, nextDetail);
+  }
+
+  /** Whether both sides have agreed, so that the row can no longer be changed. */
+  boolean isBinding() {
+    return state == State.OPENING || state == State.OPENED || state == State.OPENED_DIFFERENTLY;
+  }
+
+  /** Whether nothing more can come of it. */
+  boolean isFinished() {
+    return switch (state) {
+      case OPENED, OPENED_DIFFERENTLY, EXPIRED -> true;
+      case CANCELLED -> contract.isZero();
+      default -> false;
+    };
+  }
+
+  BlotterRow show(Names names) {
+    return BlotterRow.newBuilder()
+        .setTradeId(id)
+        .setTradeDate(date)
+        .setBook(book)
+        .setCounterparty(names.nameOf(trade.peer()))
+        .setBuying(trade.buying())
+        .setIndex(trade.index())
+        .setPublisher(names.nameOf(trade.publisher()))
+        .setMonth(trade.month().toString())
+        .setLots(trade.lots())
+        .setUnit(Forward.Unit.valueOf(trade.unit().name()))
+        .setPrice(trade.price())
+        .setOwnCollateral(trade.ownCollateral())
+        .setTheirCollateral(trade.theirCollateral())
+        .setState(state)
+        .setDetail(detail)
+        .setContract(TermsMapping.hex(contract))
+        .build();
+  }
+
+  @Override
+  public void write(Out out) {
+    out.u8(FORMAT).text(id).text(date).text(book).put(trade);
+    out.u8(state.getNumber()).put(contract).text(detail);
+  }
+}

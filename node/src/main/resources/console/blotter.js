@@ -1,0 +1,96 @@
+// The blotter: importing a file, and the trades that have not matched.
+
+import { call } from './api.js';
+import { html, show } from './dom.js';
+import { count, dollars, price, words } from './format.js';
+import { action, complain, dialog, notice } from './forms.js';
+import { panel } from './panels.js';
+import { suggestions } from './trade.js';
+import { badge, link, note, paged, table, warning } from './widgets.js';
+
+/** In base 64, this is what fits one message of the API. */
+const MAX_BYTES = 6_000_000;
+const LINES_SHOWN = 20;
+
+const describe = (row) =>
+  `${row.buying ? 'buy' : 'sell'} ${count(row.lots)} ${row.index} ${row.month} at ${price(row.price, row.unit)} a ${words(row.unit)}`;
+
+export function blotterPanel(party) {
+  const unmatched = paged('ListBlotter', 'rows', { party, unmatched_only: true }, (rows) =>
+    table(rows, {
+      'Trade id': (row) => (row.contract ? link(row.trade_id, 'contract', party, { id: row.contract }) : row.trade_id),
+      With: (row) => row.counterparty,
+      Trade: describe,
+      State: (row) => badge(row.state),
+      Why: (row) => html('span', { class: 'wrap' }, row.detail),
+      '>': (row) => !row.state.startsWith('OPEN') && action('TRADING', 'Cancel', () => cancel(party, row)),
+    }));
+  return panel({
+    title: 'Blotter',
+    tools: action('TRADING', 'Import a file', () => importFile(party).catch(complain)),
+    async content(refresh) {
+      const [totals, rows] = await Promise.all([call('GetBlotterTotals', { party }), unmatched(refresh)]);
+      return [
+        note(`${count(totals.opened)} opened, ${count(totals.under_way)} under way, ${count(totals.unmatched)} unmatched.`),
+        rows,
+      ];
+    },
+  });
+}
+
+function cancel(party, row) {
+  async function confirm() {
+    const { detail } = await call('CancelBlotterRow', { party, trade_id: row.trade_id });
+    notice(detail ? 'warn' : 'good', `${row.trade_id} is cancelled${detail && `, but ${detail}`}.`);
+  }
+  dialog({ title: `Cancel ${row.trade_id}`, about: describe(row), steps: { 'Cancel the trade': confirm } });
+}
+
+function base64(file) {
+  if (file.size > MAX_BYTES) throw new Error('The file is larger than 6 MB. Import it in parts.');
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(reader.result.split(',')[1] ?? '');
+    reader.onerror = () => reject(new Error('The file cannot be read. If it has changed, choose it again.'));
+    reader.readAsDataURL(file);
+  });
+}
+
+async function importFile(party) {
+  const send = (dry_run) => async (read, output) => {
+    const receipt = await call('ImportBlotter', {
+      party,
+      csv: await base64(read('file')),
+      publisher: read('publisher'),
+      skip_bad_rows: read('skip'),
+      dry_run,
+    });
+    const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${count(receipt.bad)} bad.`;
+    if (receipt.saved && receipt.bad === 0) {
+      notice('good', `Entered: ${counts}`);
+      return false;
+    }
+    show(output, note(receipt.saved ? 'Entered: ' : 'Nothing was entered. The file has ', counts), drawReceipt(receipt));
+    return true;
+  };
+  dialog({
+    title: 'Import a blotter',
+    about: 'Each trade opens once the other side has entered the same terms under the same trade id.',
+    fields: [
+      { name: 'file', label: 'CSV file', type: 'file' },
+      { name: 'publisher', label: 'Publisher', hint: 'for rows that name none', optional: true, choices: (await suggestions()).publishers },
+      { name: 'skip', label: 'Skip bad rows', type: 'checkbox' },
+    ],
+    steps: { 'Dry run': send(true), Import: send(false) },
+  });
+}
+
+const drawReceipt = ({ problems, rows }) => [
+  problems.slice(0, LINES_SHOWN).map((problem) => warning(problem.detail)),
+  table(rows.slice(0, LINES_SHOWN), {
+    'Trade id': (row) => [row.trade_id, html('small', {}, row.counterparty)],
+    Trade: (row) => html('span', { class: 'wrap' }, describe(row)),
+    '>Collateral': (row) => [dollars(row.own_collateral), html('small', {}, `theirs ${dollars(row.their_collateral)}`)],
+  }),
+  Math.max(problems.length, rows.length) > LINES_SHOWN && note(`Only the first ${LINES_SHOWN} are shown.`),
+];

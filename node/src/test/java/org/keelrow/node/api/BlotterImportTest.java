@@ -1,0 +1,119 @@
+package org.keelrow.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.BlotterReceipt;
+import org.keelrow.api.v1.BlotterRow;
+import org.keelrow.api.v1.BlotterRowId;
+import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.protocol.command.Command;
+
+/** What an import reads, refuses and saves. */
+class BlotterImportTest extends ScriptedApiTestBase {
+  private static final String HEADER =
+      "trade_id,trade_time,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral\n";
+  private static final String GOOD =
+      "T1,2027-01-14 09:15,bob,buy,C5,2099-03,5,tonne,24.55,900,800\n";
+
+  private static BlotterUpload.Builder upload(String csv) {
+    return BlotterUpload.newBuilder()
+        .setParty("alice")
+        .setPublisher("carol")
+        .setCsv(ByteString.copyFromUtf8(csv));
+  }
+
+  private BlotterReceipt send(BlotterUpload.Builder upload) {
+    return operator.calls().importBlotter(upload.build());
+  }
+
+  private List<String> savedIds() {
+    return host.submitted.stream()
+        .flatMap(sent -> ((Command.PutNotes) sent.command()).notes().values().stream())
+        .map(note -> TradeNote.of(note).id())
+        .toList();
+  }
+
+  @Test
+  void aDryRunReadsASpreadsheetLikeACleanFileAndSavesNothing() {
+    String saved =
+        "\uFEFFDry desk, January\r\n\r\nTrade ID;Trade Time;Counterparty;Side;Index;Month;Lots;Unit;"
+            + "Price;Own Collateral;Their Collateral;Broker\r\n"
+            + "T1;14.01.2027 09:15;Bob;B;C5;Mar-99;5;MT;24,55;900,00;$800;x\r\n;;;\r\n";
+    BlotterRow clean = send(upload(HEADER + GOOD).setDryRun(true)).getRows(0);
+    assertThat(clean.getPrice()).isEqualTo(24_550_00);
+    assertThat(clean.getOwnCollateral()).isEqualTo(900_00);
+    assertThat(send(upload(saved).setDryRun(true)).getRowsList()).containsExactly(clean);
+    assertThat(savedIds()).isEmpty();
+  }
+
+  @Test
+  void theSampleFilesRead() throws Exception {
+    for (String desk : List.of("charterer", "shipowner")) {
+      String csv =
+          Files.readString(Path.of("../examples/blotter-" + desk + ".csv"))
+              .replaceAll(",(charterer|shipowner|tanker-pool),", ",bob,")
+              .replaceAll("0,publisher,", "0,carol,")
+              .replace("2035-", "2099-");
+      BlotterReceipt receipt = send(upload(csv).setDryRun(true));
+      assertThat(receipt.getProblemsList()).isEmpty();
+      assertThat(receipt.getAdded()).isEqualTo(csv.lines().count() - 1);
+    }
+  }
+
+  @Test
+  void badRowsAreNamedAndStopTheRestUnlessTheyAreSkipped() {
+    String csv =
+        HEADER
+            + GOOD
+            + GOOD
+            + GOOD.replace("T1,2027-01-14", "T2,03/04/2027")
+            + GOOD.replace("T1", "1.23457E+11")
+            + GOOD.replace("T1", "T3").replace("bob", "1")
+            + GOOD.replace("T1", "T4").replace("bob", "alice")
+            + GOOD.replace("T1", "T5").replace("2099", "2020")
+            + GOOD.replace("T1", "T6").replace(",5,", ",0,")
+            + GOOD.replace("T1", "T7").replace("900,800", "0,0");
+    BlotterReceipt receipt = send(upload(csv));
+    assertThat(receipt.getProblemsList())
+        .map(BlotterReceipt.Problem::getDetail)
+        .containsExactly(
+            "line 3: the trade_id 'T1' is also on line 2",
+            "line 4, trade_time: '03/04/2027 09:15' is ambiguous: it could be 2027-04-03 or 2027-03-04",
+            "line 5, trade_id: '1.23457E+11' was rounded by a spreadsheet; format the column as text",
+            "line 6, counterparty: '1' is not a party in the directory",
+            "line 7: the counterparty is this party itself",
+            "line 8: the month 2020-03 is over",
+            "line 9: lots must be from 1 to 1,000,000",
+            "line 10: at least one end must put up collateral");
+    assertThat(receipt.getSaved()).isFalse();
+    assertThat(savedIds()).isEmpty();
+
+    assertThat(send(upload(csv).setSkipBadRows(true)).getSaved()).isTrue();
+    assertThat(savedIds()).containsExactly("T1");
+  }
+
+  @Test
+  void thePublisherIsNeverGuessed() {
+    assertThat(send(upload(HEADER + GOOD).clearPublisher()).getProblems(0).getDetail())
+        .contains("no publisher");
+    assertRefused(ErrorCode.NOT_FOUND, () -> send(upload(HEADER + GOOD).setPublisher("nobody")));
+    assertRefused(ErrorCode.INVALID, () -> send(upload("trade_id,price\n")));
+  }
+
+  @Test
+  void aReadOnlyTokenCannotChangeTheBlotter() {
+    var reader = client(token("alice", AccessToken.Role.READ_ONLY).getSecret()).calls();
+    assertRefused(ErrorCode.FORBIDDEN, () -> reader.importBlotter(upload(HEADER + GOOD).build()));
+    assertRefused(
+        ErrorCode.FORBIDDEN,
+        () -> reader.cancelBlotterRow(BlotterRowId.newBuilder().setTradeId("T1").build()));
+    assertThat(host.submitted).isEmpty();
+  }
+}

@@ -1,0 +1,176 @@
+package org.keelrow.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.time.YearMonth;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PricingDates;
+
+class TradeMatchingTest {
+  private static final int BUYER = 0;
+  private static final int SELLER = 1;
+  private static final long ASK = 7;
+  private static final YearMonth MONTH = YearMonth.of(2030, 3);
+  private static final long BLOCKS_AN_HOUR = 1800;
+
+  private final TradeMatching matching = at("2030-01-01T00:00:00Z");
+  private final TradeNote buy = row(true, 100);
+  private final TradeNote sell = row(false, 100);
+  private final long cutOff = matching.cutOff(buy.trade());
+  private final ForwardTerms agreed = buy.trade().terms(cutOff);
+  private int made;
+
+  @Test
+  void onlyTheBuyerOffersAndOnlyOneOfferAtATime() {
+    assertThat(matching.next(buy, List.of()).offer()).isTrue();
+    assertThat(matching.next(sell, List.of()).offer()).isFalse();
+
+    // The row does not name the offer, as after a crash between saving the two.
+    ContractView sent = contract(Side.FIRST, Phase.OPENING, agreed);
+    TradeMatching.Move move = matching.next(buy, List.of(sent));
+    assertThat(move.offer()).isFalse();
+    assertThat(move.note().contract()).isEqualTo(sent.address());
+  }
+
+  @Test
+  void anAmendedRowWaitsForItsOldOfferToDie() {
+    TradeNote amended = row(true, 101);
+    TradeMatching.Move standing =
+        matching.next(amended, List.of(contract(Side.FIRST, Phase.OPENING, agreed)));
+    assertThat(standing.offer()).isFalse();
+    assertThat(standing.note().detail()).contains("before it was amended");
+    assertThat(matching.next(amended, List.of(contract(Side.FIRST, Phase.FAILED, agreed))).offer())
+        .isTrue();
+  }
+
+  @Test
+  void theSellerApprovesOneOfTwoEqualOffersAndNeverTheOther() {
+    ContractView one = invitation(agreed);
+    ContractView other = invitation(agreed);
+    assertThat(matching.next(sell, List.of(one, other)).decisions())
+        .containsExactly(new Command.Decide(one.address(), ASK, true));
+    for (Phase taken : List.of(Phase.OPENING, Phase.LIVE)) {
+      ContractView first = contract(Side.SECOND, taken, agreed);
+      assertThat(matching.next(sell, List.of(other, first)).decisions()).isEmpty();
+    }
+  }
+
+  @Test
+  void aCutOffFromAnotherClockIsNearEnough() {
+    ContractView offer = invitation(buy.trade().terms(cutOff + 11 * BLOCKS_AN_HOUR));
+    assertThat(matching.next(sell, List.of(offer)).note().state()).isEqualTo(State.OPENING);
+  }
+
+  @Test
+  void anOfferThatDiffersInAnyTermIsRejectedWithTheDifference() {
+    PricingDates month = agreed.dates();
+    assertRejected(invitation(row(true, 101).trade().terms(cutOff)), "price $1.01, not $1.00");
+    assertRejected(invitation(buy.trade().terms(cutOff - 13 * BLOCKS_AN_HOUR)), "a maturity at");
+    assertRejected(invitation(terms(Side.FIRST, month, 500)), "a rounding step");
+    assertRejected(invitation(terms(Side.SECOND, month, 1)), "you buy, not sell");
+    assertRejected(
+        invitation(terms(Side.FIRST, PricingDates.of(List.of(month.first())), 1)), "pricing dates");
+    Blob update = new ForwardOperation.Collateral(0, 9000).toBlob();
+    assertRejected(contract(Side.SECOND, Phase.INVITED, agreed, update), "an update");
+  }
+
+  @Test
+  void aContractThatOpenedByTrustOrByHandIsCheckedAndNotOpenedAgain() {
+    List<ContractView> live = List.of(contract(Side.FIRST, Phase.LIVE, agreed));
+    assertThat(matching.next(buy, live).note().state()).isEqualTo(State.OPENED);
+    TradeMatching.Move other = matching.next(row(true, 99), live);
+    assertThat(other.offer()).isFalse();
+    assertThat(other.note().state()).isEqualTo(State.OPENED_DIFFERENTLY);
+    assertThat(other.note().detail()).isEqualTo("the contract has price $1.00, not $0.99");
+  }
+
+  @Test
+  void aCancelledOrExpiredRowNeitherOffersNorApproves() {
+    TradeNote cancelled = sell.with(State.CANCELLED, Hash.ZERO, "");
+    assertThat(matching.next(cancelled, List.of(invitation(agreed))).decisions()).isEmpty();
+    assertThat(matching.next(buy.with(State.CANCELLED, Hash.ZERO, ""), List.of()).offer())
+        .isFalse();
+    TradeMatching.Move late = at("2030-04-05T00:00:00Z").next(buy, List.of());
+    assertThat(late.offer()).isFalse();
+    assertThat(late.note().state()).isEqualTo(State.EXPIRED);
+  }
+
+  @Test
+  void aRowIsReadBackAsItWasSaved() {
+    TradeNote note = sell.with(State.DIFFERS, Hash.of(new byte[1]), "détail");
+    assertThat(TradeNote.of(new Blob(note.encode()))).isEqualTo(note);
+  }
+
+  private void assertRejected(ContractView offer, String difference) {
+    TradeMatching.Move move = matching.next(sell, List.of(offer));
+    assertThat(move.decisions()).containsExactly(new Command.Decide(offer.address(), ASK, false));
+    assertThat(move.note().state()).isEqualTo(State.DIFFERS);
+    assertThat(move.note().detail()).contains(difference);
+  }
+
+  private static TradeMatching at(String time) {
+    return new TradeMatching(new BlockClock(50, Instant.parse(time), 2000), id -> "party-" + id);
+  }
+
+  private static TradeNote row(boolean buying, long price) {
+    int peer = buying ? SELLER : BUYER;
+    long own = buying ? 30 : 40;
+    var trade = new Trade(peer, buying, "C5", 2, MONTH, 5, LotUnit.DAY, price, own, 70 - own);
+    return new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "");
+  }
+
+  private ForwardTerms terms(Side buyer, PricingDates dates, long step) {
+    return new ForwardTerms(buyer, "C5", 2, dates, cutOff, 5, LotUnit.DAY, 100, step, 30, 40);
+  }
+
+  private ContractView invitation(ForwardTerms forward) {
+    return contract(Side.SECOND, Phase.INVITED, forward);
+  }
+
+  private ContractView contract(Side side, Phase phase, ForwardTerms forward) {
+    return contract(side, phase, forward, Blob.EMPTY);
+  }
+
+  private ContractView contract(Side side, Phase phase, ForwardTerms forward, Blob operation) {
+    Hash nonce = Hash.of(new byte[++made]);
+    var terms = new ContractTerms(BUYER, SELLER, ForwardRules.NAME, forward.toBlob(), nonce);
+    long number = phase == Phase.LIVE ? 1 : 0;
+    var version = new ContractVersion(terms.address(), number, 0, Hash.ZERO, false, 0, Blob.EMPTY);
+    var open = new Step(Side.FIRST, ASK, Step.Kind.MOVE, operation, 0, Hash.ZERO);
+    List<Ask> asks = List.of(new Ask(open, Route.ANY, 1000, Ask.Stage.WAITING));
+    return new ContractView(
+        terms.address(),
+        terms,
+        side,
+        "T1",
+        phase,
+        version,
+        null,
+        Amounts.NONE,
+        List.of(),
+        asks,
+        false,
+        null,
+        0,
+        "");
+  }
+}
