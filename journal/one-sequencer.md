@@ -35,8 +35,9 @@ Each variant passes the simulator's first 5,000 seeds.
   and not three. That is the sequencer's 2 ms.
 - "The higher number wins" is not fair. After 6 has beaten 5, the next numbers are 7 and 8, so the same
   party wins again. A channel's loser must wait for a save before it proposes, so it can cross and lose
-  many times running. That is the tail of the opens. `loser-goes-next.patch` has the loser skip one of
-  its numbers, in six lines.
+  many times running. That is the tail of the opens. At full size it was worse: with one hub on nine
+  paths in ten, an open waited out its whole arm-by with no fault at all. The loser of a crossing now
+  skips one of its numbers, on contracts too; `loser-goes-next.patch` is the form measured above.
 
 **Choice.** Alternating, though the sequencer is a little ahead on updates: by up to 2 ms at the median
 and 11% of the signatures under skew, and level at p99. Against it:

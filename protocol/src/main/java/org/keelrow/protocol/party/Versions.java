@@ -51,6 +51,12 @@ final class Versions<V extends Cosigned.Version, C extends Writable> {
 
   private long refused;
 
+  /**
+   * Whether the held version beat this party's own. It then skips a number, to win the next
+   * crossing; otherwise a busy neighbour would win them all. Not saved.
+   */
+  private boolean lostCrossing;
+
   /** When the proposal that is out was made, and when to send it again. Not saved. */
   long proposedAt;
 
@@ -96,7 +102,7 @@ final class Versions<V extends Cosigned.Version, C extends Writable> {
   }
 
   long nextNumber() {
-    long next = passed() + 1;
+    long next = passed() + (lostCrossing && pending.isEmpty() ? 3 : 1);
     return Side.proposerOf(next) == side ? next : next + 1;
   }
 
@@ -160,6 +166,7 @@ final class Versions<V extends Cosigned.Version, C extends Writable> {
 
   /** Holds a complete version, which kills everything pending. */
   void complete(V version, Signature own, Signature others) {
+    lostCrossing = awaiting && Side.proposerOf(version.number()) != side;
     adopt(version);
     complete = Cosigned.of(version, side, own, others);
   }
