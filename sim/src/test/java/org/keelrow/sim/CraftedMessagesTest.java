@@ -183,6 +183,28 @@ class CraftedMessagesTest {
     assertThat(Collections.max(sizes)).isLessThan(300_000);
   }
 
+  @Test
+  void aSettlementDoesNotFailWhileItsSignedReleaseCanLand() {
+    Hash contract = scene.open(3 * LEASE);
+    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    world.run(2 * WINDOW);
+    List<Message> held = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            letter.from() == BOB
+                ? !(letter.message() instanceof LeaseMessage.Releasing)
+                : !(letter.message() instanceof LeaseMessage.Releasing
+                    && held.add(letter.message())));
+    Clients.Request settle = scene.clients.ask(ALICE, new Command.Settle(contract, 500L));
+    world.run(2);
+    long id = scene.view(ALICE, contract).asks().getFirst().step().id();
+    deliver(BOB, ALICE, new ContractMessage.Deny(contract, Side.FIRST, id, Refusal.REJECTED));
+    world.run(1);
+    assertThat(settle.hasEnded()).isFalse();
+    deliver(ALICE, BOB, held.getFirst());
+    scene.done(settle);
+  }
+
   private LeaseView lease(int account) {
     return world.host(account).leases().getFirst();
   }

@@ -79,7 +79,7 @@ final class ContractAsks {
 
   static void onDeny(Context c, ContractState contract, ContractMessage.Deny deny) {
     Ask ask = contract.ask(new ContractState.StepId(deny.by(), deny.id()));
-    if (ask == null || ask.stage() == Ask.Stage.REJECTED) {
+    if (ask == null || ask.stage() == Ask.Stage.REJECTED || Endings.isByRelease(contract, ask)) {
       return;
     }
     if (deny.code() != Refusal.NEEDS_APPROVAL) {
@@ -116,7 +116,9 @@ final class ContractAsks {
     for (Ask ask : List.copyOf(contract.asks)) {
       Step step = ask.step();
       boolean own = step.by() == contract.side;
-      long expiry = ask.expiry() + (own ? 0 : c.margins.window());
+      long expiry =
+          (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
+              + (own ? 0 : c.margins.window());
       if (c.height > expiry) {
         if (ask.stage() == Ask.Stage.REJECTED) {
           contract.asks.remove(ask);

@@ -42,6 +42,15 @@ final class Endings {
                 .noneMatch(p -> p.version().lease().equals(lease)));
   }
 
+  /**
+   * Whether this end may have signed a release for the ask, which is then open until that expires.
+   */
+  static boolean isByRelease(ContractState contract, Ask ask) {
+    return contract.isFrozen()
+        && ask.step().kind() == Step.Kind.SETTLE
+        && ask.stage() == Ask.Stage.GRANTED;
+  }
+
   /** The shares at which this end releases the pot. After a freeze they include agreed ones. */
   static List<Long> releaseShares(Context c, LeaseState lease) {
     Long share = leftShare(c, lease);
@@ -50,7 +59,7 @@ final class Endings {
       return share == null ? List.of() : List.of(share);
     }
     return contract.asks.stream()
-        .filter(ask -> ask.step().kind() == Step.Kind.SETTLE && ask.stage() == Ask.Stage.GRANTED)
+        .filter(ask -> isByRelease(contract, ask) && c.height <= ask.expiry())
         .map(ask -> lease.terms.splitByGain(ask.step().gain()).first())
         .toList();
   }
