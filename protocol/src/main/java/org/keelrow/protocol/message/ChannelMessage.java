@@ -33,6 +33,11 @@ public sealed interface ChannelMessage extends Message {
   /** A signed next version. */
   record Propose(long height, Proposal<ChannelVersion, Change> proposal) implements ChannelMessage {
     @Override
+    public int weight() {
+      return 1 + proposal.changes().size() / 4;
+    }
+
+    @Override
     public int channel() {
       return proposal.version().channel();
     }
@@ -59,6 +64,11 @@ public sealed interface ChannelMessage extends Message {
   record Accept(ChannelVersion version, Signature signature, List<Signature> removals)
       implements ChannelMessage {
     @Override
+    public int weight() {
+      return 1 + removals.size() / 4;
+    }
+
+    @Override
     public int channel() {
       return version.channel();
     }
@@ -76,6 +86,11 @@ public sealed interface ChannelMessage extends Message {
 
   /** The sender will never sign this version. */
   record Refuse(int channel, long number, List<Objection> objections) implements ChannelMessage {
+    @Override
+    public int weight() {
+      return 1 + objections.size() / 4;
+    }
+
     @Override
     public void write(Out out) {
       out.u8(3).count(channel).count(number).list(objections);

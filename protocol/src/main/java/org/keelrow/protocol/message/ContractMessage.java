@@ -35,6 +35,11 @@ public sealed interface ContractMessage extends Message {
   /** A signed next version. */
   record Propose(long height, Proposal<ContractVersion, Step> proposal) implements ContractMessage {
     @Override
+    public int weight() {
+      return 1 + proposal.changes().size() / 4;
+    }
+
+    @Override
     public Hash contract() {
       return proposal.version().contract();
     }
@@ -70,6 +75,11 @@ public sealed interface ContractMessage extends Message {
 
   /** The sender will never sign this version. */
   record Refuse(Hash contract, long number, List<Objection> objections) implements ContractMessage {
+    @Override
+    public int weight() {
+      return 1 + objections.size() / 4;
+    }
+
     @Override
     public void write(Out out) {
       out.u8(34).put(contract).count(number).list(objections);

@@ -17,6 +17,11 @@ public sealed interface Message extends Writable
     return 0;
   }
 
+  /** Roughly the memory that it takes, counted in plain messages. */
+  default int weight() {
+    return 1;
+  }
+
   /**
    * Does the arithmetic of the signature checks that the receiver will make. Optional, and safe on
    * any thread before the message is delivered.

@@ -23,7 +23,7 @@ import org.keelrow.protocol.store.Write;
  * <p>The first event must be a snapshot block, which the directory has already applied.
  */
 public final class Party {
-  /** Messages and commands beyond this many are dropped or refused. */
+  /** Commands beyond this many are refused, and messages beyond this weight are dropped. */
   private static final int MOST_WAITING = 200_000;
 
   /** How many inputs, and how many records that are due, one flush deals with. */
@@ -42,6 +42,10 @@ public final class Party {
 
   /** Messages that rely on a block which this party has not seen yet. */
   private final List<Delivery> early = new ArrayList<>();
+
+  // Apart, so that messages for a far block cannot crowd out those that are due.
+  private int inboxWeight;
+  private int earlyWeight;
 
   private boolean blockIsNew;
   private long sweepAt;
@@ -72,8 +76,14 @@ public final class Party {
         case Status.Lease _, Status.Listing _, Status.Fixing _ -> {}
       }
     }
-    early.reversed().forEach(inbox::addFirst);
-    early.clear();
+    for (Delivery delivery : early.reversed()) {
+      if (delivery.message.height() <= height) {
+        inbox.addFirst(delivery);
+        inboxWeight += delivery.message.weight();
+        earlyWeight -= delivery.message.weight();
+      }
+    }
+    early.removeIf(delivery -> delivery.message.height() <= height);
     blockIsNew |=
         !c.busyChannels.isEmpty()
             || !c.self.errands.isEmpty()
@@ -83,7 +93,8 @@ public final class Party {
 
   /** A message, which the host has made sure is from that account's node. */
   public void onMessage(int from, Message message) {
-    if (inbox.size() + early.size() < MOST_WAITING) {
+    if (inboxWeight < MOST_WAITING) {
+      inboxWeight += message.weight();
       inbox.add(new Delivery(from, message));
     }
   }
@@ -179,8 +190,10 @@ public final class Party {
   }
 
   private void deliver(Delivery delivery) {
+    inboxWeight -= delivery.message.weight();
     if (delivery.message.height() > c.height) {
-      if (delivery.message.height() <= c.height + c.params.window()) {
+      if (delivery.message.height() <= c.height + c.params.window() && earlyWeight < MOST_WAITING) {
+        earlyWeight += delivery.message.weight();
         early.add(delivery);
       }
       return;
