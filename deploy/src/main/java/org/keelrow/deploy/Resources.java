@@ -28,7 +28,11 @@ public record Resources(int threads, int heapMb, List<String> flags) {
 
   /** For a process on several cores whose pauses its users wait for. It uses all of its heap. */
   public static Resources pauseless(int threads, int heapMb) {
-    return new Resources(threads, heapMb, List.of("-XX:+UseZGC", "-Xms" + heapMb + "m"));
+    // The collector aims for the given size, and has as much again for a burst such as a mass exit.
+    return new Resources(
+        threads,
+        2 * heapMb,
+        List.of("-XX:+UseZGC", "-Xms" + heapMb + "m", "-XX:SoftMaxHeapSize=" + heapMb + "m"));
   }
 
   List<String> jvmFlags() {

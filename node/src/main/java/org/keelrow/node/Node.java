@@ -238,6 +238,8 @@ public final class Node implements Host, AutoCloseable {
   /** Parties repeat a submission until they see its effect, so a refusal is only counted. */
   private void toLedger(Submission submission) {
     tally.submissions.increment();
+    // Many thousands may wait at once, so the callback does not keep the submission itself.
+    String kind = submission.getClass().getSimpleName();
     ledger
         .submit(submission)
         .thenAccept(
@@ -245,7 +247,7 @@ public final class Node implements Host, AutoCloseable {
               Refused why = receipt.refusal();
               if (why != null) {
                 tally.submissionsRefused.increment();
-                LOG.debug("The ledger refused {}: {}, {}", submission, why.code(), why.detail());
+                LOG.debug("The ledger refused {}: {}, {}", kind, why.code(), why.detail());
               }
             });
   }

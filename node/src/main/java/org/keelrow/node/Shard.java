@@ -36,6 +36,7 @@ final class Shard {
   private static final int TASKS_PER_TURN = 512;
   private static final int MAIL_PER_TURN = 512;
   private static final long FLUSH_NANOS_PER_TURN = Duration.ofMillis(2).toNanos();
+  private static final long BACKLOG_NANOS_PER_TURN = FLUSH_NANOS_PER_TURN / 4;
 
   /** How long input may gather while a save is under way, or while the node is full. */
   private static final Duration NAP = Duration.ofMillis(4);
@@ -52,6 +53,7 @@ final class Shard {
     final int account;
     final Party party;
     boolean queued;
+    boolean backlogged;
     int heldEffects;
     int commands;
     long lastEvent;
@@ -81,6 +83,10 @@ final class Shard {
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Consumer<Reply>> callbacks = new Long2ObjectOpenHashMap<>();
   private final Queue<Hosted> toFlush = new ArrayDeque<>();
+
+  /** Parties with work that nobody waits for this millisecond, such as a block's statuses. */
+  private final Queue<Hosted> backlog = new ArrayDeque<>();
+
   private final Outbound.Parcel mailNow;
   private long lastCommandTicket;
   private long currentAsOfNanos;
@@ -130,7 +136,7 @@ final class Shard {
           newParties.forEach(this::load);
           for (Hosted hosted : parties.values()) {
             hosted.party.onBlock(height, byAccount.getOrDefault(hosted.account, List.of()));
-            queueIfWork(hosted);
+            backlogIfWork(hosted);
           }
           given.complete(null);
         });
@@ -280,6 +286,13 @@ final class Shard {
     }
   }
 
+  private void backlogIfWork(Hosted hosted) {
+    if (!hosted.backlogged && hosted.party.hasWork()) {
+      hosted.backlogged = true;
+      backlog.add(hosted);
+    }
+  }
+
   private void queue(Hosted hosted) {
     hosted.queued = true;
     toFlush.add(hosted);
@@ -294,18 +307,28 @@ final class Shard {
     for (int left = toFlush.size(); left > 0 && System.nanoTime() - end < 0; left--) {
       Hosted hosted = toFlush.remove();
       hosted.queued = false;
-      boolean fresh = isFresh();
-      long renewals = hosted.party.renewals();
-      carryOut(hosted, hosted.party.flush(fresh));
-      tally.renewals.add(hosted.party.renewals() - renewals);
-      if (fresh) {
-        queueIfWork(hosted);
-      } else {
-        sawStale = true;
-      }
+      flush(hosted);
+    }
+    end = System.nanoTime() + BACKLOG_NANOS_PER_TURN;
+    while (!backlog.isEmpty() && System.nanoTime() - end < 0) {
+      Hosted hosted = backlog.remove();
+      hosted.backlogged = false;
+      flush(hosted);
     }
     unsaved.startSaving();
-    return !toFlush.isEmpty();
+    return !toFlush.isEmpty() || !backlog.isEmpty();
+  }
+
+  private void flush(Hosted hosted) {
+    boolean fresh = isFresh();
+    long renewals = hosted.party.renewals();
+    carryOut(hosted, hosted.party.flush(fresh));
+    tally.renewals.add(hosted.party.renewals() - renewals);
+    if (fresh) {
+      backlogIfWork(hosted);
+    } else {
+      sawStale = true;
+    }
   }
 
   private void carryOut(Hosted hosted, Effects effects) {

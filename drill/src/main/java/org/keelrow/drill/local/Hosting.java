@@ -63,7 +63,8 @@ final class Hosting {
   }
 
   Resources replica() {
-    return resources(Math.min(cores, 8), 512 + market.deals().size() / 1500);
+    // A replica keeps every lease that is handed off, and one hub may have most of them.
+    return resources(Math.min(cores, 8), 512 + Math.min(2560, market.deals().size() / 150));
   }
 
   Resources keeper() {
@@ -76,7 +77,7 @@ final class Hosting {
     // Every update waits for its two traders' collectors, and for no hub's.
     return threads > 1 && name.startsWith(TRADERS)
         ? Resources.pauseless(threads, 896 + (int) (held / 1000))
-        : resources(threads, 640 + (int) (held / 1500));
+        : resources(threads, 896 + (int) (held / 1000));
   }
 
   private Resources resources(int threads, int heapMb) {

@@ -50,8 +50,9 @@ final class LeaseClaims {
   }
 
   /**
-   * Rule 8. A bare hand-off is proved by its sender; the others step in only when two thirds of a
-   * window are left, so that a mass exit does not bring every proof five times.
+   * Rule 8. The sender of a bare hand-off proves it once one ordinary window is left, which is the
+   * pace at which the ledger can show proofs. The others step in at half a window, so that a mass
+   * exit does not bring every proof five times.
    */
   static void answer(Context c, LeaseState lease, boolean news) {
     Status.Lease status = lease.status;
@@ -61,13 +62,17 @@ final class LeaseClaims {
       return;
     }
     long third = c.margins.window() / 3;
-    long everyone = status.isBare() && lease.closed == null ? window.end() - 2 * third : 0;
+    long sender = window.end() - c.margins.window();
+    long everyone =
+        status.isBare() && lease.closed == null ? window.end() - c.margins.window() / 2 : 0;
     if (c.height >= everyone) {
       c.outbox.answer(answer);
       lease.wakeBy(c.height + 2 - c.height % 2);
+    } else if (window.sender() == c.account && c.height < sender) {
+      lease.wakeBy(sender);
     } else if (window.sender() == c.account) {
-      long waited = (c.height - window.opened()) % third;
-      if (news || waited == 0) {
+      long waited = (c.height - sender) % third;
+      if (news || waited < 2) {
         c.outbox.answer(answer);
       }
       lease.wakeBy(Math.min(everyone, c.height + third - waited));

@@ -29,7 +29,7 @@ public final class Party {
   /** How many inputs, and how many records that are due, one flush deals with. */
   private static final int INPUTS_PER_FLUSH = 512;
 
-  private static final int DUE_PER_FLUSH = 256;
+  private static final int DUE_PER_FLUSH = 64;
 
   private sealed interface Input {}
 

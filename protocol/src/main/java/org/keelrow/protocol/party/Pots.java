@@ -17,6 +17,12 @@ final class Pots {
   private Pots() {}
 
   static void advance(Context c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
+    if (verdict instanceof Verdict.HandedOff
+        && lease.verdict() == null
+        && c.height > lease.terms.armBy() + c.margins.window()) {
+      // A mass exit comes by here several times a lease, and the contract has nothing to do yet.
+      return;
+    }
     ContractState contract = c.contractOf(lease);
     if (lease.address.equals(contract.candidate) || contract.parked != null) {
       c.stirredContracts.add(contract.address);
