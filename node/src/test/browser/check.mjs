@@ -179,6 +179,7 @@ try {
     await choose(desk, 'a,miller,buy,2400', 'b,miller,buy,"2,410"');
     await press(desk, 'Dry run');
     await see(desk, "line 3, price: '2,410' is ambiguous");
+    assert.equal(await desk.getByLabel('Skip bad rows').isChecked(), false);
     await look(desk, 'import', false);
     await choose(desk, 'a,miller,buy,2400', 'b,miller,buy,2410');
     await submit(desk, 'Import');

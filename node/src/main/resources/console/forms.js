@@ -46,7 +46,7 @@ function input({ name, value = '', options, type, hint, optional, choices }) {
   if (options) {
     return html('select', { name }, options.map((each) => html('option', { selected: each === value }, each)));
   }
-  if (type === 'checkbox') return html('input', { name, type, checked: value });
+  if (type === 'checkbox') return html('input', { name, type, checked: value === true });
   const suggestions = choices && `${name}-choices`;
   return [
     html('input', { name, type, value, placeholder: hint, required: !optional, list: suggestions, autocomplete: 'off' }),
