@@ -47,12 +47,23 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     all.add("-XX:OnOutOfMemoryError=kill -KILL %p");
     all.add("-XX:-UsePerfData");
     if (flags.stream().noneMatch(flag -> flag.matches("-XX:\\+Use.*GC"))) {
-      all.addAll(
-          heapMb <= LARGEST_SERIAL_HEAP_MB
-              ? List.of("-XX:+UseSerialGC")
-              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+      all.addAll(collector(cores));
+    }
+    if (cores == 1) {
+      // The compiler shares the core for minutes after a start, and requests must come first.
+      all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=5"));
     }
     all.addAll(flags);
     return all;
+  }
+
+  private List<String> collector(int cores) {
+    if (cores == 1) {
+      // Nothing can run beside the program, so only a small young generation keeps pauses short.
+      return List.of("-XX:+UseSerialGC", "-Xmn" + Math.min(64, heapMb / 4) + "m");
+    }
+    return heapMb <= LARGEST_SERIAL_HEAP_MB
+        ? List.of("-XX:+UseSerialGC")
+        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
   }
 }
