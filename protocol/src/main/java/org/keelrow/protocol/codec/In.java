@@ -82,10 +82,8 @@ public final class In {
 
   public long i64() {
     Malformed.unless(bytes.length - at >= 8, "cut short");
-    long value = 0;
-    for (int i = 0; i < 8; i++) {
-      value = (value << 8) | (bytes[at++] & 0xFF);
-    }
+    long value = (long) Out.LONG.get(bytes, at);
+    at += 8;
     return value;
   }
 

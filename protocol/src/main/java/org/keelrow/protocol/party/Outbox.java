@@ -18,10 +18,10 @@ final class Outbox {
   private static final int MOST_WAITING_ITEMS = 4096;
 
   private final Setup setup;
-  private List<Effects.Send> sends = new ArrayList<>();
-  private List<Submission> submissions = new ArrayList<>();
-  private List<Effects.Answered> replies = new ArrayList<>();
-  private List<Effects.Answered> confirmations = new ArrayList<>();
+  private final List<Effects.Send> sends = new ArrayList<>();
+  private final List<Submission> submissions = new ArrayList<>();
+  private final List<Effects.Answered> replies = new ArrayList<>();
+  private final List<Effects.Answered> confirmations = new ArrayList<>();
   private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
   private final List<Item.HandOff> mayGoBare = new ArrayList<>();
   private int waiting;
@@ -83,13 +83,24 @@ final class Outbox {
   }
 
   Effects drain(long batch, List<Write> writes, long lastEvent) {
-    Effects effects =
-        new Effects(batch, writes, sends, submissions, replies, confirmations, lastEvent);
-    sends = new ArrayList<>();
-    submissions = new ArrayList<>();
-    replies = new ArrayList<>();
-    confirmations = new ArrayList<>();
-    return effects;
+    return new Effects(
+        batch,
+        writes,
+        take(sends),
+        take(submissions),
+        take(replies),
+        take(confirmations),
+        lastEvent);
+  }
+
+  /** Keeps the list, since a new one in each of many idle parties is work for the collector. */
+  private static <T> List<T> take(List<T> list) {
+    if (list.isEmpty()) {
+      return List.of();
+    }
+    List<T> taken = new ArrayList<>(list);
+    list.clear();
+    return taken;
   }
 
   private void await(long latestExpiry) {

@@ -23,7 +23,7 @@ final class Table<K, R extends Stored> {
   private final Function<R, K> identify;
   private final Map<K, R> cache = new LinkedHashMap<>();
   private final Deque<Written<R>> unsaved = new ArrayDeque<>(2);
-  private List<R> used = new ArrayList<>();
+  private final List<R> used = new ArrayList<>();
 
   Table(Function<K, @Nullable R> loader, Function<R, K> identify) {
     this.loader = loader;
@@ -72,8 +72,8 @@ final class Table<K, R extends Stored> {
     if (used.isEmpty()) {
       return;
     }
-    List<R> records = used;
-    used = new ArrayList<>();
+    List<R> records = new ArrayList<>(used);
+    used.clear();
     for (R record : records) {
       record.listed = false;
       if (record.dirty) {
