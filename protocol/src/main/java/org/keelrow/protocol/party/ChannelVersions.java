@@ -47,7 +47,7 @@ final class ChannelVersions {
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
       sendAcceptance(c, channel);
     } else if (reception != Versions.Reception.IGNORE && channel.isUsable()) {
-      if (!channel.isCurrent()) {
+      if (!channel.isCurrent() || reception == Versions.Reception.KEEP) {
         channel.parked = proposal;
       } else if (c.isBy(channel.peer(), proposal.signature(), version.digest(c.network))) {
         consider(c, channel, proposal, reception == Versions.Reception.CONSIDER);

@@ -105,7 +105,7 @@ final class ContractState extends Stored {
 
   final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>(1);
 
-  /** A proposal that names a lease which does not count here yet. */
+  /** A proposal that came before its base, or before the lease that it names counts here. */
   @Nullable Proposal<ContractVersion, Step> parked;
 
   /** Whether its leases must hear of a change, once that counts. */

@@ -23,6 +23,8 @@ final class ContractVersions {
     Versions.Reception reception = contract.versions.receive(version);
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
       sendAcceptance(c, contract);
+    } else if (reception == Versions.Reception.KEEP) {
+      contract.parked = proposal;
     } else if (reception != Versions.Reception.IGNORE
         && maySign(contract)
         && c.isBy(contract.peer(), proposal.signature(), version.digest(c.network))) {

@@ -30,6 +30,8 @@ final class Versions<V extends Cosigned.Version, C extends Writable> {
   /** What to do with the other party's proposal. */
   enum Reception {
     CONSIDER,
+    /** It builds on this party's own proposal, and has overtaken the acceptance of that. */
+    KEEP,
     REPEAT_ACCEPTANCE,
     REPEAT_REFUSAL,
     IGNORE
@@ -135,7 +137,7 @@ final class Versions<V extends Cosigned.Version, C extends Writable> {
       return Reception.REPEAT_ACCEPTANCE;
     }
     if (version.base() != held.number()) {
-      return Reception.IGNORE;
+      return awaited(version.base()) == null ? Reception.IGNORE : Reception.KEEP;
     }
     if (number == refused && number > held.number()) {
       return Reception.REPEAT_REFUSAL;
