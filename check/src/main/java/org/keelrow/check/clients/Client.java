@@ -50,6 +50,7 @@ public final class Client {
   private final KeelrowClient node;
   private final RecordFile record;
   private final AtomicLong requests = new AtomicLong();
+  private final Tasks slow = new Tasks();
   private volatile boolean givenUp;
 
   public Client(String name, KeelrowClient node, RecordFile record) {
@@ -78,17 +79,53 @@ public final class Client {
 
   /** Repeats a request until it is no longer pending. Some tries wait too briefly to hear. */
   Result resolve(Request request, Random random) {
+    if (isRemembered(request) && random.nextInt(10) == 0) {
+      sendSlowly(request, random.nextInt(3000));
+    }
     while (true) {
       int waitMs = Tasks.pick(random, List.of(1, 20, 500, 2000, 2000));
       Request attempt = request.toBuilder().setWaitMs(waitMs).build();
       Result result =
-          call("Execute", attempt, waitMs + 1000, KeelrowGrpc.KeelrowBlockingStub::execute)
+          call(
+                  "Execute",
+                  record.now(),
+                  attempt,
+                  waitMs + 1000,
+                  KeelrowGrpc.KeelrowBlockingStub::execute)
               .orElse(Result.newBuilder().setOutcome(Result.Outcome.PENDING).build());
       if (result.getOutcome() != Result.Outcome.PENDING || givenUp) {
         return result;
       }
       Tasks.sleep(random.nextInt(300));
     }
+  }
+
+  /** A first try that is held up on its way, so that it arrives after those that repeat it. */
+  private void sendSlowly(Request request, int delayMs) {
+    long sent = record.now();
+    slow.start(
+        () -> {
+          Tasks.sleep(delayMs);
+          call(
+              "Execute",
+              sent,
+              request.toBuilder().setWaitMs(1000).build(),
+              2000,
+              KeelrowGrpc.KeelrowBlockingStub::execute);
+        });
+  }
+
+  void awaitSlowTries() {
+    slow.join();
+  }
+
+  /** The API runs the other commands again when they are repeated. */
+  private static boolean isRemembered(Request request) {
+    return switch (request.getCommandCase()) {
+      case OPEN, SETTLE, REROUTE, OPEN_CHANNEL, DEPOSIT, WITHDRAW, TRANSFER, POST_FIXINGS -> true;
+      case UPDATE -> !request.getUpdate().getOperation().hasMark();
+      default -> false;
+    };
   }
 
   Optional<Contract> contract(String id) {
@@ -199,12 +236,15 @@ public final class Client {
 
   private <Q extends Message, A extends Message> Optional<A> read(
       String call, Q query, BiFunction<KeelrowGrpc.KeelrowBlockingStub, Q, A> method) {
-    return call(call, query, READ_LIMIT_MS, method);
+    return call(call, record.now(), query, READ_LIMIT_MS, method);
   }
 
   private <Q extends Message, A extends Message> Optional<A> call(
-      String call, Q query, int limitMs, BiFunction<KeelrowGrpc.KeelrowBlockingStub, Q, A> method) {
-    long sent = record.now();
+      String call,
+      long sent,
+      Q query,
+      int limitMs,
+      BiFunction<KeelrowGrpc.KeelrowBlockingStub, Q, A> method) {
     try {
       A answer =
           method.apply(node.calls().withDeadlineAfter(limitMs, TimeUnit.MILLISECONDS), query);

@@ -70,6 +70,7 @@ public final class Day {
   public void end() {
     floor.trading = false;
     finish("requests stayed pending", trading);
+    floor.everyone().forEach(Client::awaitSlowTries);
     everyone("contracts did not settle", this::settle);
     await("money stayed in contracts", this::holdsNoLock);
     everyone("channels could not be claimed", this::closeChannels);

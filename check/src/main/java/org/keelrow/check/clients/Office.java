@@ -88,7 +88,7 @@ final class Office {
    * A hub declines renewals, reprices, raises a limit that binds nothing, and may close a channel.
    */
   void runHub(Random random) {
-    int limit = 100_000;
+    int limit = 1_000_000;
     while (floor.pause(random, 5000)) {
       Request.Builder command = Request.newBuilder();
       int dice = random.nextInt(30);
@@ -110,7 +110,8 @@ final class Office {
       } else if (dice < 16) {
         command.getPublishBuilder().getOfferBuilder().setRatePpm(random.nextInt(100_000, 200_000));
       } else {
-        command.getSetPolicyBuilder().setUnarmedCap(++limit);
+        // For a while it may take no new lease at all.
+        command.getSetPolicyBuilder().setMaxRatePpm(++limit).setUnarmedCap(dice < 19 ? 0 : 1000);
       }
       if (command.getCommandCase() != Request.CommandCase.COMMAND_NOT_SET) {
         party.run(command, random);

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,6 +31,10 @@ public final class Nemesis {
     KILL,
     PAUSE,
     CUT,
+    /** For a node: it hears other nodes, and they hear nothing from it. */
+    MUTE,
+    /** For a node: it works on without its keepers, and is then killed with all that unsaved. */
+    STRAND,
     WIPE,
     ROLL_BACK;
 
@@ -38,7 +43,8 @@ public final class Nemesis {
     }
   }
 
-  private static final List<Fault> FAULTS = List.of(Fault.values());
+  private static final List<Fault> FOR_ANY_PROCESS =
+      List.of(Fault.KILL, Fault.PAUSE, Fault.CUT, Fault.WIPE, Fault.ROLL_BACK);
 
   private final Testbed network;
   private final RecordFile record;
@@ -97,9 +103,10 @@ public final class Nemesis {
   private Map<String, Fault> some() {
     Map<String, Fault> faults = new TreeMap<>();
     faults.put(Tasks.pick(random, Testbed.NODES), draw());
-    for (List<String> group : List.of(Testbed.NODES, Testbed.KEEPERS, Testbed.REPLICAS)) {
-      if (random.nextBoolean()) {
-        faults.put(Tasks.pick(random, group), draw());
+    faults.put(Tasks.pick(random, Testbed.NODES), draw());
+    for (List<String> group : List.of(Testbed.KEEPERS, Testbed.REPLICAS)) {
+      if (random.nextInt(3) > 0) {
+        faults.put(Tasks.pick(random, group), Tasks.pick(random, FOR_ANY_PROCESS));
       }
     }
     return faults;
@@ -119,7 +126,7 @@ public final class Nemesis {
   /** From a shuffled deck, so that even a short run has every kind. */
   private Fault draw() {
     if (deck.isEmpty()) {
-      List<Fault> shuffled = new ArrayList<>(FAULTS);
+      List<Fault> shuffled = new ArrayList<>(List.of(Fault.values()));
       Collections.shuffle(shuffled, random);
       deck.addAll(shuffled);
     }
@@ -138,12 +145,7 @@ public final class Nemesis {
           Child child = network.fleet.child(fault.getKey());
           begin(child, fault.getValue());
           Tasks.sleep(millis);
-          network.wires.setIsolated(child.name(), false);
-          if (fault.getValue() == Fault.PAUSE) {
-            child.resume();
-          } else if (fault.getValue() != Fault.CUT) {
-            child.start();
-          }
+          end(child, fault.getValue());
         });
   }
 
@@ -152,11 +154,26 @@ public final class Nemesis {
       case KILL -> child.kill();
       case PAUSE -> child.pause();
       case CUT -> network.wires.setIsolated(child.name(), true);
+      case MUTE -> network.wires.mute(child.name(), Set.copyOf(Testbed.NODES));
+      case STRAND -> network.wires.mute(child.name(), Set.copyOf(Testbed.KEEPERS));
       case WIPE -> child.wipe();
       case ROLL_BACK -> {
         child.wipe();
         copy(oldDisk(child), child.home().data());
       }
+    }
+  }
+
+  private void end(Child child, Fault fault) {
+    if (fault == Fault.STRAND) {
+      child.kill();
+    }
+    network.wires.setIsolated(child.name(), false);
+    network.wires.mute(child.name(), Set.of());
+    switch (fault) {
+      case PAUSE -> child.resume();
+      case KILL, STRAND, WIPE, ROLL_BACK -> child.start();
+      case CUT, MUTE -> {}
     }
   }
 

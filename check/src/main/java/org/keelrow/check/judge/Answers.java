@@ -1,5 +1,7 @@
 package org.keelrow.check.judge;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import org.keelrow.api.v1.ErrorCode;
@@ -56,9 +58,7 @@ final class Answers {
                 && !result.getDetail().isBlank();
         verdict.that(Promise.REFUSES, clear, order, "failed with", result);
       }
-      if (order.isDone()) {
-        repeats(order, verdict);
-      }
+      repeats(order, verdict);
     }
   }
 
@@ -70,18 +70,18 @@ final class Answers {
           && entry.answer() instanceof Result again
           && again.getOutcome() != Result.Outcome.PENDING) {
         boolean same =
-            again.getOutcome() == Result.Outcome.DONE
+            again.getOutcome() == first.getOutcome()
                 && again.getNumber() == first.getNumber()
                 && again.getId().equals(first.getId());
         verdict.that(Promise.REPEATS, same, order, "got", first, "and then", again);
       }
     }
-    Entry last = order.tries().getLast();
+    Entry last = Collections.max(order.tries(), Comparator.comparingLong(Entry::sent));
     verdict.that(
         Promise.RESOLVES,
         last.answer() instanceof Result result && result.getOutcome() != Result.Outcome.PENDING,
         order,
-        "was done, but its repeat was last told",
+        "was repeated, and last told",
         last.answer());
   }
 }

@@ -22,7 +22,20 @@ final class Consent {
     for (History.Seen<Contract> seen : history.contracts) {
       for (ContractAsk ask : seen.value().getAsksList()) {
         if (ask.getNeedsDecision()) {
-          asks.put(ask.getId(), ask);
+          ContractAsk earlier = asks.put(ask.getId(), ask);
+          // A mark's id is not remembered until it is done.
+          boolean anew =
+              earlier != null
+                  && earlier.getExpiry() != ask.getExpiry()
+                  && !ask.getOperation().hasMark();
+          verdict.that(
+              Promise.RESOLVES,
+              !anew,
+              "asking after ask",
+              ask.getId(),
+              "put it to",
+              seen.party(),
+              "again, in place of telling how it ended");
         }
       }
     }
@@ -41,7 +54,7 @@ final class Consent {
       Operation operation = order.request().getUpdate().getOperation();
       if (operation.hasPay()
           || (operation.hasMark()
-              && (operation.getMark() < FAR_MARK || order.tries().getFirst().sent() < published))) {
+              && (operation.getMark() < FAR_MARK || order.sentAt() < published))) {
         continue;
       }
       boolean approved =
@@ -49,7 +62,7 @@ final class Consent {
               .anyMatch(
                   approval ->
                       !approval.party().equals(order.party())
-                          && approval.tries().getFirst().sent() < order.endedAt()
+                          && approval.sentAt() < order.endedAt()
                           && isFor(
                               asks.get(approval.request().getDecide().getAsk()), order.request()));
       verdict.that(Promise.CONSENT, approved, order, "was done with no approval");

@@ -8,7 +8,7 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.check.record.Entry;
 
-/** A request and all its tries. Those of one client are in the order in which they were made. */
+/** A request and all its tries. They are in the order in which they ended. */
 record Order(Request request, List<Entry> tries) {
   /** The first try that was answered as done or failed. */
   Optional<Entry> ending() {
@@ -28,6 +28,10 @@ record Order(Request request, List<Entry> tries) {
 
   boolean isDone() {
     return result().getOutcome() == Result.Outcome.DONE;
+  }
+
+  long sentAt() {
+    return tries.stream().mapToLong(Entry::sent).min().orElseThrow();
   }
 
   long endedAt() {

@@ -4,7 +4,7 @@ package org.keelrow.check.judge;
 public enum Promise {
   RECOVERS("every process comes back, and everyone can cash out"),
   RESOLVES("a pending request ends as done or failed"),
-  REPEATS("a repeat of a done request gives the same answer"),
+  REPEATS("every try of a request ends the same way"),
   REFUSES("bad input and reused ids are refused, and no call fails unexplained"),
   ONE_HISTORY("both ends see one state for each version"),
   EXACTLY_ONCE("each state is that of the done requests, once each, and of no failed one"),
@@ -14,6 +14,7 @@ public enum Promise {
   EVENTS("events have no gaps and never change"),
   STATEMENTS("statements agree with the events and the balances"),
   FUNDS("deposits, withdrawals, new channels and fixings happen once if done, else never"),
+  MOVES("a re-route, hand-off or freeze that is done has happened"),
   PAID("each end is paid by its confirmed versions"),
   BALANCES("final balances are right to the cent, and no hub loses");
 

@@ -37,7 +37,7 @@ final class Reads {
       if (!order.contract().isEmpty()) {
         confirm(order, "version of " + order.contract(), order.result().getNumber());
       } else if (order.request().hasSetPolicy()) {
-        confirm(order, "limit", order.request().getSetPolicy().getUnarmedCap());
+        confirm(order, "limit", order.request().getSetPolicy().getMaxRatePpm());
       }
     }
     Map<String, Long> stood = Contracts.frozenAt(history);
@@ -71,7 +71,7 @@ final class Reads {
       }
     }
     for (History.Seen<PartySummary> seen : history.summaries) {
-      read(seen, "limit", seen.value().getPolicy().getUnarmedCap());
+      read(seen, "limit", seen.value().getPolicy().getMaxRatePpm());
       read(seen, "last event", seen.value().getLastEvent());
       read(seen, "fees", seen.value().getLedger().getFeesPaid());
       read(seen, "height", seen.value().getHeight());

@@ -24,6 +24,7 @@ public final class Verdict {
     Events events = new Events(history, verdict);
     Statements.check(history, events, verdict);
     Funds.check(history, verdict);
+    Moves.check(history, events, verdict);
     Balances.check(history, events, Contracts.check(history, verdict), verdict);
     for (Promise promise : Promise.values()) {
       if (verdict.checks(promise) == 0) {

@@ -61,7 +61,7 @@ public final class Wires implements AutoCloseable {
   }
 
   /** A node sends to others only on connections that it made, so this leaves it hearing them. */
-  void mute(String process, Set<String> towards) {
+  public void mute(String process, Set<String> towards) {
     muted.put(process, towards);
   }
 
