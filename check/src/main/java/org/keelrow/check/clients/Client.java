@@ -79,7 +79,7 @@ public final class Client {
 
   /** Repeats a request until it is no longer pending. Some tries wait too briefly to hear. */
   Result resolve(Request request, Random random) {
-    if (isRemembered(request) && random.nextInt(10) == 0) {
+    if (isRemembered(request) && random.nextInt(4) == 0) {
       sendSlowly(request, random.nextInt(3000));
     }
     while (true) {

@@ -130,7 +130,7 @@ final class Deal {
     if (!forward) {
       // Some are so large that whether they can be paid depends on what they race with.
       return operation
-          .setPay(own.nextLong(1, own.nextInt(10) == 0 ? 2 * STAKE : STAKE / 100))
+          .setPay(own.nextLong(1, own.nextInt(4) == 0 ? 2 * STAKE : STAKE / 100))
           .build();
     }
     switch (own.nextInt(16)) {

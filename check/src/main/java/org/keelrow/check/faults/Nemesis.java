@@ -79,8 +79,8 @@ public final class Nemesis {
       diskInDoubt |= spoils;
       Tasks.sleep(random.nextInt(500, 3000));
       strike(faults);
-      // Half the time the next round hits processes that are still recovering.
-      if (random.nextBoolean()) {
+      // Mostly the next round hits processes that are still recovering.
+      if (random.nextInt(3) == 0) {
         if (!awaitWhole()) {
           return;
         }
