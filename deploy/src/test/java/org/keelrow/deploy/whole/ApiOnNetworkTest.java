@@ -189,6 +189,20 @@ class ApiOnNetworkTest {
   }
 
   @Test
+  void aFailureIsFinalForItsRequestId() throws Exception {
+    String id =
+        done(
+                "alice",
+                "open { peer: 'bob' terms { balance { stakes { first: 100 second: 100 } maturity: 500000 } } }")
+            .getId();
+    Request tooMuch = request("alice", "update { contract: '" + id + "' operation { pay: 150 } }");
+    assertThat(calls("alice").execute(tooMuch).getCode()).isEqualTo(ErrorCode.INSUFFICIENT_FUNDS);
+    done("bob", "update { contract: '%s' operation { pay: 100 } }", id);
+    assertThat(calls("alice").execute(tooMuch).getCode()).isEqualTo(ErrorCode.INSUFFICIENT_FUNDS);
+    done("alice", "update { contract: '%s' operation { pay: 150 } }", id);
+  }
+
+  @Test
   void listsPageAndExportsVerify() throws Exception {
     Set<String> opened = Set.of(open("PAGE"), open("PAGE"), open("PAGE"));
     List<Contract> listed = new ArrayList<>();

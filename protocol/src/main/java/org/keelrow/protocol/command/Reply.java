@@ -21,7 +21,7 @@ public sealed interface Reply permits Reply.Done, Reply.Failed, Reply.Pending, S
     }
   }
 
-  /** It has not happened, and will not unless it is asked for again. */
+  /** It has not happened, and will not unless it is asked for again under a new id. */
   record Failed(Refusal code, String detail) implements Reply {
     public static Failed of(Refused refused) {
       return new Failed(refused.code(), refused.detail());

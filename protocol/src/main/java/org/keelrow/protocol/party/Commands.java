@@ -29,7 +29,11 @@ final class Commands {
           ContractSteps.guarded(() -> Optional.ofNullable(start(c, id, requestId, command)))
               .orElse(null);
     } catch (Refused refused) {
-      reply = Reply.Failed.of(refused);
+      Reply.Failed failed = Reply.Failed.of(refused);
+      if (command instanceof Command.Once once) {
+        c.requests.refused(id, once, failed);
+      }
+      reply = failed;
     }
     if (reply == null) {
       c.requests.await(id, ticket);

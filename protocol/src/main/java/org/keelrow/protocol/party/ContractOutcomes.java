@@ -56,6 +56,10 @@ final class ContractOutcomes {
       contract.doomed.putIfAbsent(id, failed);
     } else {
       end(c, contract, step, failed, !c.isSaved(contract));
+      // In the same write, so that no restart comes between the ask's end and the memory of it.
+      if (step.by() == contract.side && contract.ask(id) == null) {
+        c.requests.remember(step.id(), failed);
+      }
     }
   }
 

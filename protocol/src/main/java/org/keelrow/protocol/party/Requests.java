@@ -40,7 +40,9 @@ final class Requests {
     return Domain.REQUEST.address(out -> out.signed(-1).text(purpose).put(subject)).w1();
   }
 
-  /** Ties the id to the command, and returns its reply if it is done already. */
+  /**
+   * Ties the id to the command. Returns its reply if it is done, and refuses it if it has failed.
+   */
   Reply.@Nullable Done begin(long id, Command.Once command) {
     long digest = Domain.REQUEST.address(command).w0();
     RequestState known = table.get(id);
@@ -50,6 +52,9 @@ final class Requests {
     }
     Refusal.REQUEST_REUSED.unless(
         known.command == digest, "this request id was used for a different request");
+    if (known.done == null && known.failed != null) {
+      throw known.failed.code().because(known.failed.detail());
+    }
     return known.done;
   }
 
@@ -59,6 +64,26 @@ final class Requests {
     if (request != null) {
       request.done = done;
       table.changed(request);
+    }
+  }
+
+  /**
+   * Makes a failure final. Otherwise a try that was held up on its way could be carried out after
+   * the client was told "failed", and asking after a request that has expired would start it anew.
+   */
+  void remember(long id, Reply.Failed failed) {
+    RequestState request = failed.code().isTransient() ? null : table.get(id);
+    if (request != null && request.done == null && request.failed == null) {
+      request.failed = failed;
+      table.changed(request);
+    }
+  }
+
+  /** The same for a command that is refused at once, unless its id is another command's. */
+  void refused(long id, Command.Once command, Reply.Failed failed) {
+    RequestState request = table.get(id);
+    if (request != null && request.command == Domain.REQUEST.address(command).w0()) {
+      remember(id, failed);
     }
   }
 
@@ -81,6 +106,9 @@ final class Requests {
   }
 
   void resolve(long id, Reply reply, boolean alreadySaved) {
+    if (reply instanceof Reply.Failed failed) {
+      remember(id, failed);
+    }
     List<Long> tickets = waiters.remove(id);
     if (tickets != null) {
       tickets.forEach(ticket -> c.outbox.reply(ticket, reply, alreadySaved));

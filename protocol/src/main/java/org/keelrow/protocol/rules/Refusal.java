@@ -37,6 +37,11 @@ public enum Refusal {
     return in.choice(VALUES);
   }
 
+  /** Whether it tells a client to repeat its request, and so ends nothing. */
+  public boolean isTransient() {
+    return this == OVERLOADED || this == NOT_READY;
+  }
+
   public Refused because(String detail) {
     return new Refused(this, detail);
   }
