@@ -203,6 +203,20 @@ class ApiOnNetworkTest {
   }
 
   @Test
+  void anOpenThatAFullHubDeclinesEnds() throws Exception {
+    int cap = summary("near").getPolicy().getUnarmedCap();
+    done("near", "set_policy { unarmed_cap: 0 }");
+    Request open =
+        request(
+            "alice",
+            "open { peer: 'bob' route { via: ['near', 'far'] } " + FORWARD.formatted("FULL") + "}");
+    Result result = client("alice").execute(open, Duration.ofMinutes(1));
+    done("near", "set_policy { unarmed_cap: %d }", cap);
+    assertThat(result.getOutcome()).isEqualTo(Result.Outcome.FAILED);
+    assertThat(result.getCode()).isEqualTo(ErrorCode.NO_CAPACITY);
+  }
+
+  @Test
   void listsPageAndExportsVerify() throws Exception {
     Set<String> opened = Set.of(open("PAGE"), open("PAGE"), open("PAGE"));
     List<Contract> listed = new ArrayList<>();

@@ -161,10 +161,14 @@ final class ContractAsks {
       contract.setStage(ask, Ask.Stage.REJECTED);
     }
     if (!contract.isOpened() && contract.failure == null) {
-      contract.failure = failed.code();
+      // This open is over, so its client must not be told to repeat it.
+      contract.failure = failed.code().isTransient() ? Refusal.NO_CAPACITY : failed.code();
       contract.reason = failed.detail();
       c.journal.note(
-          Event.Kind.CONTRACT_FAILED, contract.address, 0, failed.code() + ": " + failed.detail());
+          Event.Kind.CONTRACT_FAILED,
+          contract.address,
+          0,
+          contract.failure + ": " + failed.detail());
     }
     c.changed(contract);
     c.outbox.send(
