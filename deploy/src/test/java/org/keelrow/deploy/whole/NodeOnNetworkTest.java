@@ -191,7 +191,7 @@ class NodeOnNetworkTest {
     int carol = (int) network.run("alice", ALICE, "carol", new Command.Sponsor(register)).number();
 
     await("Carol to be hosted", () -> node.accounts().contains(carol));
-    Reply summary = network.submit("bob", carol, "", new Command.Summarise()).get(90, SECONDS);
+    Reply summary = network.submit("bob", carol, "", new Command.Summarise(true)).get(90, SECONDS);
     assertThat(((Summary) summary).balance().free()).isEqualTo(12_345);
   }
 

@@ -87,7 +87,7 @@ final class CommandMapping {
                   Objects.requireNonNull(names.directory().listing(account)).profile(),
                   request.getPublish()));
       case POST_FIXINGS -> fixings(request.getPostFixings());
-      case SET_POLICY -> new Command.Summarise();
+      case SET_POLICY -> new Command.Summarise(false);
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }

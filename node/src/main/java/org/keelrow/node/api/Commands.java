@@ -104,11 +104,15 @@ final class Commands {
   }
 
   CompletableFuture<Summary> summary(int account) {
+    return summary(account, true);
+  }
+
+  private CompletableFuture<Summary> summary(int account, boolean saved) {
     CompletableFuture<Summary> summary = new CompletableFuture<>();
     host.submit(
         account,
         "summary",
-        new Command.Summarise(),
+        new Command.Summarise(saved),
         reply -> {
           switch (reply) {
             case Summary found -> summary.complete(found);
@@ -120,11 +124,15 @@ final class Commands {
     return summary.orTimeout(SUMMARY_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Blocks, and leaves out the parties that do not answer. */
+  /**
+   * For metrics, which must work without keepers. Blocks, and leaves out parties that do not
+   * answer.
+   */
   List<Summary> summaries(Collection<Integer> accounts) {
     List<CompletableFuture<Optional<Summary>>> asked =
         accounts.stream()
-            .map(account -> summary(account).handle((found, _) -> Optional.ofNullable(found)))
+            .map(
+                account -> summary(account, false).handle((found, _) -> Optional.ofNullable(found)))
             .toList();
     return asked.stream().flatMap(one -> one.join().stream()).toList();
   }

@@ -35,13 +35,12 @@ record EventFeed(Host host) {
     }
   }
 
-  /** Returns whether the event with this number is saved within the limit. */
-  boolean await(int account, long number, Duration limit) {
+  /** Waits until the event with this number is saved, or the limit. */
+  private void await(int account, long number, Duration limit) {
     long endNanos = System.nanoTime() + limit.toNanos();
     while (host.lastEvent(account) < number && System.nanoTime() - endNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
-    return host.lastEvent(account) >= number;
   }
 
   /** A cursor that would silently skip events is refused. */

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +26,7 @@ import org.keelrow.protocol.rules.Refusal;
 final class Statement {
   private static final int EVENTS_PER_CHUNK = 2000;
   private static final int ROUNDS = 50;
-  private static final Duration SAVE_LIMIT = Duration.ofSeconds(5);
+
   private static final List<String> HEADER =
       List.of(
           "event",
@@ -63,10 +62,7 @@ final class Statement {
   void write(long after, Summary summary, Consumer<String> chunks) {
     long last = summary.lastEvent();
     Inputs.range("after", after, 0, last);
-    // A summary may be ahead of what is saved, by the time that a save takes.
-    Refusal.NOT_READY.unless(
-        new EventFeed(host).await(account, last, SAVE_LIMIT),
-        "the latest events are not saved yet");
+
     List<Event> oldest = read(0, 1);
     cursor = oldest.isEmpty() ? last : Math.min(last, oldest.getFirst().number() - 1);
     if (after > 0 && after < cursor) {

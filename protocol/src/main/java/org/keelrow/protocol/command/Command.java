@@ -151,6 +151,10 @@ public sealed interface Command {
    */
   record PutNotes(Map<Blob, Blob> notes) implements Command {}
 
-  /** Answered with a {@link Summary}. Single objects and lists are read through {@code Views}. */
-  record Summarise() implements Command {}
+  /**
+   * Answered with a {@link Summary}. Single objects and lists are read through {@code Views}.
+   *
+   * @param saved whether to wait until all that it shows is saved, so that no restart takes it back
+   */
+  record Summarise(boolean saved) implements Command {}
 }

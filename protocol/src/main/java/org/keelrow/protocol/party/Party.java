@@ -47,6 +47,9 @@ public final class Party {
   private int inboxWeight;
   private int earlyWeight;
 
+  /** Tickets that wait for a summary of what a flush leaves. */
+  private final List<Long> summaries = new ArrayList<>();
+
   private boolean blockIsNew;
   private long sweepAt;
 
@@ -101,8 +104,12 @@ public final class Party {
 
   /** A command. The reply, with the same ticket, may be long in coming. */
   public void onCommand(long ticket, String requestId, Command command) {
-    if (command instanceof Command.Summarise) {
-      c.outbox.reply(ticket, c.tally.summary(c), true);
+    if (command instanceof Command.Summarise(boolean saved)) {
+      if (saved) {
+        summaries.add(ticket);
+      } else {
+        c.outbox.reply(ticket, c.tally.summary(c), true);
+      }
     } else if (inbox.size() < MOST_WAITING) {
       inbox.add(new Order(ticket, requestId, command));
     } else {
@@ -128,6 +135,7 @@ public final class Party {
   /** Whether a flush with a fresh view would do something. */
   public boolean hasWork() {
     return !inbox.isEmpty()
+        || !summaries.isEmpty()
         || blockIsNew
         || hasBacklog()
         || isStirred()
@@ -272,6 +280,10 @@ public final class Party {
     if (c.self.dirty) {
       c.self.dirty = false;
       writes.add(new Write(c.self.key(c.account), c.self.encode()));
+    }
+    if (!summaries.isEmpty() && c.tally.hasCountedABlock()) {
+      summaries.forEach(ticket -> c.outbox.reply(ticket, c.tally.summary(c), false));
+      summaries.clear();
     }
     return c.outbox.drain(batch, writes, c.journal.last());
   }

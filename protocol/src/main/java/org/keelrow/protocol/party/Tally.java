@@ -35,6 +35,8 @@ final class Tally {
   /** The latest height whose lease statuses are all in the totals. */
   private long height;
 
+  private boolean counted;
+
   Tally(Params params) {
     window = params.window();
     perLease = params.fee() + params.bond();
@@ -112,7 +114,13 @@ final class Tally {
   void noteIfComplete(Context c) {
     if (c.unseen.isEmpty() && !c.leases.hasChanges()) {
       height = c.height;
+      counted = true;
     }
+  }
+
+  /** False after a start, until the totals include the snapshot. */
+  boolean hasCountedABlock() {
+    return counted;
   }
 
   Summary summary(Context c) {
