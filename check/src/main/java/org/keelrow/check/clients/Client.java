@@ -122,7 +122,8 @@ public final class Client {
   /** The API runs the other commands again when they are repeated. */
   private static boolean isRemembered(Request request) {
     return switch (request.getCommandCase()) {
-      case OPEN, SETTLE, REROUTE, OPEN_CHANNEL, DEPOSIT, WITHDRAW, TRANSFER, POST_FIXINGS -> true;
+      case OPEN, DECIDE, SETTLE, REROUTE, OPEN_CHANNEL, DEPOSIT, WITHDRAW, TRANSFER, POST_FIXINGS ->
+          true;
       case UPDATE -> !request.getUpdate().getOperation().hasMark();
       default -> false;
     };

@@ -32,6 +32,7 @@ final class Office {
    * Approves most asks, rejects some and ignores a few. An ask's id decides, so it never wavers.
    */
   void decide(Random random) {
+    List<Request> decided = new ArrayList<>();
     while (floor.watching) {
       for (Contract contract :
           party.contracts(ContractQuery.newBuilder().setNeedsDecision(true)).orElse(List.of())) {
@@ -39,9 +40,15 @@ final class Office {
           int lot = Math.floorMod(ask.getId(), 16);
           if (ask.getNeedsDecision() && (lot > 0 || !floor.trading)) {
             var decision = DecideAsk.newBuilder().setContract(contract.getId()).setAsk(ask.getId());
-            party.run(Request.newBuilder().setDecide(decision.setApprove(lot > 3)), random);
+            Request request =
+                party.request("r", Request.newBuilder().setDecide(decision.setApprove(lot > 3)));
+            party.resolve(request, random);
+            decided.add(request);
           }
         }
+      }
+      if (!decided.isEmpty() && random.nextInt(10) == 0) {
+        party.resolve(Tasks.pick(random, decided), random);
       }
       Tasks.sleep(150);
     }

@@ -9,6 +9,7 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
 
 /** Checks that the other end approved each open, unwind, change of collateral and settlement. */
 final class Consent {
@@ -42,6 +43,7 @@ final class Consent {
     Map<String, List<Order>> approvals =
         history.orders.stream()
             .filter(order -> order.request().getDecide().getApprove())
+            .filter(order -> order.result().getOutcome() != Result.Outcome.FAILED)
             .collect(Collectors.groupingBy(order -> order.request().getDecide().getContract()));
     // With nothing published the band is around the last mark, which may itself be far.
     long published =
