@@ -175,14 +175,22 @@ class ApiOnNetworkTest {
     Contract invited = calls("bob").listContracts(waiting).getContracts(0);
     assertThat(invited.getId()).isEqualTo(pending.getId());
     assertThat(invited.getTerms().getForward().getDatesCount()).isEqualTo(23);
-    done(
-        "bob",
-        "decide { contract: '%s' ask: %d approve: true }",
-        invited.getId(),
-        invited.getAsks(0).getId());
+    Request approve =
+        request(
+            "bob",
+            "decide { contract: '%s' ask: %d approve: true }"
+                .formatted(invited.getId(), invited.getAsks(0).getId()));
+    Result approved = calls("bob").execute(approve);
+    assertThat(approved.getOutcome()).isEqualTo(Result.Outcome.DONE);
     done("bob", "set_policy { trust_anyone: true }");
     assertThat(client("alice").execute(open, Duration.ofMinutes(1)).getState().getVersion())
         .isEqualTo(1);
+
+    // Enough to push the open out of the contract's recent steps.
+    for (int i = 0; i < 8; i++) {
+      done("bob", "update { contract: '%s' operation { mark: 1500000 } }", invited.getId());
+    }
+    assertThat(calls("bob").execute(approve)).isEqualTo(approved);
 
     Request reused = open.toBuilder().setOpen(open.getOpen().toBuilder().setReference("x")).build();
     assertThat(calls("alice").execute(reused).getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);

@@ -68,7 +68,12 @@ public sealed interface Command {
   }
 
   /** Approves or rejects what the other end asked for, an open included. Done when saved. */
-  record Decide(Hash contract, long ask, boolean approve) implements Command {}
+  record Decide(Hash contract, long ask, boolean approve) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(10).put(contract).i64(ask).flag(approve);
+    }
+  }
 
   /**
    * Settles without the other end: claims the contract, hands it off, and collects at maturity.

@@ -58,11 +58,7 @@ final class Commands {
       case Command.Update update -> ContractCommands.update(c, id, update);
       case Command.Settle settle -> ContractCommands.settle(c, id, settle);
       case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
-      case Command.Decide decide -> {
-        ContractAsks.decide(
-            c, ContractCommands.find(c, decide.contract()), decide.ask(), decide.approve());
-        yield new Reply.Done(decide.contract(), c.height, null);
-      }
+      case Command.Decide decide -> decide(c, id, decide);
       case Command.Freeze freeze -> freeze(c, ContractCommands.find(c, freeze.contract()));
       case Command.HandOff handOff -> handOff(c, lease(c, leaseOf(c, handOff)));
       case Command.DeclineRenewal decline -> declineRenewal(c, lease(c, decline.lease()));
@@ -107,6 +103,17 @@ final class Commands {
     Reply.Done done = command instanceof Command.Once once ? c.requests.begin(id, once) : null;
     if (done == null && !Errands.isRunning(c, id)) {
       start.run();
+    }
+    return done;
+  }
+
+  private static Reply decide(Context c, long id, Command.Decide decide) {
+    Reply.Done done = c.requests.begin(id, decide);
+    if (done == null) {
+      ContractAsks.decide(
+          c, ContractCommands.find(c, decide.contract()), decide.ask(), decide.approve());
+      done = new Reply.Done(decide.contract(), c.height, null);
+      c.requests.remember(id, done);
     }
     return done;
   }
