@@ -29,6 +29,12 @@ final class ContractAsks {
         < MOST_PER_END;
   }
 
+  /** The first end pays the hubs, so the second may not choose them or the term unapproved. */
+  static boolean needsApproval(ContractState contract, Ask ask) {
+    return !ContractSteps.isPlainMove(contract, ask.step())
+        || (ask.step().by() == Side.SECOND && !ask.route().equals(Route.ANY));
+  }
+
   static void ask(Context c, ContractState contract, Step step, Route route) {
     Refusal.OVERLOADED.unless(
         hasRoom(contract, contract.side), "too many requests wait for the other end");
@@ -161,14 +167,10 @@ final class ContractAsks {
       contract.setStage(ask, Ask.Stage.REJECTED);
     }
     if (!contract.isOpened() && contract.failure == null) {
-      // This open is over, so its client must not be told to repeat it.
-      contract.failure = failed.code().isTransient() ? Refusal.NO_CAPACITY : failed.code();
+      contract.failure = failed.code();
       contract.reason = failed.detail();
       c.journal.note(
-          Event.Kind.CONTRACT_FAILED,
-          contract.address,
-          0,
-          contract.failure + ": " + failed.detail());
+          Event.Kind.CONTRACT_FAILED, contract.address, 0, failed.code() + ": " + failed.detail());
     }
     c.changed(contract);
     c.outbox.send(
@@ -246,9 +248,7 @@ final class ContractAsks {
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.add(ask);
-    // The first end pays the hubs, so it lets only a trusted second end choose them or the term.
-    boolean harmless = ContractSteps.isPlainMove(contract, step) && ask.route().equals(Route.ANY);
-    if (c.policy().trading().trusts(contract.peer()) || harmless) {
+    if (c.policy().trading().trusts(contract.peer()) || !needsApproval(contract, ask)) {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);
     } else {

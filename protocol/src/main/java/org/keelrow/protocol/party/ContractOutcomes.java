@@ -49,8 +49,15 @@ final class ContractOutcomes {
   }
 
   /** Gives up a step. If it is signed, its client hears so only when a higher version counts. */
-  static void drop(Context c, ContractState contract, Step step, Reply.Failed failed) {
+  static void drop(Context c, ContractState contract, Step step, Reply.Failed cause) {
     ContractState.StepId id = ContractState.StepId.of(step);
+    // A repeat could not revive a failed open, and would ask for any other approval all over again.
+    Ask ask = contract.ask(id);
+    boolean approved = ask != null && ContractAsks.needsApproval(contract, ask);
+    Reply.Failed failed =
+        approved && cause.code().isTransient()
+            ? new Reply.Failed(Refusal.NO_CAPACITY, cause.detail())
+            : cause;
     if (contract.versions.anyPending(signed -> ContractState.StepId.of(signed).equals(id))) {
       contract.queue.putIfAbsent(id, step);
       contract.doomed.putIfAbsent(id, failed);
