@@ -26,7 +26,7 @@ public final class Day {
   private static final int DEALERS = 12;
 
   /** For each step of the ending. It only tells slow from never, so it is generous. */
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Floor floor;
   private final RecordFile record;

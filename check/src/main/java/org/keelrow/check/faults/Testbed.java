@@ -34,7 +34,7 @@ public final class Testbed implements AutoCloseable {
   static final List<String> REPLICAS = List.of("ledger-0", "ledger-1", "ledger-2");
   static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
   static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "hubs-1");
-  static final Duration PATIENCE = Duration.ofSeconds(120);
+  static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final Params CLOCK = new Params(150, 300, 40, 160, Params.AS_MANY_AS_FIT, 1, 500);
   private static final long FUNDS = 100_000_000_000L;

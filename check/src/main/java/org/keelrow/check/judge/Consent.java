@@ -11,7 +11,7 @@ import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 
-/** Checks that the other end approved each open, unwind, change of collateral and settlement. */
+/** Checks that the other end approved each step that its default policy does not allow. */
 final class Consent {
   /** The default band of 10%, around every price that the clients publish or mark at unasked. */
   private static final long FAR_MARK = 3_000_000;
@@ -51,12 +51,10 @@ final class Consent {
             .mapToLong(Order::endedAt)
             .min()
             .orElse(Long.MAX_VALUE);
-    for (Order order :
-        history.done(request -> request.hasOpen() || request.hasSettle() || request.hasUpdate())) {
-      Operation operation = order.request().getUpdate().getOperation();
-      if (operation.hasPay()
-          || (operation.hasMark()
-              && (operation.getMark() < FAR_MARK || order.sentAt() < published))) {
+    Map<String, String> firstEnds = new HashMap<>();
+    history.done(Request::hasOpen).forEach(open -> firstEnds.put(open.contract(), open.party()));
+    for (Order order : history.done(_ -> true)) {
+      if (!needsApproval(order, order.party().equals(firstEnds.get(order.contract())), published)) {
         continue;
       }
       boolean approved =
@@ -69,6 +67,20 @@ final class Consent {
                               asks.get(approval.request().getDecide().getAsk()), order.request()));
       verdict.that(Promise.CONSENT, approved, order, "was done with no approval");
     }
+  }
+
+  private static boolean needsApproval(Order order, boolean byFirstEnd, long published) {
+    Request request = order.request();
+    Operation operation = request.getUpdate().getOperation();
+    return switch (request.getCommandCase()) {
+      case OPEN, SETTLE -> true;
+      case REROUTE -> !byFirstEnd && request.getReroute().getRoute().getViaCount() > 0;
+      case UPDATE ->
+          operation.hasMark()
+              ? operation.getMark() > FAR_MARK && order.sentAt() > published
+              : !operation.hasPay();
+      default -> false;
+    };
   }
 
   private static boolean isFor(@Nullable ContractAsk ask, Request request) {

@@ -1,0 +1,307 @@
+package org.keelrow.check.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractPage;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.StatementChunk;
+import org.keelrow.check.record.Entry;
+import org.keelrow.check.record.RecordFile;
+
+/** Doctors the record of a real run, thinned of most reads and pending tries, one lie at a time. */
+class VerdictTest {
+  private static List<Entry> honest = List.of();
+
+  @BeforeAll
+  static void read() throws IOException {
+    honest = RecordFile.read(Path.of("src/test/resources/record.jsonl.gz"));
+  }
+
+  @Test
+  void theHonestRecordHolds() {
+    Verdict verdict = Verdict.of(new History(honest));
+    assertThat(Promise.values())
+        .allSatisfy(promise -> assertThat(verdict.broken(promise)).isEmpty());
+  }
+
+  @Test
+  void aRecordOfNothingDoesNotHold() {
+    assertThat(Verdict.of(new History(List.of())).holds()).isFalse();
+  }
+
+  @Test
+  void theFileKeepsEveryEntry(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("record");
+    List<Entry> some = honest.subList(0, 500);
+    try (RecordFile record = new RecordFile(file)) {
+      some.forEach(record::add);
+    }
+    assertThat(RecordFile.read(file)).isEqualTo(some);
+    Files.writeString(file, "something else");
+    assertThatThrownBy(() -> RecordFile.read(file)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aCrash() {
+    breaks(Promise.RECOVERS, plus(Entry.note(Entry.TROUBLE, 1, "hubs-0 stopped by itself")));
+  }
+
+  @Test
+  void aRequestThatStaysPending() {
+    breaks(
+        Promise.RESOLVES,
+        tell(done(Request::hasDeposit), result -> result.setOutcome(Result.Outcome.PENDING)));
+  }
+
+  @Test
+  void aRepeatThatIsAppliedAgain() {
+    Order payment = payment();
+    Result again = payment.result().toBuilder().setNumber(payment.result().getNumber() + 2).build();
+    long later = payment.endedAt() + 1;
+    breaks(Promise.REPEATS, plus(new Entry("Execute", later, later, payment.request(), again, "")));
+  }
+
+  @Test
+  void badInputThatIsTaken() {
+    Order bad =
+        new History(honest)
+            .orders.stream()
+                .filter(order -> order.request().getRequestId().startsWith("bad"))
+                .findFirst()
+                .orElseThrow();
+    breaks(Promise.REFUSES, tell(bad, result -> result.setOutcome(Result.Outcome.DONE)));
+  }
+
+  @Test
+  void aFailedPaymentThatWasApplied() {
+    breaks(Promise.EXACTLY_ONCE, tell(payment(), VerdictTest::fail));
+  }
+
+  @Test
+  void aPaymentThatWasAppliedTwice() {
+    Order payment = payment();
+    Request.Builder half = payment.request().toBuilder();
+    half.getUpdateBuilder()
+        .getOperationBuilder()
+        .setPay(half.getUpdate().getOperation().getPay() / 2);
+    breaks(
+        Promise.EXACTLY_ONCE,
+        honest.stream()
+            .map(
+                entry ->
+                    payment.tries().contains(entry)
+                        ? new Entry(
+                            entry.call(),
+                            entry.sent(),
+                            entry.answered(),
+                            half.build(),
+                            entry.answer(),
+                            "")
+                        : entry)
+            .toList());
+  }
+
+  @Test
+  void endsThatDisagreeByACent() {
+    breaks(
+        Promise.ONE_HISTORY,
+        closingContracts(
+            contract -> {
+              if (contract.getEnd() == End.SECOND && contract.getState().hasBalance()) {
+                contract.getStateBuilder().setBalance(contract.getState().getBalance() + 1);
+              }
+            }));
+  }
+
+  @Test
+  void aConfirmedVersionThatIsLost() {
+    breaks(Promise.KEPT, closingContracts(contract -> contract.getStateBuilder().setVersion(1)));
+  }
+
+  @Test
+  void aReadThatGoesBack() {
+    breaks(
+        Promise.NEVER_BACK,
+        closing(PartySummary.class, summary -> summary.toBuilder().setHeight(0).build()));
+  }
+
+  @Test
+  void anUnwindThatWasNotApproved() {
+    String contract = done(request -> request.getUpdate().getOperation().hasUnwind()).contract();
+    breaks(
+        Promise.CONSENT,
+        honest.stream()
+            .filter(
+                entry ->
+                    !(entry.query() instanceof Request request
+                        && request.getDecide().getContract().equals(contract)
+                        && isUnwind(request.getDecide().getAsk())))
+            .toList());
+  }
+
+  @Test
+  void anEventThatIsMissingOrChanged() {
+    breaks(
+        Promise.EVENTS,
+        closing(
+            EventPage.class,
+            page -> page.getEventsCount() < 2 ? page : page.toBuilder().removeEvents(0).build()));
+    breaks(
+        Promise.EVENTS,
+        closing(
+            EventPage.class,
+            page ->
+                page.getEventsCount() == 0
+                    ? page
+                    : page.toBuilder()
+                        .setEvents(0, page.getEvents(0).toBuilder().setText("changed"))
+                        .build()));
+  }
+
+  @Test
+  void aStatementThatLeavesARowOut() {
+    breaks(
+        Promise.STATEMENTS,
+        closing(
+            StatementChunk.class,
+            statement ->
+                statement.toBuilder()
+                    .setCsv(statement.getCsv().replaceFirst(".*,WITHDRAWN,.*\\R", ""))
+                    .build()));
+  }
+
+  @Test
+  void aFailedWithdrawalThatHappened() {
+    breaks(Promise.FUNDS, tell(done(Request::hasWithdraw), VerdictTest::fail));
+  }
+
+  @Test
+  void aHandOffThatNeverHappened() {
+    breaks(Promise.MOVES, tell(done(Request::hasHandOff), result -> result.setId("0".repeat(64))));
+  }
+
+  @Test
+  void anEndThatIsPaidACentShort() {
+    breaks(
+        Promise.PAID, closingContracts(contract -> contract.setPayout(contract.getPayout() - 1)));
+  }
+
+  @Test
+  void aFailedTransferThatHappened() {
+    breaks(Promise.BALANCES, tell(done(Request::hasTransfer), VerdictTest::fail));
+  }
+
+  @Test
+  void aHubThatIsACentShort() {
+    breaks(
+        Promise.BALANCES,
+        closing(
+            PartySummary.class,
+            summary -> {
+              PartySummary.Builder doctored = summary.toBuilder();
+              doctored
+                  .getLedgerBuilder()
+                  .setFree(summary.getLedger().getFree() - (summary.hasOffer() ? 1 : 0));
+              return doctored.build();
+            }));
+  }
+
+  private static void breaks(Promise promise, List<Entry> doctored) {
+    Verdict verdict = Verdict.of(new History(doctored));
+    assertThat(verdict.broken(promise)).isNotEmpty();
+    assertThat(verdict.holds()).isFalse();
+  }
+
+  private static boolean isUnwind(long id) {
+    return honest.stream()
+        .anyMatch(
+            entry ->
+                entry.answer() instanceof ContractPage page
+                    && page.getContractsList().stream()
+                        .flatMap(contract -> contract.getAsksList().stream())
+                        .anyMatch(ask -> ask.getId() == id && ask.getOperation().hasUnwind()));
+  }
+
+  private static void fail(Result.Builder result) {
+    result
+        .clear()
+        .setOutcome(Result.Outcome.FAILED)
+        .setCode(ErrorCode.EXPIRED)
+        .setDetail("too late");
+  }
+
+  private static Order payment() {
+    return done(request -> request.getUpdate().getOperation().hasPay());
+  }
+
+  private static Order done(Predicate<Request> which) {
+    return new History(honest).done(which).getFirst();
+  }
+
+  private static List<Entry> plus(Entry entry) {
+    return Stream.concat(honest.stream(), Stream.of(entry)).toList();
+  }
+
+  /** Changes every answer to a request. */
+  private static List<Entry> tell(Order order, Consumer<Result.Builder> lie) {
+    return answers(
+        order.tries()::contains,
+        Result.class,
+        result -> {
+          Result.Builder doctored = result.toBuilder();
+          lie.accept(doctored);
+          return doctored.build();
+        });
+  }
+
+  private static List<Entry> closingContracts(Consumer<Contract.Builder> lie) {
+    return closing(
+        ContractPage.class,
+        page -> {
+          ContractPage.Builder doctored = page.toBuilder();
+          doctored.getContractsBuilderList().forEach(lie);
+          return doctored.build();
+        });
+  }
+
+  private static <A extends Message> List<Entry> closing(Class<A> type, UnaryOperator<A> lie) {
+    long closingAt = new History(honest).closingAt;
+    return answers(entry -> entry.sent() >= closingAt, type, lie);
+  }
+
+  private static <A extends Message> List<Entry> answers(
+      Predicate<Entry> which, Class<A> type, UnaryOperator<A> lie) {
+    return honest.stream()
+        .map(
+            entry ->
+                type.isInstance(entry.answer()) && which.test(entry)
+                    ? new Entry(
+                        entry.call(),
+                        entry.sent(),
+                        entry.answered(),
+                        entry.query(),
+                        lie.apply(type.cast(entry.answer())),
+                        "")
+                    : entry)
+        .toList();
+  }
+}
