@@ -142,7 +142,10 @@ final class Blotter {
         break;
       }
       TradeMatching.Move move = matching.next(note, contracts.getOrDefault(note.id(), List.of()));
-      move.decisions().forEach(decision -> host.submit(account, "blotter", decision, _ -> {}));
+      for (Command.Decide decision : move.decisions()) {
+        host.submit(
+            account, "blotter-decision/" + height + "/" + decision.contract(), decision, _ -> {});
+      }
       commands += move.decisions().size();
       TradeNote after = move.note();
       if (move.offer()) {
