@@ -25,7 +25,7 @@ final class Inbound implements FrameHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
 
   /** Checking this many takes long enough to pay for waking other threads to help. */
-  private static final int WORTH_SHARING = 64;
+  private static final int WORTH_SHARING = 24;
 
   /** What one read of a connection has brought so far. */
   private static final class Reading {

@@ -18,12 +18,14 @@ import org.keelrow.protocol.store.Write;
 final class Saver implements KeeperLog.Listener, AutoCloseable {
   private static final long GROUP_BYTES = 1 << 20;
 
-  /** The least time between two group commits. At 2 ms, commits alone would fill a single core. */
-  private static final Duration PACE =
-      Duration.ofMillis(Runtime.getRuntime().availableProcessors() == 1 ? 8 : 2);
+  /** A single core cannot afford the wake-ups that buy a short wait. */
+  static final boolean ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
+
+  /** The least time between two group commits. */
+  private static final Duration PACE = Duration.ofMillis(ONE_CORE ? 8 : 1);
 
   /** How long one shard's writes wait for another that is still at work. */
-  private static final long GATHER_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long GATHER_NANOS = Duration.ofMillis(1).toNanos();
 
   private final WriteBehindStore store;
   private final Tally tally;

@@ -39,7 +39,7 @@ final class Shard {
   private static final long BACKLOG_NANOS_PER_TURN = FLUSH_NANOS_PER_TURN / 4;
 
   /** How long input may gather while a save is under way, or while the node is full. */
-  private static final Duration NAP = Duration.ofMillis(4);
+  private static final Duration NAP = Duration.ofMillis(Saver.ONE_CORE ? 4 : 1);
 
   /** Where effects go. */
   record Outlets(
@@ -221,7 +221,7 @@ final class Shard {
 
   /**
    * Waking a thread can cost as much as an update. So while a save is under way, new input wakes
-   * nobody: its writes would have to wait for the next group commit anyway.
+   * nobody: it gathers until the save or the end of a nap.
    */
   private void rest(boolean full, boolean takesMail) {
     if (full || !unsaved.isEmpty()) {
