@@ -23,11 +23,38 @@ final class Journal {
     this.c = c;
   }
 
+  /**
+   * A scan is no snapshot: of two records written while it runs, it may see only the later. So a
+   * gap is believed only when a second scan finds it too.
+   */
   static void read(Store store, int account, long after, Predicate<Event> visitor) {
-    store.scan(
-        Records.prefix(account, Records.Kind.EVENTS),
-        Records.key(account, Records.Kind.EVENTS, after + 1),
-        (_, value) -> decode(value).stream().allMatch(e -> e.number() <= after || visitor.test(e)));
+    var reader =
+        new Predicate<Event>() {
+          long next = after + 1;
+          long doubted = -1;
+          boolean stoppedAtGap;
+
+          @Override
+          public boolean test(Event event) {
+            if (event.number() < next) {
+              return true;
+            }
+            if (event.number() > next && doubted != next) {
+              doubted = next;
+              stoppedAtGap = true;
+              return false;
+            }
+            next = event.number() + 1;
+            return visitor.test(event);
+          }
+        };
+    do {
+      reader.stoppedAtGap = false;
+      store.scan(
+          Records.prefix(account, Records.Kind.EVENTS),
+          Records.key(account, Records.Kind.EVENTS, reader.next),
+          (_, value) -> decode(value).stream().allMatch(reader));
+    } while (reader.stoppedAtGap);
   }
 
   static List<Event> decode(byte[] value) {
