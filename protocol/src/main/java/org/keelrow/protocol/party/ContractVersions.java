@@ -34,12 +34,14 @@ final class ContractVersions {
 
   static void onAccept(Context c, ContractState contract, ContractMessage.Accept accept) {
     Proposal<ContractVersion, Step> mine = contract.versions.awaited(accept.version().number());
+    // After a claim it cannot count. Left pending, its steps are decided by the version that
+    // stands.
     if (mine != null
+        && !contract.isDisputed()
         && c.isBy(contract.peer(), accept.signature(), mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held;
       contract.versions.complete(mine.version(), mine.signature(), accept.signature());
       ContractOutcomes.completed(c, contract, before, mine.changes());
-      ContractClaims.answer(c, contract);
     }
   }
 
