@@ -100,7 +100,8 @@ final class LeaseExit {
             lease.isHub()
                 ? hop == lease.position || hop <= 1
                 : lease.position == 0 && lease.terms.hubs() == 1;
-        due = Math.min(due, channel.troubleAt + (first ? 0 : c.margins.window() / 3));
+        long wait = first ? 0 : (lease.isHub() ? 1L : 2L) * c.margins.window() / 3;
+        due = Math.min(due, channel.troubleAt + wait);
       }
     }
     return due;

@@ -1,0 +1,24 @@
+# Hand-offs at a hashed slot
+
+**Problem.** 40,000 leases can share a deadline, and the ledger takes 300 hand-offs a block at one to
+a transaction. That is 134 blocks. A lease that misses its deadline can be handed off only from a
+closed channel, and closing a channel ends every other lease in it.
+
+**Options.** Both were run on `scenarios/small-pile-up.toml`, which has a tenth of the leases and a
+tenth of the block, so it also needs 134 blocks out of 200. One run each.
+
+| when a declined lease is handed off | in time | missed | hand-offs | channels closed | principal lost |
+|---|---|---|---|---|---|
+| one window before its deadline (`alternatives/no-staggering.patch`) | 871 | 3,129 | 5,000 | 286 | none |
+| at a hashed slot in the first half of the time left | 4,000 | 0 | 4,000 | 0 | none |
+
+Without staggering the 1,000 contracts that had nothing to do with the pile-up were handed off too,
+because their channels closed. No contract was killed and the audit found no loss, as the design says:
+a missed deadline closes only the cheap way out. We did not run that side at full size.
+
+**Choice.** The hashed slot. At full size all 40,000 were in time, with 40,000 hand-offs, 40,020
+transactions and no channel closed, so the fallback parties added nothing to the ledger.
+
+**Worth knowing.** The first half of the time left is 100 blocks, and 134 are needed. The slots do not
+have to fit: they only have to keep the ledger's queue full from the start, and the queue is served by
+earliest deadline.
