@@ -84,13 +84,19 @@ final class CashOut {
           .ifPresent(
               account -> clients.ask(account, new Command.CloseChannel(channel.id(), "cash-out")));
     }
+    awaitPayment();
+    world.run(2);
+    awaitTheEnd();
+    // A proxy that was paid meanwhile is still owed if a pending hand-off left its channel short.
+    awaitPayment();
+  }
+
+  private void awaitPayment() {
     world.runUntil(patience(), () -> world.chain.channels().stream().allMatch(this::isPaid));
     for (Status.Channel channel : world.chain.channels()) {
       Check check = !channel.closed() ? Check.PROGRESS : Check.CHANNEL_PAYS;
       check.that(isPaid(channel), "a channel has not paid an honest party: %s", channel);
     }
-    world.run(2);
-    awaitTheEnd();
   }
 
   private boolean isPaid(Status.Channel channel) {

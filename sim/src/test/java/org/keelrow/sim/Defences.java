@@ -24,11 +24,13 @@ final class Defences {
 
   private final World world;
   private final Map<Holding, NavigableMap<Long, Answer>> held = new HashMap<>();
+  private final Map<Hash, NavigableMap<Long, LeaseVersion.Active>> shown = new HashMap<>();
 
   Defences(World world) {
     this.world = world;
     world.chain.watchers.add(block -> block.statuses().forEach(this::check));
     world.chain.watchers.add(block -> block.statuses().forEach(this::waive));
+    world.chain.watchers.add(block -> block.statuses().forEach(this::noteTerm));
   }
 
   void onSaved(int account, Answer answer) {
@@ -47,6 +49,17 @@ final class Defences {
   long highest(int account, Object subject) {
     NavigableMap<Long, Answer> answers = of(account, subject);
     return answers.isEmpty() ? 0 : answers.lastKey();
+  }
+
+  /** The terms of a lease that the ledger has shown, by rank. Every party signed them. */
+  NavigableMap<Long, LeaseVersion.Active> termsShown(Hash lease) {
+    return shown.computeIfAbsent(lease, _ -> new TreeMap<>());
+  }
+
+  private void noteTerm(Status status) {
+    if (status instanceof Status.Lease lease && lease.shown() instanceof LeaseVersion.Active term) {
+      termsShown(lease.address()).put(term.rank(), term);
+    }
   }
 
   /** An end that claims a contract gives up what reached it after it decided to. */

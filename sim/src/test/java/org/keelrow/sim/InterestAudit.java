@@ -3,8 +3,9 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.crypto.Hash;
@@ -60,14 +61,18 @@ final class InterestAudit {
   }
 
   private List<LeaseVersion.Active> held() {
-    List<LeaseVersion.Active> held = new ArrayList<>();
+    NavigableMap<Long, LeaseVersion.Active> held = new TreeMap<>();
     for (Answer answer : world.defences.of(account, lease).values()) {
       if (answer instanceof Answer.OnLease shown
           && shown.version().version() instanceof LeaseVersion.Active term) {
-        held.add(term);
+        held.put(term.rank(), term);
       }
     }
-    return held;
+    // A term that came back only through the ledger ran too, if the hub went on to renew it.
+    if (!held.isEmpty()) {
+      held.putAll(world.defences.termsShown(lease).headMap(held.lastKey()));
+    }
+    return List.copyOf(held.values());
   }
 
   private long endHeight(Verdict verdict) {
