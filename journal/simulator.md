@@ -122,6 +122,21 @@ long to keep a CLOSED version, other than `r8-early`.
 |---|---|---|
 | 100,000 to 399,999 | after the fixes above, before `Plots` and the review | 0 |
 | 2,000,000 to 2,004,999 | after the review's fixes | 0 |
+| 1,000,000 to 1,999,999 | `04d163d`, after the review's fixes | 4, below |
 
-The fastest 100,000 took 112 s on 8 threads of a busy 32-core machine. A million schedules have not
-been run yet.
+The fastest 100,000 took 112 s on 8 threads of a busy 32-core machine.
+
+Two of the million's four failures were bugs in the party, and two were faults of the audit. The
+seeds replay only at `04d163d`.
+
+| seed | check | cause | fix |
+|---|---|---|---|
+| 1985554 | `BOOKS_AGREE` | The party refused a payment because the contract was not open yet. A repeat that was already on its way was carried out, after the client had heard "failed". | A failure is final for its request id (`aa2398c`). |
+| 1117238 | `PROGRESS` | A cheat claimed with version 4 and delivered its acceptance of version 6 in the window's last block. The party recorded the step as done in 6, but 4 stood, so the client heard "pending" for ever. | An acceptance after a claim leaves the version pending (`cfe94e5`). |
+| 1741825 | `END_PAID` | A cheat's bare hand-off left a closed channel short until block 28. An honest end's proxy became owed at block 25, after the cash-out had checked the channels, and the audit ran at block 27. | The cash-out waits for the channels to pay, and checks them, a second time. |
+| 1939627 | `HUB_REPAID` | A hub signed a renewal at a lower rate, saw it complete only on the ledger, and renewed again. The audit ran the old rate through that term, and asked for 464 cents where 273 were due. | The audit counts terms that the ledger showed, below the last that the hub held. |
+
+We replayed all four at `04d163d`. With only the audit's fixes, 1741825 runs one block longer and
+pays the missing 1,295,205 cents, 1939627 passes with an unchanged trace, and the other two still
+fail. With the party's two fixes as well, those two reach the same situation and pass: the repeats
+of the payment are refused, and the step is reported done in version 4.
