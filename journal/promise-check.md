@@ -1,0 +1,65 @@
+# The promise check, and what it found
+
+The drill sends marks and settlements, and audits them with the protocol's own documents. Nothing had yet asked, from
+outside and under faults, whether the API's words are true: done, failed, pending, numbered without gaps. So a model that
+had not written the product wrote `./keelrow check` ([the promises](../docs/promise-check.md)).
+
+## Design
+
+Every result names its version, so the checker needs no search for a legal order. It replays the done requests by
+version, and compares every state that anyone was shown. Payments have random amounts, so one that is lost, doubled or
+applied after "failed" shifts all later states.
+
+The first version had only kills, pauses, cuts and bad disks, and found one small fault in two runs. Reading the code
+with the API's promises in hand suggested where it was too kind. It then gained tries that arrive after their own
+repeats, repeats of decisions, hubs that take no new lease, and nodes that work on without their keepers and are then
+killed. Each of those broke a promise within a run or two.
+
+## Findings
+
+All are about what a client is told. In no run was a confirmed version lost, did a hub lose, or did a process stop by
+itself.
+
+| | seed | what a client saw | cause | fix |
+|---|---|---|---|---|
+| 1 | 5 | A payment failed with `INSUFFICIENT_FUNDS`, and was then made. | Only success was remembered under a request id, so an earlier try that arrived late ran afresh. | A failure is saved with the id, and is final. |
+| 2 | 3 | Asking after an expired request put it to the other end again. | The same. | The same. |
+| 3 | 4, 5 | An open stayed pending for ever. | A hub at its `unarmed_cap` declined with `OVERLOADED`. The contract kept that as its failure, and the API turns it into "repeat". | A step that needs approval fails with `NO_CAPACITY`. |
+| 4 | 6, 7 | One re-route was put to the other end's owner over thirty times. | The same refusal, on an open contract: each repeat began again. | The same. |
+| 5 | 2, 4 | A summary showed a policy and a ledger balance that a restart took back, and height 0 after a start. | It was answered from memory. | It waits for the save. Metrics do not, since they must work without keepers. |
+| 6 | 6 | An approval was done, and its repeat failed with `NOT_FOUND`. | Decisions were run again, and the ask had gone. | A decision is remembered like a payment. |
+| 7 | 11 | A page held events 499, 501, 502 and 503. Following the cursor skips 500 for good. | A scan of the node's newest writes is no snapshot, and saw the later of two records saved while it ran. | A gap is believed only when a second scan finds it. |
+
+The price of 1 is that a client who wants another go needs a new id. The price of 5 is that a node with no keepers
+answers `GetSummary` with `NOT_READY` once it has anything unsaved.
+
+## Runs
+
+Sixty seconds of faults unless stated, on a machine shared with other work, with load averages seen from 75 to 130 on 32 cores. That left room for
+only three to eight rounds of faults a run.
+
+| product | seeds | result |
+|---|---|---|
+| before the fixes | 1 (40 s) | held |
+| before the fixes | 2, 3, 4, 5 | findings 1, 2, 3 and 5 |
+| with some of them | 6, 7 (20 s), 7 (15 s) | findings 4 and 6 |
+| with fixes 1 to 6 | 7 (15 s), 4 | held |
+| with fixes 1 to 6 | 11 | finding 7 |
+| with all | 5, 11, 14, 15 (50 s), 16 (50 s) | held |
+
+Finding 7 is a race that showed once in all these runs, so seed 11 holding proves little. `JournalTest` forces it.
+
+## Wrong guesses
+
+- Seed 1 first reported five wrong statements. The checker was wrong: it told an account with a zero balance from one
+  with no row.
+- The first fix for 3 covered only opens. The second left out re-routes, as if none needed approval, but a second end's
+  choice of hubs does. The check failed after both.
+- Fix 6 would have broken the blotter, which sent every decision under one id. That was found by reading; the check
+  does not use the blotter.
+
+## Left as it is
+
+- A far mark that expires unapproved is asked for again by its repeat, because marks have no record of their own.
+- A `hand_off` that names a contract, repeated after a re-route, hands off the new lease.
+- A request that is refused before its id is recorded, such as one for an unknown contract, is judged afresh each time.
