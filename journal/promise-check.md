@@ -36,7 +36,7 @@ answers `GetSummary` with `NOT_READY` once it has anything unsaved.
 ## Runs
 
 Sixty seconds of faults unless stated, on a machine shared with other work, with load averages seen from 75 to 130 on 32 cores. That left room for
-only three to eight rounds of faults a run.
+only three to nine rounds of faults a run.
 
 | product | seeds | result |
 |---|---|---|
