@@ -47,7 +47,7 @@ These are arguments from reading. The exhaustive model covers none of the three.
 | Ratis 3.3.0 | its source: defaults, the log's flush and loading, snapshots and their cleanup | An entry is synced before it counts, and our largest fits its buffers. A corrupt segment is cut at its first bad entry. |
 | RocksDB | its wiki on recovery modes | The default, point-in-time, gives the prefix that a node's cache relies on. The keeper's use without a log was read only from our side. |
 | Amazon Corretto Crypto Provider | `csrc/sign.cpp` in its repository, not checked to be release 2.5.0 | A bad signature is `false` or a `SignatureException`, and both are handled. |
-| Netty | only our use of it | Nothing but the missing limit on connections. |
+| Netty 4.2.21 | `ServerBootstrap` from its source; how `SslHandler` and `ByteToMessageDecoder` read on while paused, from public copies of unknown versions | Pausing does stop the reading, because `FrameReader` overrides the decoder there. Netty limits no connections. |
 
 ## Left
 
