@@ -1,0 +1,208 @@
+package org.keelrow.formats;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.formats.Sample.ALICE;
+import static org.keelrow.formats.Sample.BOB;
+import static org.keelrow.formats.Sample.FUNDS;
+import static org.keelrow.formats.Sample.HUBS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Ports;
+import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.disk.Vault;
+import org.keelrow.ledger.LedgerServer;
+import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.Held;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.Subject;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.node.store.RocksCache;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Keyring;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.ledger.Totals;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.rules.BalanceState;
+import org.keelrow.rules.ForwardState;
+
+/** Every later release must open these folders, which {@link WriteFolders} wrote in format 1. */
+@Timeout(120)
+class KeptFoldersTest {
+  @TempDir Path folder;
+  private Genesis genesis;
+  private Network network;
+  private Keyring keys;
+
+  @BeforeEach
+  void unpackOnce() throws IOException {
+    unpack(folder);
+    genesis = GenesisFile.read(folder.resolve("genesis.bin"));
+    network = genesis.network();
+    keys = account -> Ed25519.SCHEME.verifier(genesis.accounts().get(account).key());
+  }
+
+  @Test
+  void aNodesFolderOpens() {
+    try (RocksCache cache = new RocksCache(folder.resolve("node/records"))) {
+      assertThat(cache.watermark()).isNotNull();
+      assertRecords(cache);
+      List<Event.Kind> kinds = new ArrayList<>();
+      new Views(ALICE, network, cache).events(0, event -> kinds.add(event.kind()));
+      assertThat(kinds).filteredOn(Event.Kind.CONTRACT_OPENED::equals).hasSize(3);
+      assertThat(kinds).contains(Event.Kind.HANDED_OFF, Event.Kind.CONTRACT_DISPUTED);
+    }
+  }
+
+  @Test
+  void aKeepersFolderOpens() throws IOException {
+    try (Vault vault = new Vault(folder.resolve("keeper"), Limits.DEFAULT)) {
+      assertThat(vault.accounts()).containsExactlyInAnyOrder(0, 1, 2, 3);
+      assertRecords(
+          new Store() {
+            @Override
+            public byte @Nullable [] get(byte[] key) {
+              return vault.values(key).stream().findAny().orElse(null);
+            }
+
+            @Override
+            public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+              throw new UnsupportedOperationException("a keeper only looks records up");
+            }
+          });
+    }
+  }
+
+  /** Three replicas each start from a copy of the one folder. */
+  @Test
+  void aReplicasFolderOpens() throws IOException {
+    List<LedgerServer> replicas = new ArrayList<>();
+    try (Ports ports = Ports.reserve();
+        Transport transport = new Transport(Identity.generate(), null, 1)) {
+      List<Identity> identities = Stream.generate(Identity::generate).limit(3).toList();
+      List<Endpoint> seats =
+          identities.stream().map(one -> new Endpoint(ports.next(), one.fingerprint())).toList();
+      for (int seat = 0; seat < seats.size(); seat++) {
+        replicas.add(startReplica(identities.get(seat), seats, seat));
+      }
+      try (LedgerClient ledger = new LedgerClient(transport, seats, network)) {
+        while (ledger.height().handle((height, _) -> height).join() == null) {
+          assertThat(Thread.interrupted()).as("out of time for an election").isFalse();
+        }
+        assertLedger(ledger);
+      }
+    } finally {
+      for (LedgerServer replica : replicas) {
+        replica.close();
+      }
+    }
+  }
+
+  private void assertLedger(LedgerClient ledger) {
+    Totals totals = ledger.totals().join().totals();
+    assertThat(totals.sum()).isEqualTo(10 * FUNDS);
+    assertThat(totals.inPots()).isEqualTo(2 * Sample.STAKES.total());
+    assertThat(totals.bonded()).isEqualTo(3 * network.params().bond());
+
+    Held contract =
+        ledger.lookUp(new Subject.Contract(Sample.CLAIMED.address())).join().orElseThrow();
+    Status.Contract status = (Status.Contract) contract.status();
+    assertThat(requireNonNull(status.window()).sender()).isEqualTo(BOB);
+    assertThat(BalanceState.of(status.shown().state()).gain()).isEqualTo(-Sample.PAYMENT);
+    var shown = (Answer.OnContract) requireNonNull(contract.version());
+    assertThat(shown.version().isValid(network.id(), keys, ALICE, BOB)).isTrue();
+
+    Held lease = ledger.lookUp(new Subject.Lease(status.shown().lease())).join().orElseThrow();
+    assertThat(((Status.Lease) lease.status()).pot()).isNotNull();
+  }
+
+  /** The signatures also show that what is signed has kept its layout. */
+  private void assertRecords(Store store) {
+    Views alice = new Views(ALICE, network, store);
+    for (Sample sample : Sample.values()) {
+      ContractView contract = requireNonNull(alice.contract(sample.address()));
+      assertThat(contract.phase())
+          .isEqualTo(
+              sample == Sample.CLAIMED ? ContractView.Phase.DISPUTED : ContractView.Phase.LIVE);
+      assertThat(requireNonNull(contract.signed()).isValid(network.id(), keys, ALICE, BOB))
+          .isTrue();
+      ContractVersion version = contract.version();
+      if (sample == Sample.LIVE) {
+        assertThat(ForwardState.of(version.state()).mark()).isEqualTo(Sample.MARK);
+      } else {
+        assertThat(BalanceState.of(version.state()).gain()).isEqualTo(-Sample.PAYMENT);
+      }
+      assertHubsLease(store, version.lease(), sample == Sample.LIVE);
+    }
+    ChannelView channel = requireNonNull(new Views(HUBS.getFirst(), network, store).channel(1));
+    assertThat(channel.proxies()).isEqualTo(1);
+    assertThat(channel.version().locked().second()).isEqualTo(Sample.STAKES.second());
+    assertThat(requireNonNull(channel.signed()).isValid(network.id(), keys, 1, 2)).isTrue();
+  }
+
+  private void assertHubsLease(Store store, Hash address, boolean live) {
+    LeaseView lease = requireNonNull(new Views(HUBS.getFirst(), network, store).lease(address));
+    assertThat(lease.terms().address()).isEqualTo(address);
+    assertThat(lease.terms().stakes()).isEqualTo(Sample.STAKES);
+    assertThat(lease.stage()).isEqualTo(live ? LeaseView.Stage.ACTIVE : LeaseView.Stage.ENDED);
+    assertThat(requireNonNull(lease.term()).isComplete(network.id(), keys, lease.terms())).isTrue();
+  }
+
+  private LedgerServer startReplica(Identity identity, List<Endpoint> seats, int seat)
+      throws IOException {
+    Path home = folder.resolve("replica-" + seat);
+    unpack(home);
+    identity.write(home.resolve("identity.pem"));
+    return new LedgerServer(
+        new ProcessConfig(
+            ProcessConfig.Role.LEDGER,
+            "replica-" + seat,
+            seats.get(seat).address(),
+            home.resolve("identity.pem"),
+            home.resolve("genesis.bin"),
+            home.resolve("ledger"),
+            null,
+            1,
+            seats,
+            List.of(),
+            List.of(),
+            null));
+  }
+
+  private static void unpack(Path into) throws IOException {
+    var archive = requireNonNull(KeptFoldersTest.class.getResourceAsStream("/folders-1.zip"));
+    try (ZipInputStream zip = new ZipInputStream(archive)) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path file = into.resolve(entry.getName());
+        Files.createDirectories(requireNonNull(file.getParent()));
+        Files.copy(zip, file);
+      }
+    }
+  }
+}
