@@ -72,7 +72,10 @@ machine's measured speed, and give a node one thread for its parties and its soc
 - **Ratis warned 77 times of a missing MD5 file** on one replica, while snapshots of up to 333 MB were
   being written. The files were there afterwards. That replica had 16 GiB and used 4.5 GB; one with 4 GiB
   was not tried.
+- **Rising rates had a much shorter tail on 100 machines than on 74**: p99 216 ms at 16,000 a second,
+  against 2,724 ms at 18,000. The machines, the build and the warm-up all differed, so the cause is not known.
 
 ## Not run
 
-250 and 1,000 machines, the rising rates on 100, and the mass exit with cheating neighbours.
+250 and 1,000 machines, and the mass exit with cheating neighbours. The exit, the pile-up and the torn
+installs ran at a quarter to a third of their target rates.
