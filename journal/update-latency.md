@@ -44,3 +44,7 @@ they also shrink the collector's pool, and we had no full-size run to show that 
 threads that decode mail and check its two signatures used 8.9 cores, or 74 µs a message. At that price 100,000 a
 second needs 15 cores for them alone, and the whole system about 36. An open checks 29 signatures, 20 of them because
 each of five parties checks the four others' on the lease. Only fewer checks would close these gaps.
+
+**Afterwards.** Three alternate runs of D against `baseline` gave an even p99 of 18.4 to 21.3 ms against 30.1 to 38.1.
+The slowest open fell from over 7 s to about 1 s. We suspect that a busy hub won every crossing on its channel, which
+[taking turns](one-sequencer.md) ended, but we did not time that change alone on this market.
