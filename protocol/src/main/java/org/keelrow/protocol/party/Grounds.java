@@ -55,12 +55,8 @@ final class Grounds {
       return null;
     }
     boolean highestSigned = term.number() == lease.signedNumber && !lease.hasSignedClose();
-    // A bare hand-off lapses unless someone proves it. This party can, if its keepers have the
-    // version: its view is under a third of a window old, so another third is left for that.
-    boolean proven =
-        status.isBare()
-            ? c.isSaved(lease) && window.end() - c.height >= 2L * c.margins.window() / 3
-            : status.shownRank() == term.number();
+    // A bare hand-off shows nothing and may lapse, so it is no ground until it is proved.
+    boolean proven = status.shownRank() == term.number();
     return highestSigned && proven && pot.height() <= term.deadline()
         ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
         : null;

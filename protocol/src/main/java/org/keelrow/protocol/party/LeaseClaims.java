@@ -46,38 +46,15 @@ final class LeaseClaims {
       LeaseRounds.holdTerm(c, lease, new SignedLease(shown, List.of()));
     }
     c.changed(lease);
-    answer(c, lease, true);
+    answer(c, lease);
   }
 
-  /**
-   * Rule 8. The sender of a bare hand-off proves it once one ordinary window is left, which is the
-   * pace at which the ledger can show proofs. The others step in at half a window, so that a mass
-   * exit does not bring every proof five times.
-   */
-  static void answer(Context c, LeaseState lease, boolean news) {
-    Status.Lease status = lease.status;
-    Status.Window window = lease.window();
-    Answer answer = window == null ? null : lease.answer();
-    if (status == null || window == null || answer == null || !answer.beats(status)) {
-      return;
-    }
-    long third = c.margins.window() / 3;
-    long sender = window.end() - c.margins.window();
-    long everyone =
-        status.isBare() && lease.closed == null ? window.end() - c.margins.window() / 2 : 0;
-    if (c.height >= everyone) {
+  /** Rule 8. */
+  static void answer(Context c, LeaseState lease) {
+    Answer answer = lease.window() == null ? null : lease.answer();
+    if (lease.status != null && answer != null && answer.beats(lease.status)) {
       c.outbox.answer(answer);
       lease.wakeBy(c.height + 2 - c.height % 2);
-    } else if (window.sender() == c.account && c.height < sender) {
-      lease.wakeBy(sender);
-    } else if (window.sender() == c.account) {
-      long waited = (c.height - sender) % third;
-      if (news || waited < 2) {
-        c.outbox.answer(answer);
-      }
-      lease.wakeBy(Math.min(everyone, c.height + third - waited));
-    } else {
-      lease.wakeBy(everyone);
     }
   }
 

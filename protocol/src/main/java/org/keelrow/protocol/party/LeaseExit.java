@@ -48,7 +48,9 @@ final class LeaseExit {
     if (repeat || c.height >= lease.handOffUntil) {
       handOff(c, lease, term);
     }
-    lease.wakeBy(c.margins.retry(due, c.height));
+    // In a mass exit most wait many blocks in the ledger's queue, and each repeat must be read.
+    long third = c.margins.window() / 3;
+    lease.wakeBy(c.height + third - (c.height - due) % third);
     if (c.height < term.deadline()) {
       lease.wakeBy((c.height + term.deadline()) / 2);
     }
@@ -117,7 +119,7 @@ final class LeaseExit {
       boolean taken =
           channel.status.closed() ? lease.proxy(hop) != null : c.height < term.deadline();
       if (taken && channel.status.holds() >= lease.terms.total()) {
-        submit(c, lease, term, channel, hop);
+        submit(c, lease, channel, hop);
         return;
       }
     }
@@ -130,8 +132,7 @@ final class LeaseExit {
     }
   }
 
-  private static void submit(
-      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel, int hop) {
+  private static void submit(Context c, LeaseState lease, ChannelState channel, int hop) {
     long expiry = c.margins.expiry(c.height);
     if (lease.handOffUntil < expiry) {
       lease.handOffUntil = expiry + c.margins.window();
@@ -144,15 +145,7 @@ final class LeaseExit {
     Item.HandOff item =
         new Item.HandOff(
             lease.terms, hop, lease.best(), closed ? LeaseClaims.prove(channel, lease, hop) : null);
-    // A bare hand-off that landed after the deadline would lose its bond.
-    if (!closed
-        && c.height > lease.terms.armBy()
-        && expiry <= term.deadline()
-        && lease.status == null) {
-      c.outbox.submitOrBare(item, expiry);
-    } else {
-      c.outbox.submit(item, expiry);
-    }
+    c.outbox.submit(item, expiry);
   }
 
   private static int troubleOn(Context c, LeaseState lease, int hop) {

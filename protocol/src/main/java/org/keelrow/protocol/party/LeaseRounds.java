@@ -280,7 +280,7 @@ final class LeaseRounds {
     lease.since = c.height;
     lease.completedIn = c.batch;
     c.changed(lease);
-    LeaseClaims.answer(c, lease, true);
+    LeaseClaims.answer(c, lease);
     boolean lastHopOfOpen = signed.version().rank() == 1 && lease.position == lease.terms.hubs();
     if (!lease.isLast() && !lastHopOfOpen) {
       c.outbox.send(

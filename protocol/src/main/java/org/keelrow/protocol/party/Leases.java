@@ -43,7 +43,7 @@ final class Leases {
       watchArming(c, lease);
     }
     if (repeat) {
-      LeaseClaims.answer(c, lease, false);
+      LeaseClaims.answer(c, lease);
     }
     Verdict verdict = Grounds.toRemove(c, lease);
     if (verdict == null) {

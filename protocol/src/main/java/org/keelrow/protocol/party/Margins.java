@@ -9,9 +9,6 @@ import org.keelrow.protocol.ledger.Capacity;
 record Margins(Params params) {
   private static final int FIRST_RETRY = 3;
 
-  /** About how many hand-offs with their signatures fit a transaction. */
-  static final int SHOWN_PER_TX = 30;
-
   int window() {
     return params.window();
   }

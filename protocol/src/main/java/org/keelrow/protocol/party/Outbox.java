@@ -23,7 +23,6 @@ final class Outbox {
   private final List<Effects.Answered> replies = new ArrayList<>();
   private final List<Effects.Answered> confirmations = new ArrayList<>();
   private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
-  private final List<Item.HandOff> mayGoBare = new ArrayList<>();
   private int waiting;
   private long expiry = Long.MAX_VALUE;
 
@@ -42,13 +41,8 @@ final class Outbox {
   /** Submits an item in a transaction that expires no later than given. */
   void submit(Item item, long latestExpiry) {
     items.computeIfAbsent(item.getClass(), _ -> new ArrayList<>()).add(item);
-    await(latestExpiry);
-  }
-
-  /** The same for a hand-off whose signatures may follow later, if there are many. */
-  void submitOrBare(Item.HandOff handOff, long latestExpiry) {
-    mayGoBare.add(handOff);
-    await(latestExpiry);
+    waiting++;
+    expiry = Math.min(expiry, latestExpiry);
   }
 
   /** Submits items at once, in transactions of their own. */
@@ -69,15 +63,8 @@ final class Outbox {
     if (waiting == 0 || (moreMayCome && waiting < MOST_WAITING_ITEMS)) {
       return;
     }
-    // A bare hand-off and its proof take two places, which only pays when places are shared.
-    int perTx = Math.min(mayGoBare.size(), setup.network().params().itemsPerTx());
-    for (Item.HandOff full : mayGoBare) {
-      boolean bare = perTx > Margins.SHOWN_PER_TX;
-      submit(bare ? new Item.HandOff(full.terms(), full.hop(), null, null) : full, expiry);
-    }
     items.values().forEach(sameClass -> submitAll(sameClass, expiry));
     items.clear();
-    mayGoBare.clear();
     waiting = 0;
     expiry = Long.MAX_VALUE;
   }
@@ -101,10 +88,5 @@ final class Outbox {
     List<T> taken = new ArrayList<>(list);
     list.clear();
     return taken;
-  }
-
-  private void await(long latestExpiry) {
-    waiting++;
-    expiry = Math.min(expiry, latestExpiry);
   }
 }
