@@ -99,7 +99,7 @@ record Margins(Params params) {
     return now + (now - since < 4L * window() ? 2 : window() / 3);
   }
 
-  /** How many hand-offs a block can take, without counting on bare ones. */
+  /** How many hand-offs a block can take. */
   long handOffsPerBlock() {
     return Capacity.handOffsPerBlock(params);
   }
