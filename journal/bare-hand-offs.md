@@ -1,0 +1,45 @@
+# Bare hand-offs were faster, and lost
+
+This reverses the choice in `hand-off-size.md`. The party's side of it is
+`alternatives/bare-hand-offs.patch`.
+
+**The idea.** A hand-off that shows only a lease's terms is 66 bytes and not 423, so 400,000 fit in 6
+blocks and not 40. The signatures follow as an answer within the window. A party that holds them knows
+that it can supply the proof, so it repays its neighbour at once. If no proof comes, the lease is void.
+
+**Why we believed it safe.** The proof is an answer like any other, and promise 7 gives every answer a
+place. A million simulator schedules found no loss in it, and neither did a review that was told to
+suspect it most.
+
+**What happened at full size**, with about 380,000 contracts on the dead hub:
+
+| run | proofs | result |
+|---|---|---|
+| 1, one machine | Sent at once; every party repeated them from a third of the way into the window | 388,000 answers waited in one hub process, and the heaps of nodes and replicas filled. Stopped before its audit. |
+| 2, 100 machines, 5,000 updates a second | The same | Repaid in 86 s. Clean. |
+| 3, one machine, overloaded | Paced by the window's end, fallbacks at half a window, larger heaps | Repaid in 97 s. Clean. |
+| 4, one machine, overloaded | As in 3, with shorter commit waits | **Live contracts ended.** 81,810 updates were refused because their contract had paid out, and the audit reported killed contracts, lost marks, and leases decided on less than their ends held. Stopped during its audit. |
+
+In run 4 some proofs did not reach the ledger within their windows. We did not find where they
+waited. The machine had entered the exit with a backlog of updates, parties work off a block's statuses
+behind their clients' commands, and each keeper's watchtower is one thread that was saturated in run 3.
+
+**The wrong guess.** We counted on the assumption that a party or its keeper reaches the ledger in
+every window. That is a fair thing to assume of one answer. We had made it a matter of throughput: 400,000
+answers against a clock, needed by honest parties with no cheat anywhere, at the moment when the system
+is busiest. The simulator's work takes no time, so it could not see this. The design's own rule was that
+a full ledger costs time and never principal, and we had traded that away for speed. Nor did we get the
+speed: the hand-offs were in blocks after 73 s in run 3, not 12, because the nodes were the limit and
+not the ledger.
+
+**Choice.** Parties always show the signatures, and rely on no hand-off until the ledger shows its
+version. Such a hand-off can be late, but it cannot lapse.
+
+**Left.**
+
+- The ledger still accepts bare hand-offs, and honest parties and keepers answer them. Nothing of ours
+  sends one. It should refuse them, which would also end the trick of tying up a channel with invented
+  terms, and remove the longer windows of `window-budget.md`.
+- A cheat can still demand a block's worth of answers every block, by claiming live leases with nothing
+  shown. Run 4 suggests that an overloaded node might not keep up with that. It is not tested at that
+  size. Answers should go before all other work in a node, and the watchtower should use more threads.
