@@ -22,7 +22,7 @@ suspect it most.
 
 In run 4 some proofs did not reach the ledger within their windows. We did not find where they
 waited. The machine had entered the exit with a backlog of updates, parties work off a block's statuses
-behind their clients' commands, and each keeper's watchtower is one thread that was saturated in run 3.
+behind their clients' commands, and each keeper's watchtower is one thread, which was three quarters busy in run 3.
 
 **The wrong guess.** We counted on the assumption that a party or its keeper reaches the ledger in
 every window. That is a fair thing to assume of one answer. We had made it a matter of throughput: 400,000

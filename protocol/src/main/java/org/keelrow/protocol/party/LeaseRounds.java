@@ -228,7 +228,7 @@ final class LeaseRounds {
     lease.draft = lease.draft instanceof LeaseVersion.Closed ? lease.draft : null;
     abandonIfUnsigned(c, lease, lease.reason);
     if (lease.term != null) {
-      lease.failedAt = lease.failedAt > 0 ? lease.failedAt : c.height;
+      lease.failedAt = lease.failedAt > 0 ? lease.failedAt : Math.max(1, c.height);
       c.journal.note(Event.Kind.LEASE_DECLINED, lease.address, lease.partyAt(by), lease.reason);
       if (lease.position == 0 && by > 0 && by <= lease.terms.hubs()) {
         ContractMoves.leave(c, lease, lease.partyAt(by));
