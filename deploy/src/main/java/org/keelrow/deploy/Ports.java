@@ -12,13 +12,14 @@ import java.util.stream.IntStream;
 import org.keelrow.net.Address;
 
 /**
- * Loopback ports that stay free while their process is down. They are below the ephemeral range, so
- * no outgoing connection takes one. They come in blocks, and listening on a block's first port
- * keeps other networks on this machine out of it until {@link #close}.
+ * Loopback ports that stay free while their process is down. They are below the ephemeral range,
+ * which starts at 16,384 on some machines, so no outgoing connection takes one. They come in
+ * blocks, and listening on a block's first port keeps other networks on this machine out of it
+ * until {@link #close}.
  */
 public final class Ports implements AutoCloseable {
-  private static final int FIRST = 12_000;
-  private static final int END = 32_000;
+  private static final int FIRST = 10_000;
+  private static final int END = 16_000;
   private static final int BLOCK = 50;
 
   private final Iterator<Integer> blocks;
