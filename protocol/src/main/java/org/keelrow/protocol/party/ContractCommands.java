@@ -59,7 +59,7 @@ final class ContractCommands {
           contract.queue.size() < MOST_QUEUED, "too many updates wait for the other end");
       contract.queue.put(ContractState.StepId.of(step), step);
       c.stirredContracts.add(contract.address);
-    } else if (contract.stakes.covers(new ContractSteps(c, contract).needsAfter(step))) {
+    } else if (!needsMore(c, contract, step)) {
       ask(c, contract, step, Route.ANY);
     } else {
       ask(
@@ -114,6 +114,13 @@ final class ContractCommands {
   private static void ask(Context c, ContractState contract, Step step, Route route) {
     ContractAsks.tryOut(c, contract, step);
     ContractAsks.ask(c, contract, step, route);
+  }
+
+  /** Not measured against the lease's stakes: a move to a smaller lease may be under way. */
+  private static boolean needsMore(Context c, ContractState contract, Step step) {
+    ContractSteps held = new ContractSteps(c, contract);
+    return !held.needsAfter(ContractMoves.plainMove(contract.side, 0))
+        .covers(held.needsAfter(step));
   }
 
   private static void requireOpen(Context c, ContractState contract, Step step) {
