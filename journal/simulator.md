@@ -123,6 +123,7 @@ long to keep a CLOSED version, other than `r8-early`.
 | 100,000 to 399,999 | after the fixes above, before `Plots` and the review | 0 |
 | 2,000,000 to 2,004,999 | after the review's fixes | 0 |
 | 1,000,000 to 1,999,999 | `04d163d`, after the review's fixes | 4, below |
+| 2,000,000 to 2,999,999 | with those four fixed, and no bare hand-offs from parties | 3, at the end |
 
 The fastest 100,000 took 112 s on 8 threads of a busy 32-core machine.
 
@@ -140,3 +141,10 @@ We replayed all four at `04d163d`. With only the audit's fixes, 1741825 runs one
 pays the missing 1,295,205 cents, 1939627 passes with an unchanged trace, and the other two still
 fail. With the party's two fixes as well, those two reach the same situation and pass: the repeats
 of the payment are refused, and the step is reported done in version 4.
+
+The second million lost no money. Its three failures were all of progress, in storms with cheats.
+
+| seed | cause | state |
+|---|---|---|
+| 2760509 | A draining hub declined a renewal while the ledger was still at height 0, which also meant "has not failed". It never scheduled the hand-off. | Fixed, and the seed passes. |
+| 2169529, 2615319 | A contract froze below a version that an end had already recorded as complete. The party no longer knows whether its step is in the version that stood, and answers "pending" for good. The contract's own state is right. | Open. It needs the overtaken proposals kept, as a channel keeps them. |
