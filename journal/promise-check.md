@@ -63,3 +63,9 @@ Finding 7 is a race that showed once in all these runs, so seed 11 holding prove
 - A far mark that expires unapproved is asked for again by its repeat, because marks have no record of their own.
 - A `hand_off` that names a contract, repeated after a re-route, hands off the new lease.
 - A request that is refused before its id is recorded, such as one for an unknown contract, is judged afresh each time.
+
+## After the last fixes
+
+Seeds 903, 904 and 907 to 911 held, on machines of 8 cores. Seed 903 had failed once before that: a node could not start
+again, because a client had connected to itself on the node's port while it was down. Those machines hand out ephemeral
+ports from 16,384, and local networks took theirs from 12,000 to 32,000. They now take them below 16,000.
