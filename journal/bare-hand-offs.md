@@ -36,11 +36,15 @@ not the ledger.
 version. Such a hand-off can be late, but it cannot lapse. In the next full-size run, 391,514 contracts were
 repaid in 123 s with a clean audit.
 
-**Left.**
+**Removed from the ledger.** It went on accepting them for one release, so a neighbour could tie up a channel with
+invented terms for three windows and one bond. It now refuses them, and the proofs lane, the longer windows of
+`window-budget.md` and the watchtower's wait are gone. A replica replays its log through the same rules, which left two ways:
 
-- The ledger still accepts bare hand-offs, and honest parties and keepers answer them. Nothing of ours
-  sends one. It should refuse them, which would also end the trick of tying up a channel with invented
-  terms, and remove the longer windows of `window-budget.md`.
-- A cheat can still demand a block's worth of answers every block, by claiming live leases with nothing
-  shown. Run 4 suggests that an overloaded node might not keep up with that. It is not tested at that
-  size. Answers should go before all other work in a node, and the watchtower should use more threads.
+| way | cost |
+|---|---|
+| Refuse them only where submissions are checked, which is not replayed | Any old data opens, but all of that code stays for good, for something that no party of ours sent. |
+| Remove the rules, and stop on data that still needs them | An upgrade step for a ledger that took one since its last snapshot. |
+
+We chose the second. It is exact: the check passes no such item, so one in a log must be old. The empty lane keeps
+its place, because floors take turns by position, and without it honest logs would replay in another order.
+`ReleasedDataTest` replays 480 blocks that the release made.

@@ -12,7 +12,6 @@ const LANES = {
   last_answers: 'Answers whose window is ending',
   answers: 'Other answers',
   hand_offs: 'Hand-offs',
-  proofs: 'Proofs',
   claims: 'Claims',
   rest: 'The rest',
 };

@@ -16,7 +16,6 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
-import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -77,7 +76,7 @@ class LedgerBench {
         var processes = new ReplicaProcesses(folder, net, System.getProperty("flags", "-Xmx3g"));
         var crowd = new Transport(Identity.generate(), null, 4)) {
       List<LeaseTerms> leases = IntStream.range(0, LEASES).mapToObj(LedgerBench::lease).toList();
-      List<Answer> proofs = leases.parallelStream().map(lease -> proof(net, lease)).toList();
+      List<Tx> handOffs = handOffs(net, leases);
       processes.start(0, 1, 2);
       int leader = net.settle();
 
@@ -100,8 +99,7 @@ class LedgerBench {
       reportCpu("10 s idle", processes, leader, () -> Thread.sleep(10_000));
 
       var handedOff = new AtomicInteger();
-      net.client.follow(List.of(0), block -> handedOff.addAndGet(bareHandOffs(block)));
-      List<Tx> handOffs = handOffs(net, leases);
+      net.client.follow(List.of(0), block -> handedOff.addAndGet(handedOff(block)));
       oldest.set(0);
       reportCpu(
           "exit",
@@ -112,7 +110,6 @@ class LedgerBench {
             submitAll("hand-off transactions", clients, handOffs);
             Await.until("all hand-offs", () -> handedOff.get() >= LEASES);
             report("hand-offs seen in blocks", exit);
-            submitAll("proofs", clients, proofs);
           });
       System.out.printf("oldest view of any follower: %d ms%n", oldest.get() / 1_000_000);
       clients.forEach(LedgerClient::close);
@@ -138,30 +135,31 @@ class LedgerBench {
         0);
   }
 
-  private static Answer proof(TestNetwork net, LeaseTerms lease) {
+  private static SignedLease signed(TestNetwork net, LeaseTerms lease) {
     var loan = new LeaseVersion.Loan(0, 80_000);
     var version = new LeaseVersion.Active(1, 0, 80_000, List.of(loan, loan, loan));
     Hash digest = version.digest(net.network.id(), lease.address());
     var signatures = lease.parties().stream().map(id -> net.keys.get(id).sign(digest)).toList();
-    return new Answer.OnLease(lease.address(), new SignedLease(version, signatures), List.of());
+    return new SignedLease(version, signatures);
   }
 
   private static List<Tx> handOffs(TestNetwork net, List<LeaseTerms> leases) {
+    List<SignedLease> signed = leases.parallelStream().map(lease -> signed(net, lease)).toList();
     List<Tx> all = new ArrayList<>();
     for (int hub = 1; hub <= HUBS; hub++) {
       List<Item> items = new ArrayList<>();
       for (int i = hub - 1; i < leases.size(); i += HUBS) {
-        items.add(new Item.HandOff(leases.get(i), 1, null, null));
+        items.add(new Item.HandOff(leases.get(i), 1, signed.get(i), null));
       }
       all.addAll(Tx.pack(net.network, hub, net.keys.get(hub), 10_000, items));
     }
     return all;
   }
 
-  private static int bareHandOffs(Block block) {
+  private static int handedOff(Block block) {
     return (int)
         block.statuses().stream()
-            .filter(status -> status instanceof Status.Lease lease && lease.isBare())
+            .filter(status -> status instanceof Status.Lease lease && lease.window() != null)
             .count();
   }
 

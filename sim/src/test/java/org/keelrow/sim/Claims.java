@@ -160,7 +160,9 @@ final class Claims {
     return loot.signature(requireNonNull(lease.window()).sender(), digest).stream().toList();
   }
 
-  /** A bare hand-off needs no signature, so it can empty any channel of a cheat for a window. */
+  /**
+   * Terms alone need no signature. A ledger that took them would let a cheat empty its channels.
+   */
   private void drainWithAnInventedLease() {
     Status.Channel channel = dice.pick(world.chain.channels());
     if (channel.holds() > 0) {

@@ -130,7 +130,10 @@ final class Workload {
     contracts.add(open.terms(first, clients.ask(first, open).id));
   }
 
-  /** So many leases on one path that, when one of its channels closes, the hand-offs go bare. */
+  /**
+   * So many leases on one path that, when one of its channels closes, the hand-offs come in a
+   * batch.
+   */
   private void crowd() {
     List<Integer> via = dice.shuffled(world.plan.hubAccounts());
     for (int i = 0; i < 34; i++) {

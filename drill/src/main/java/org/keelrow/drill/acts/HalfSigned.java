@@ -26,7 +26,7 @@ import org.keelrow.protocol.doc.SignedLease;
 /**
  * A hub's neighbours use what it signed for installs that never finished. They show the incomplete
  * lease in a claim and in a hand-off, claim the channel version that holds the proxy, and once
- * arm-by has passed hand the lease off bare, as if it had armed.
+ * arm-by has passed hand the lease off with its terms alone, as if it had armed.
  */
 final class HalfSigned implements Play {
   private record Install(int cheat, int hop, LeaseTerms terms, @Nullable SignedLease partly) {
@@ -60,7 +60,7 @@ final class HalfSigned implements Play {
             .flatMap(cheat -> requireNonNull(byCheat.get(cheat)).stream())
             .toList();
     Score incomplete = stage.cheat(installs.stream().flatMap(this::showIncomplete).toList());
-    // The channels are claimed last, because a closed one takes no bare hand-off.
+    // The channels are claimed last, because a hand-off from a closed one is another case.
     return incomplete
         .plus(stage.cheat(handOffBare(installs)))
         .plus(stage.cheat(claimChannels(installs)));

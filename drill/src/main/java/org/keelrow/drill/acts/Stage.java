@@ -21,7 +21,6 @@ import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Act;
 import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.crypto.Hash;
@@ -99,7 +98,7 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
     Set<Attempt> open = new LinkedHashSet<>(attempts);
     Set<Attempt> refused = ConcurrentHashMap.newKeySet();
     Set<Attempt> taken = new HashSet<>();
-    long expiry = ledger.height() + (long) Params.LONGEST_WINDOWS * run.network().params().window();
+    long expiry = ledger.height() + 3L * run.network().params().window();
     Duration pause = Duration.ofMillis((long) REPEAT_BLOCKS * run.network().params().blockMs());
     long started = System.nanoTime();
     while (!open.isEmpty()

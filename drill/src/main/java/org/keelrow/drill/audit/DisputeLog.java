@@ -8,12 +8,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.drill.market.Roster;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.doc.LeaseVersion;
 
 /** Follows every window that concerns a hub or trader. Those among strangers are only counted. */
 final class DisputeLog {
-  /** What a bare hand-off shows: it asserts a version, which its proof then supplies. */
-  private static final long ASSERTED = -1;
 
   private record Open(long opened, long shown) {}
 
@@ -38,12 +35,7 @@ final class DisputeLog {
       case Status.Contract contract ->
           follow(status, contract.address(), contract.window(), contract.shown().number(), height);
       case Status.Lease lease ->
-          follow(
-              status,
-              lease.address(),
-              lease.window(),
-              lease.isBare() ? ASSERTED : lease.shownRank(),
-              height);
+          follow(status, lease.address(), lease.window(), lease.shownRank(), height);
       default -> {}
     }
   }
@@ -70,9 +62,7 @@ final class DisputeLog {
         window == null ? open.remove(subject) : open.put(subject, new Open(window.opened(), shown));
     if (window != null && (before == null || before.opened() != window.opened())) {
       claims++;
-    } else if (before != null
-        && shown > before.shown()
-        && (before.shown() != ASSERTED || shown == LeaseVersion.CLOSED_RANK)) {
+    } else if (before != null && shown > before.shown()) {
       answered.add(subject);
       slowest = Math.max(slowest, height - before.opened());
     }

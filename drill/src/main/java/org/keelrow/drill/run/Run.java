@@ -192,11 +192,12 @@ public final class Run {
     driver.awaitRecorded();
   }
 
-  /** Long enough for anything that needs the ledger: a bare hand-off, a claim, and a payout. */
+  /**
+   * Long enough for anything that needs the ledger: claims, a hand-off and a payout, with waits.
+   */
   public Duration patience() {
     Params params = network.params();
-    return Driver.PATIENCE.plusMillis(
-        (Params.LONGEST_WINDOWS + 2L) * params.window() * params.blockMs());
+    return Driver.PATIENCE.plusMillis(5L * params.window() * params.blockMs());
   }
 
   public void startClock() {

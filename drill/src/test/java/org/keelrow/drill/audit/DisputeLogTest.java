@@ -21,9 +21,8 @@ class DisputeLogTest {
   private final DisputeLog log = new DisputeLog(new Roster(1, 2, 3));
 
   @Test
-  void theProofOfABareHandOffIsNoAnswer() {
-    log.onStatus(handOff(1, null, WINDOW), 10);
-    log.onStatus(handOff(1, TERM, WINDOW), 12);
+  void aHandOffThatNothingOvertakesIsNotStale() {
+    log.onStatus(handOff(1, TERM, WINDOW), 10);
     assertThat(log.open()).isEqualTo(1);
     log.onStatus(handOff(1, TERM, null), 40);
     assertThat(log.open()).isZero();
@@ -32,7 +31,7 @@ class DisputeLogTest {
 
   @Test
   void aHandOffOfAClosedLeaseIsStale() {
-    log.onStatus(handOff(1, null, WINDOW), 10);
+    log.onStatus(handOff(1, TERM, WINDOW), 10);
     log.onStatus(handOff(1, new LeaseVersion.Closed(0, 5, List.of()), null), 13);
     ObjectNode disputes = report(Set.of());
     assertThat(disputes.path("stale_claims").asInt()).isEqualTo(1);
@@ -62,7 +61,7 @@ class DisputeLogTest {
   }
 
   private static Status.Lease handOff(
-      int firstEnd, @Nullable LeaseVersion shown, Status.@Nullable Window window) {
+      int firstEnd, LeaseVersion shown, Status.@Nullable Window window) {
     return new Status.Lease(
         LEASE, List.of(firstEnd, 0, 2), shown, window, new Status.Pot(0, 10), null, null, 0);
   }

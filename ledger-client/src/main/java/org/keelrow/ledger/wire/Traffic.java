@@ -7,7 +7,7 @@ import org.keelrow.protocol.chain.Tx;
 /** Submissions that queue apart on their way in, so that a flood of one delays no other. */
 public enum Traffic {
   TRANSACTIONS,
-  /** These include the proofs that follow a mass exit. */
+
   LEASE_ANSWERS,
   OTHER_ANSWERS;
 

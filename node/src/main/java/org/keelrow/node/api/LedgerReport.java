@@ -104,7 +104,6 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
         .setLastAnswers(count(block, Lane.LAST_ANSWERS))
         .setAnswers(count(block, Lane.ANSWERS))
         .setHandOffs(count(block, Lane.HAND_OFFS))
-        .setProofs(count(block, Lane.PROOFS))
         .setClaims(count(block, Lane.CLAIMS))
         .setRest(count(block, Lane.REST))
         .build();

@@ -60,7 +60,7 @@ public sealed interface Answer extends Submission {
   }
 
   /**
-   * Answers a lease claim or a hand-off, or proves a bare hand-off.
+   * Answers a lease claim or a hand-off.
    *
    * @param removals with CLOSED, neighbours' signatures on {@link SignedLease#removalDigest}; one
    *     by the sender of the hand-off costs it its bond

@@ -151,8 +151,7 @@ public sealed interface Item extends Writable {
   /**
    * Moves a lease's total from a hop's channel into its pot.
    *
-   * @param version absent to rely on the version that the ledger already holds or, if it holds
-   *     none, for a bare hand-off, which is taken only after arm-by and from an open channel
+   * @param version absent to rely on the version that the ledger already holds
    * @param proxy present if and only if the channel is closed
    */
   record HandOff(LeaseTerms terms, int hop, @Nullable SignedLease version, @Nullable Proven proxy)

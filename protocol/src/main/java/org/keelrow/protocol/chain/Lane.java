@@ -6,8 +6,8 @@ public enum Lane {
   LAST_ANSWERS,
   ANSWERS,
   HAND_OFFS,
-  /** The signatures for bare hand-offs. */
-  PROOFS,
+  /** Always empty. It keeps the others' places in a block's header and in the turns for floors. */
+  UNUSED,
   CLAIMS,
   REST
 }

@@ -22,9 +22,6 @@ public record Params(
   /** The value of {@code itemsPerTx} that leaves only the size limit. */
   public static final int AS_MANY_AS_FIT = MAX_TX_BYTES;
 
-  /** A bare hand-off's window ends at most this many windows after it opens. */
-  public static final int LONGEST_WINDOWS = 3;
-
   public static final Params DEFAULT = new Params(2000, 300, 30, 86_400, AS_MANY_AS_FIT, 1, 500);
 
   public Params {

@@ -202,11 +202,6 @@ public sealed interface Status extends Writable {
       return shown == null ? 0 : shown.rank();
     }
 
-    /** Whether a hand-off waits for its lease's signatures. */
-    public boolean isBare() {
-      return pot != null && shown == null;
-    }
-
     public boolean hasPaid(int hop) {
       return (paidHops >> hop & 1) == 1;
     }

@@ -66,10 +66,7 @@ final class Answers {
   }
 
   void show(Dispute dispute) {
-    // A proof is the sender's own, so the next answer is still the first against it.
-    boolean proof = dispute.line() == Dispute.Line.PROOF;
-    Dispute.Line next = proof ? Dispute.Line.FIRST : Dispute.Line.FURTHER;
-    state.disputes.update(dispute.withAnswer(next, null));
+    state.disputes.update(dispute.withAnswer(Dispute.Line.FURTHER, null));
     switch (requireNonNull(dispute.best())) {
       case Answer.OnChannel on -> state.channels.show(on.version());
       case Answer.OnContract on -> state.contracts.show(on.version());
@@ -77,14 +74,8 @@ final class Answers {
     }
   }
 
-  private Dispute.Line lineFor(Dispute dispute, Answer answer) {
-    if (rank(answer) == LeaseVersion.CLOSED_RANK) {
-      return Dispute.Line.FIRST;
-    }
-    if (statusOf(answer) instanceof Status.Lease lease && lease.isBare()) {
-      return Dispute.Line.PROOF;
-    }
-    return dispute.line() == Dispute.Line.PROOF ? Dispute.Line.FIRST : dispute.line();
+  private static Dispute.Line lineFor(Dispute dispute, Answer answer) {
+    return rank(answer) == LeaseVersion.CLOSED_RANK ? Dispute.Line.FIRST : dispute.line();
   }
 
   private boolean improves(Dispute dispute, Answer answer) {
@@ -104,7 +95,7 @@ final class Answers {
           case Answer.OnChannel on -> on.version().body().revokes(side, dispute.claimed());
           case Answer.OnContract on -> on.version().body().revokes(side, dispute.claimed());
           case Answer.OnLease on ->
-              dispute.kind().isHandOff()
+              dispute.kind() == Dispute.Kind.HAND_OFF
                   && rank(on) == LeaseVersion.CLOSED_RANK
                   && !on.removals().isEmpty()
                   && defence.remover() == sender;

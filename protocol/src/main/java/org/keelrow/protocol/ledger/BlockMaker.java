@@ -27,7 +27,7 @@ final class BlockMaker {
   private final int[] byLane = new int[Lane.values().length];
   private int placesLeft;
 
-  /** The places used so far, each counted by its budget for ordinary windows if that is more. */
+  /** The places used so far, each counted by its budget for windows if that is more. */
   private double charged;
 
   BlockMaker(State state, Answers answers, TxQueue queue, long height) {
@@ -49,7 +49,7 @@ final class BlockMaker {
         List.of(
             answersOf(Lane.ANSWERS, Dispute.Line.FIRST),
             transactionsOf(Lane.HAND_OFFS),
-            answersOf(Lane.PROOFS, Dispute.Line.PROOF),
+            new Source(Lane.UNUSED, () -> false),
             transactionsOf(Lane.CLAIMS),
             transactionsOf(Lane.REST),
             answersOf(Lane.ANSWERS, Dispute.Line.FURTHER));
@@ -125,15 +125,14 @@ final class BlockMaker {
       if (plan == null) {
         continue;
       }
-      long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
-      if (end == WindowBudget.NO_ROOM) {
-        break;
-      }
-      if (plan.opensWindow() && !plan.bare()) {
+      if (plan.opensWindow()) {
+        if (!state.budget.hasRoom(height + params.window(), plan.answerBytes())) {
+          break;
+        }
         booked += state.budget.cost(plan.answerBytes());
       }
       state.accounts.burnFee(tx.sender(), fee);
-      plan.effect().accept(end);
+      plan.effect().run();
       placed = true;
     }
     queue.forget(tx.sender(), entries.subList(0, done));

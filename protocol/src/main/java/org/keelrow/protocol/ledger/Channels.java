@@ -189,7 +189,7 @@ final class Channels {
   /** Ends the claim's window, and pays each side its free balance by the version that stands. */
   void close(int id) {
     Held held = get(id);
-    disputes.end(Dispute.keyOf(id), false);
+    disputes.end(Dispute.keyOf(id));
     Edit edit = new Edit(held);
     edit.window = null;
     edit.closed = true;

@@ -35,7 +35,7 @@ final class Contracts {
   private final Accounts accounts;
   private final Disputes disputes;
   private final Changes changes;
-  private final Table<Held> table = new Table<>(Held::status);
+  private final Table<Held> table = new Table<>(Held::status, "the contract has not been claimed");
 
   Contracts(Accounts accounts, Disputes disputes, Changes changes) {
     this.accounts = accounts;
@@ -52,11 +52,7 @@ final class Contracts {
   }
 
   Held get(Hash address) {
-    Held held = find(address);
-    if (held == null) {
-      throw Refusal.NOT_FOUND.because("the contract has not been claimed");
-    }
-    return held;
+    return table.get(address);
   }
 
   Plan claim(int sender, Item.ClaimContract item, long height) {
@@ -91,7 +87,7 @@ final class Contracts {
 
   void freeze(Hash address) {
     Held held = get(address);
-    disputes.end(address, false);
+    disputes.end(address);
     save(address, held.terms, held.signed, null);
   }
 

@@ -33,33 +33,42 @@ record Dispute(
     CHANNEL,
     CONTRACT,
     LEASE_CLAIM,
-    HAND_OFF,
-    BARE_HAND_OFF;
-
-    boolean isHandOff() {
-      return this == HAND_OFF || this == BARE_HAND_OFF;
-    }
+    HAND_OFF
   }
 
   enum Line {
     /** The first answer in its window. */
     FIRST,
-    /** The signatures for a bare hand-off. */
-    PROOF,
+
     /** Answers are free and a cheat can make any number, so only the first has priority. */
-    FURTHER
+    FURTHER;
+
+    static Line read(In in) {
+      return in.upTo(2) == 0 ? FIRST : FURTHER;
+    }
+
+    /** Format 1 had another line between these two. */
+    int stored() {
+      return this == FIRST ? 0 : 2;
+    }
   }
 
   static Dispute read(In in) {
     return new Dispute(
         Hash.read(in),
-        in.choice(Kind.values()),
+        readKind(in),
         new Status.Window(in.id(), in.count(), in.count()),
         in.count(),
         in.id(),
         in.flag(),
-        in.choice(Line.values()),
+        Line.read(in),
         in.maybe(Answer::read));
+  }
+
+  private static Kind readKind(In in) {
+    int kind = (int) in.upTo(Kind.values().length);
+    BareHandOffs.refuseIf(kind == Kind.values().length);
+    return Kind.values()[kind];
   }
 
   /** A key that no address equals. */
@@ -82,6 +91,6 @@ record Dispute(
   @Override
   public void write(Out out) {
     out.put(key).choice(kind).put(window).count(claimed).count(answerBytes).flag(forfeit);
-    out.choice(line).maybe(best);
+    out.count(line.stored()).maybe(best);
   }
 }

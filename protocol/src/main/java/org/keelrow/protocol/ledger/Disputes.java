@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -26,7 +27,7 @@ final class Disputes {
       Comparator.<Dispute>comparingLong(dispute -> dispute.window().end())
           .thenComparing(Dispute::key);
 
-  private final long bond;
+  private final Params params;
   private final Accounts accounts;
   private final WindowBudget budget;
   private final Map<Hash, Dispute> open = new ConcurrentHashMap<>();
@@ -36,8 +37,8 @@ final class Disputes {
 
   private final Map<Dispute.Line, NavigableSet<Dispute>> lines = new EnumMap<>(Dispute.Line.class);
 
-  Disputes(long bond, Accounts accounts, WindowBudget budget) {
-    this.bond = bond;
+  Disputes(Params params, Accounts accounts, WindowBudget budget) {
+    this.params = params;
     this.accounts = accounts;
     this.budget = budget;
   }
@@ -53,16 +54,15 @@ final class Disputes {
   /** A plan to post a bond and open a window, in place of any that is open on the same object. */
   Plan opening(Claim claim, int sender, long height, Consumer<Status.Window> effect) {
     return new Plan(
-        bond,
+        params.bond(),
         claim.answerBytes,
-        claim.kind == Dispute.Kind.BARE_HAND_OFF,
-        end -> {
+        () -> {
           Dispute replaced = find(claim.key);
           if (replaced != null) {
-            end(claim.key, false);
+            end(claim.key);
           }
-          Status.Window window = new Status.Window(sender, height, end);
-          accounts.postBond(sender, bond);
+          Status.Window window = new Status.Window(sender, height, height + params.window());
+          accounts.postBond(sender, params.bond());
           restore(
               new Dispute(
                   claim.key,
@@ -77,12 +77,12 @@ final class Disputes {
         });
   }
 
-  /** Ends a window. The bond goes back unless it is forfeit or a bare hand-off has lapsed. */
-  void end(Hash key, boolean lapsed) {
+  /** Ends a window. The bond goes back unless it is forfeit. */
+  void end(Hash key) {
     Dispute dispute = requireNonNull(open.remove(key));
     leaveLine(dispute);
     budget.release(dispute.window().end(), dispute.answerBytes());
-    accounts.endBond(dispute.window().sender(), bond, lapsed || dispute.forfeit());
+    accounts.endBond(dispute.window().sender(), params.bond(), dispute.forfeit());
   }
 
   /** Replaces the record of a window that stays open. */

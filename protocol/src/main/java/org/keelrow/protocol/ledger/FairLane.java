@@ -37,7 +37,7 @@ final class FairLane {
   record Outcome(double charge, @Nullable Waiting rest) {}
 
   /** A sender's transactions that draw on one budget, and so wait for it together. */
-  private record Line(int sender, boolean needsNoOrdinaryWindow) {}
+  private record Line(int sender, boolean waitsApart) {}
 
   private record Turn(double at, double used, Waiting head) {}
 
@@ -64,7 +64,7 @@ final class FairLane {
   void add(Waiting tx) {
     senders
         .computeIfAbsent(tx.sender(), _ -> new TreeMap<>())
-        .computeIfAbsent(tx.needsNoOrdinaryWindow(), _ -> new TreeSet<>(Waiting.DUE_FIRST))
+        .computeIfAbsent(tx.waitsApart(), _ -> new TreeSet<>(Waiting.DUE_FIRST))
         .add(tx);
     size++;
   }
@@ -88,7 +88,7 @@ final class FairLane {
 
   private void remove(Waiting tx) {
     Map<Boolean, NavigableSet<Waiting>> lines = requireNonNull(senders.get(tx.sender()));
-    requireNonNull(lines.get(tx.needsNoOrdinaryWindow())).remove(tx);
+    requireNonNull(lines.get(tx.waitsApart())).remove(tx);
     lines.values().removeIf(Set::isEmpty);
     if (lines.isEmpty()) {
       senders.remove(tx.sender());
@@ -97,7 +97,7 @@ final class FairLane {
   }
 
   private static Line lineOf(Waiting tx) {
-    return new Line(tx.sender(), tx.needsNoOrdinaryWindow());
+    return new Line(tx.sender(), tx.waitsApart());
   }
 
   /** The order of the lane within one block. It visits each waiting sender once to begin. */

@@ -93,7 +93,11 @@ public final class Image {
           case LEASE -> state.leases.restore(Leases.Held.read(in));
           case CONTRACT -> state.contracts.restore(Contracts.Held.read(in));
           case DISPUTE -> state.disputes.restore(Dispute.read(in));
-          case TRANSACTION -> queue.restore(TxQueue.Stored.read(in));
+          case TRANSACTION -> {
+            TxQueue.Stored tx = TxQueue.Stored.read(in);
+            BareHandOffs.refuseAmong(tx.items(), state.leases);
+            queue.restore(tx);
+          }
           case BACKLOG -> queue.restore(TxQueue.Backlog.read(in));
           case HEAD, END -> throw new Malformed("a ledger image has one head");
         }

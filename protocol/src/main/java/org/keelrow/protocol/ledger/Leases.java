@@ -50,7 +50,7 @@ final class Leases {
   private final Channels channels;
   private final Disputes disputes;
   private final Changes changes;
-  private final Table<Held> table = new Table<>(Held::status);
+  private final Table<Held> table = new Table<>(Held::status, "the lease is not on the ledger");
 
   Leases(Params params, Accounts accounts, Channels channels, Disputes disputes, Changes changes) {
     this.params = params;
@@ -69,11 +69,7 @@ final class Leases {
   }
 
   Held get(Hash address) {
-    Held held = find(address);
-    if (held == null) {
-      throw Refusal.NOT_FOUND.because("the lease is not on the ledger");
-    }
-    return held;
+    return table.get(address);
   }
 
   Plan claim(int sender, Item.ClaimLease item, long height) {
@@ -114,12 +110,11 @@ final class Leases {
         carries(channel.status(), terms, hop), "the channel does not join that hop's parties");
     Held held = undecided(terms);
     Refusal.ALREADY_DONE.unless(held.status.pot() == null, "the lease has been handed off");
-    LeaseVersion version = item.version() == null ? held.status.shown() : item.version().version();
-    requireGrounds(item, held.status.address(), version, channel, height);
+    requireGrounds(item, held.status.address(), versionFor(item), channel, height);
     Refusal.INSUFFICIENT_FUNDS.unless(
         channel.status().holds() >= terms.total(), "the channel holds less than the lease's total");
     return disputes.opening(
-        claimOn(held, version == null ? Dispute.Kind.BARE_HAND_OFF : Dispute.Kind.HAND_OFF),
+        claimOn(held, Dispute.Kind.HAND_OFF),
         sender,
         height,
         window -> {
@@ -130,6 +125,17 @@ final class Leases {
           edit.window = window;
           edit.save();
         });
+  }
+
+  /**
+   * What a hand-off stands on: the version that it shows, or else the one that the ledger holds.
+   */
+  @Nullable LeaseVersion versionFor(Item.HandOff item) {
+    if (item.version() != null) {
+      return item.version().version();
+    }
+    Held held = find(item.terms().address());
+    return held == null ? null : held.status.shown();
   }
 
   /** Whether this is the channel that the terms name for a hop, between that hop's parties. */
@@ -145,27 +151,23 @@ final class Leases {
     if (signed.version() instanceof LeaseVersion.Closed closed) {
       edit.verdict = closed.verdict();
       edit.returnPot();
-      edit.endWindow(false);
+      edit.endWindow();
     }
     edit.save();
   }
 
   /** Ends a lease's window. */
-  void decide(Dispute dispute) {
-    Held held = get(dispute.key());
+  void decide(Hash address) {
+    Held held = get(address);
     Edit edit = new Edit(held);
     Status.Pot pot = edit.pot;
-    if (pot != null
-        && edit.shown instanceof LeaseVersion.Active active
-        && (dispute.kind() != Dispute.Kind.BARE_HAND_OFF || active.deadline() >= pot.height())) {
+    if (edit.shown == null) {
+      edit.verdict = new Verdict.Voided();
+    } else if (pot != null && edit.shown instanceof LeaseVersion.Active active) {
       edit.verdict =
           active.handedOff(pot.hop(), pot.height(), held.terms.total(), params.blockMs());
-      edit.endWindow(false);
-    } else {
-      edit.verdict = edit.shown == null ? new Verdict.Voided() : null;
-      edit.returnPot();
-      edit.endWindow(pot != null);
     }
+    edit.endWindow();
     edit.save();
   }
 
@@ -192,21 +194,18 @@ final class Leases {
       @Nullable LeaseVersion version,
       Channels.Held channel,
       long height) {
-    Refusal.INVALID.unless(
-        !(version instanceof LeaseVersion.Closed), "a hand-off shows an ACTIVE version");
+    if (!(version instanceof LeaseVersion.Active active)) {
+      throw Refusal.INVALID.because("a hand-off shows an ACTIVE version");
+    }
     Item.Proven proven = item.proxy();
     if (proven != null) {
       channel.requireProxy(proven);
       Refusal.INVALID.unless(proven.proxy().lease().equals(lease), "another lease's proxy");
-      Refusal.WRONG_STATE.unless(version != null, "no bare hand-off from a closed channel");
+
       return;
     }
     Refusal.WRONG_STATE.unless(!channel.status().closed(), "the channel is closed: show the proxy");
-    if (version instanceof LeaseVersion.Active active) {
-      Refusal.EXPIRED.unless(height <= active.deadline(), "the deadline has passed");
-    } else {
-      Refusal.NOT_READY.unless(height > item.terms().armBy(), "arm-by has not passed");
-    }
+    Refusal.EXPIRED.unless(height <= active.deadline(), "the deadline has passed");
   }
 
   /** The lease with these terms, blank if it is new to the ledger. It must have no verdict. */
@@ -266,9 +265,9 @@ final class Leases {
       }
     }
 
-    void endWindow(boolean lapsed) {
+    void endWindow() {
       if (window != null) {
-        disputes.end(address, lapsed);
+        disputes.end(address);
         window = null;
       }
     }

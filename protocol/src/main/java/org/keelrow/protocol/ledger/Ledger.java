@@ -83,7 +83,10 @@ public final class Ledger {
   public @Nullable Refusal offer(Checked checked) {
     try {
       switch (checked) {
-        case Checked.Items items -> queue.add(admission.stillWanted(items, height + 1));
+        case Checked.Items tx -> {
+          BareHandOffs.refuseAmong(tx.items(), state.leases);
+          queue.add(admission.stillWanted(tx, height + 1));
+        }
         case Checked.Defence defence -> answers.offer(defence);
       }
       return null;
@@ -129,10 +132,10 @@ public final class Ledger {
   /** The transactions or answers that wait in a lane. */
   public int waiting(Lane lane) {
     return switch (lane) {
-      case LAST_ANSWERS -> 0;
+      case LAST_ANSWERS, UNUSED -> 0;
       case ANSWERS ->
           state.disputes.waiting(Dispute.Line.FIRST) + state.disputes.waiting(Dispute.Line.FURTHER);
-      case PROOFS -> state.disputes.waiting(Dispute.Line.PROOF);
+
       case HAND_OFFS, CLAIMS, REST -> queue.lane(lane).size();
     };
   }

@@ -1,23 +1,19 @@
 package org.keelrow.protocol.ledger;
 
-import java.util.function.LongConsumer;
-
 /**
  * What an acceptable item would do. Making a plan changes nothing and may run on any thread, so the
  * same rules screen a submission and later judge it in a block.
  *
  * @param cents what the sender must have in its account, on top of the fee
  * @param answerBytes the largest possible answer in the window that it opens; 0 if it opens none
- * @param bare whether that window is a bare hand-off's, and so may end late
- * @param effect takes the height at which that window ends
  */
-record Plan(long cents, int answerBytes, boolean bare, LongConsumer effect) {
+record Plan(long cents, int answerBytes, Runnable effect) {
   static Plan of(Runnable effect) {
     return spending(0, effect);
   }
 
   static Plan spending(long cents, Runnable effect) {
-    return new Plan(cents, 0, false, _ -> effect.run());
+    return new Plan(cents, 0, effect);
   }
 
   boolean opensWindow() {

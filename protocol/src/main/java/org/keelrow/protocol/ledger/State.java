@@ -31,7 +31,7 @@ final class State {
     this.scheme = scheme;
     accounts = new Accounts(scheme, changes);
     budget = new WindowBudget(params);
-    disputes = new Disputes(params.bond(), accounts, budget);
+    disputes = new Disputes(params, accounts, budget);
     channels = new Channels(accounts, disputes, changes);
     leases = new Leases(params, accounts, channels, disputes, changes);
     contracts = new Contracts(accounts, disputes, changes);
@@ -90,7 +90,7 @@ final class State {
       switch (dispute.kind()) {
         case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
         case CONTRACT -> contracts.freeze(dispute.key());
-        case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF -> leases.decide(dispute);
+        case LEASE_CLAIM, HAND_OFF -> leases.decide(dispute.key());
       }
     }
   }
@@ -99,7 +99,7 @@ final class State {
     return switch (dispute.kind()) {
       case CHANNEL -> channels.get(Dispute.channelOf(dispute.key())).status();
       case CONTRACT -> contracts.get(dispute.key()).status();
-      case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF -> leases.get(dispute.key()).status();
+      case LEASE_CLAIM, HAND_OFF -> leases.get(dispute.key()).status();
     };
   }
 

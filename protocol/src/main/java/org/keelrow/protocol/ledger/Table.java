@@ -13,19 +13,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refusal;
 
 /** Leases or contracts by address, indexed by the accounts that they concern. */
 final class Table<H> {
   private final Function<H, Status> status;
+  private final String whyMissing;
   private final Map<Hash, H> byAddress = new ConcurrentHashMap<>();
   private final Map<Integer, List<Hash>> byAccount = new HashMap<>();
 
-  Table(Function<H, Status> status) {
+  Table(Function<H, Status> status, String whyMissing) {
     this.status = status;
+    this.whyMissing = whyMissing;
   }
 
   @Nullable H find(Hash address) {
     return byAddress.get(address);
+  }
+
+  H get(Hash address) {
+    H held = find(address);
+    if (held == null) {
+      throw Refusal.NOT_FOUND.because(whyMissing);
+    }
+    return held;
   }
 
   Collection<H> all() {

@@ -40,8 +40,12 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
     };
   }
 
-  /** Whether its first item may go ahead when the budget for ordinary windows is spent. */
-  boolean needsNoOrdinaryWindow() {
+  /**
+   * Whether it waits apart from its sender's others, which may be held up by the budget for
+   * windows. CLOSED opens no window. A hand-off of a held version does, but stored logs replay in
+   * this order.
+   */
+  boolean waitsApart() {
     return switch (entries.getFirst().item) {
       case Item.HandOff handOff -> handOff.version() == null;
       case Item.ClaimLease claim ->

@@ -18,41 +18,23 @@ final class WindowBudget {
   /** The budget that one place in a block provides. */
   static final int PLACE = ANSWER_ROOM - AnswerSizes.LARGEST;
 
-  static final long NO_ROOM = -1;
-
   private final Params params;
   private final long whole;
-
-  /** Bare hand-offs book ahead, so they leave a quarter of each block for ordinary windows. */
-  private final long forBare;
 
   private final Long2LongOpenHashMap bookedByEnd = new Long2LongOpenHashMap();
 
   WindowBudget(Params params) {
     this.params = params;
     whole = (long) params.blockCap() * PLACE;
-    forBare = whole * 3 / 4;
   }
 
   int cost(int answerBytes) {
     return Math.max(answerBytes, Math.ceilDiv(PLACE, params.itemsPerTx()));
   }
 
-  /** Where the window of a plan made at this height would end, or {@link #NO_ROOM}. */
-  long endFor(Plan plan, long height) {
-    long first = height + params.window();
-    int cost = cost(plan.answerBytes());
-    // In the smallest blocks one window is over the bare share, and must still get its turn.
-    if (!plan.bare() || cost > forBare) {
-      return bookedByEnd.get(first) + cost <= whole ? first : NO_ROOM;
-    }
-    long last = height + (long) Params.LONGEST_WINDOWS * params.window();
-    for (long end = first; end <= last; end++) {
-      if (bookedByEnd.get(end) + cost <= forBare) {
-        return end;
-      }
-    }
-    return NO_ROOM;
+  /** Whether one more window may end in that block. */
+  boolean hasRoom(long end, int answerBytes) {
+    return bookedByEnd.get(end) + cost(answerBytes) <= whole;
   }
 
   void book(long end, int answerBytes) {

@@ -55,7 +55,7 @@ final class Grounds {
       return null;
     }
     boolean highestSigned = term.number() == lease.signedNumber && !lease.hasSignedClose();
-    // A bare hand-off shows nothing and may lapse, so it is no ground until it is proved.
+    // While the ledger shows a lower version, the interest would depend on an answer getting there.
     boolean proven = status.shownRank() == term.number();
     return highestSigned && proven && pot.height() <= term.deadline()
         ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())

@@ -187,8 +187,7 @@ public final class Views {
         switch (lease.tallied.stage()) {
           case INSTALLING ->
               Math.max(lease.terms.armBy(), lease.greatestDeadline) + 2L * params.window();
-          case ACTIVE, LEAVING ->
-              lease.greatestDeadline + (long) Params.LONGEST_WINDOWS * params.window();
+          case ACTIVE, LEAVING -> lease.greatestDeadline + 3L * params.window();
           case RECOVERING, ENDED ->
               Math.max(window == null ? lease.since : window.end(), lease.terms.armBy());
         };

@@ -15,7 +15,6 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
-import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -36,7 +35,6 @@ public final class Watchtower {
 
   private record Dispute(Status status, Status.Window window) {}
 
-  private final int halfWindow;
   private final int repeatBlocks;
 
   /** By the part of the record key that all parties to a dispute share. */
@@ -48,7 +46,7 @@ public final class Watchtower {
   private long height;
 
   public Watchtower(Params params) {
-    this.halfWindow = params.window() / 2;
+
     this.repeatBlocks = Math.max(1, params.window() / 10);
   }
 
@@ -121,32 +119,13 @@ public final class Watchtower {
     Map<Blob, Answer> answers = new LinkedHashMap<>();
     for (byte[] value : values) {
       Answer answer = answerIn(value);
-      if (answer == null || !answer.beats(dispute.status())) {
-        continue;
-      }
-      long from = firstHeight(dispute, answer);
-      if (from > height) {
-        remind(subject, from);
-      } else {
+      if (answer != null && answer.beats(dispute.status())) {
         answers.put(new Blob(answer.encode()), answer);
         boolean endIsNear = dispute.window().end() - height <= 2L * repeatBlocks;
         remind(subject, height + (endIsNear ? 1 : repeatBlocks));
       }
     }
     return List.copyOf(answers.values());
-  }
-
-  /**
-   * The sender of a bare hand-off proves it. If every keeper on the path did so at once as well, a
-   * mass exit would send the ledger each proof many times over.
-   */
-  private long firstHeight(Dispute dispute, Answer answer) {
-    boolean onlyProves =
-        dispute.status() instanceof Status.Lease lease
-            && lease.isBare()
-            && answer instanceof Answer.OnLease shown
-            && shown.version().version() instanceof LeaseVersion.Active;
-    return onlyProves ? dispute.window().end() - halfWindow : height;
   }
 
   private void remind(Blob subject, long at) {

@@ -14,7 +14,6 @@ import static org.keelrow.protocol.ledger.Market.STAKES;
 import static org.keelrow.protocol.ledger.Market.STRANGER;
 import static org.keelrow.protocol.ledger.Market.TOTAL;
 import static org.keelrow.protocol.ledger.Market.WINDOW;
-import static org.keelrow.protocol.ledger.Market.count;
 import static org.keelrow.protocol.ledger.Market.handOff;
 import static org.keelrow.protocol.ledger.Market.lease;
 import static org.keelrow.protocol.ledger.Market.proxy;
@@ -192,7 +191,7 @@ class LeasesTest {
     m.endWindows();
     assertThat(m.send(A, handOff(lease, 0, first))).isEqualTo(Refusal.WRONG_STATE);
     assertThat(m.send(A, new Item.HandOff(lease, 0, null, proxy(lease))))
-        .isEqualTo(Refusal.WRONG_STATE);
+        .isEqualTo(Refusal.INVALID);
     LeaseTerms other = lease(1);
     for (Item.Proven proven : List.of(proxy(lease), proxy(other))) {
       assertThat(m.send(A, new Item.HandOff(other, 0, m.active(other, 1, 20), proven)))
@@ -227,37 +226,19 @@ class LeasesTest {
   }
 
   @Test
-  void aBareHandOffStandsOnceProved() {
-    m.until(ARM_BY - 1);
-    assertThat(m.send(A, handOff(lease, 0, null))).isEqualTo(Refusal.NOT_READY);
-    m.until(19);
-    m.run(A, handOff(lease, 0, null));
-    assertThat(m.status(lease).isBare()).isTrue();
-    assertThat(count(m.run(m.answer(lease, first)), Lane.PROOFS)).isEqualTo(1);
-    m.endWindows();
-    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
-    assertThat(m.gain(A)).isZero();
-  }
-
-  @Test
-  void aBareHandOffNeverProvedIsVoidAndLosesItsBond() {
+  void termsAloneHandNothingOff() {
     m.until(ARM_BY);
-    m.run(A, handOff(lease, 0, null));
-    m.endWindows();
-    assertThat(m.status(lease).verdict()).isEqualTo(new Verdict.Voided());
+    assertThat(m.send(A, handOff(lease, 0, null))).isEqualTo(Refusal.INVALID);
+    m.run(A, new Item.ClaimLease(lease, null));
+    assertThat(m.send(A, handOff(lease, 0, null))).isEqualTo(Refusal.INVALID);
+    m.block();
     assertThat(m.channel(0).holds()).isEqualTo(2 * DEPOSIT);
-    assertThat(m.gain(A)).isEqualTo(-BOND);
   }
 
   @Test
-  void aLateBareHandOffLeavesNoVerdictAndIsJudgedAtOnceNextTime() {
+  void aHandOffOfTheHeldVersionKeepsToItsDeadline() {
+    m.run(B, new Item.ClaimLease(lease, first));
     m.until(20);
-    m.run(A, handOff(lease, 0, null));
-    m.run(m.answer(lease, first));
-    m.endWindows();
-    assertThat(m.status(lease).verdict()).isNull();
-    assertThat(m.channel(0).holds()).isEqualTo(2 * DEPOSIT);
-    assertThat(m.gain(A)).isEqualTo(-BOND);
     assertThat(m.send(A, handOff(lease, 0, null))).isEqualTo(Refusal.EXPIRED);
     m.run(A, handOff(lease, 0, m.active(lease, 2, 99)));
   }

@@ -48,36 +48,33 @@ final class MassExit {
   /** Prints the figures in docs/ledger-rules.md. */
   public static void main(String[] args) {
     int leases = 400_000;
-    for (boolean bare : List.of(true, false)) {
-      MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
-      long bytes =
-          IntStream.range(0, 3000).mapToLong(i -> exit.handOff(i, bare).encode().length).sum();
-      long slowest = 0;
-      int offered = 0;
-      int taken = 0;
-      while (taken < leases) {
-        int upTo = bare ? leases : Math.min(leases, taken + 100_000);
-        if (upTo - offered >= Math.min(50_000, leases - offered)) {
-          exit.handOff(offered, upTo, bare);
-          offered = upTo;
-        }
-        long start = System.nanoTime();
-        Block block = exit.m.ledger.nextBlock();
-        slowest = Math.max(slowest, System.nanoTime() - start);
-        taken += handedOff(block);
+
+    MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
+    long bytes = IntStream.range(0, 3000).mapToLong(i -> exit.handOff(i).encode().length).sum();
+    long slowest = 0;
+    int offered = 0;
+    int taken = 0;
+    while (taken < leases) {
+      int upTo = Math.min(leases, taken + 100_000);
+      if (upTo - offered >= Math.min(50_000, leases - offered)) {
+        exit.handOff(offered, upTo);
+        offered = upTo;
       }
       long start = System.nanoTime();
-      Image image = exit.m.ledger.image();
-      long copied = System.nanoTime() - start;
-      System.out.printf(
-          "%s: %d bytes each, %d blocks, slowest %d ms; image copied in %d ms, %d MB%n",
-          bare ? "bare" : "signed",
-          bytes / 3000,
-          exit.m.ledger.height(),
-          slowest / 1_000_000,
-          copied / 1_000_000,
-          chunks(image).stream().mapToLong(c -> c.length).sum() >> 20);
+      Block block = exit.m.ledger.nextBlock();
+      slowest = Math.max(slowest, System.nanoTime() - start);
+      taken += handedOff(block);
     }
+    long start = System.nanoTime();
+    Image image = exit.m.ledger.image();
+    long copied = System.nanoTime() - start;
+    System.out.printf(
+        "%d bytes each, %d blocks, slowest %d ms; image copied in %d ms, %d MB%n",
+        bytes / 3000,
+        exit.m.ledger.height(),
+        slowest / 1_000_000,
+        copied / 1_000_000,
+        chunks(image).stream().mapToLong(c -> c.length).sum() >> 20);
   }
 
   static int handedOff(Block block) {
@@ -112,11 +109,11 @@ final class MassExit {
   }
 
   /** Queues the hand-offs of a range of leases. */
-  void handOff(int from, int upTo, boolean bare) {
+  void handOff(int from, int upTo) {
     for (int hub = 0; hub < SENDERS; hub++) {
       List<Item> items = new ArrayList<>();
       for (int i = from + Math.floorMod(hub - from, SENDERS); i < upTo; i += SENDERS) {
-        items.add(handOff(i, bare));
+        items.add(handOff(i));
       }
       for (Tx tx : Tx.pack(m.ledger.network(), hub, m.key(hub), DEADLINE, items)) {
         assertThat(m.ledger.submit(tx)).isNull();
@@ -124,8 +121,8 @@ final class MassExit {
     }
   }
 
-  private Item handOff(int lease, boolean bare) {
+  private Item handOff(int lease) {
     LeaseTerms terms = terms(lease);
-    return Market.handOff(terms, 1, bare ? null : version(terms));
+    return Market.handOff(terms, 1, version(terms));
   }
 }

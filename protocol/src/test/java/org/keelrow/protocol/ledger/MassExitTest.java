@@ -12,7 +12,6 @@ import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Verdict;
 
 /** How many blocks the three large exits take. */
@@ -21,7 +20,7 @@ class MassExitTest {
   void twelveThousandClearOneAtATimeWhileStaleClaimsAreAnswered() {
     MassExit exit = new MassExit(1);
     Market m = exit.m;
-    exit.handOff(0, 12_000, false);
+    exit.handOff(0, 12_000);
     for (int id = MassExit.FIRST_SPARE; id < MassExit.FIRST_SPARE + 600; id++) {
       m.queue(m.channel(id).first(), new Item.ClaimChannel(id, null));
     }
@@ -52,27 +51,17 @@ class MassExitTest {
   @Test
   void fortyThousandClearOneAtATimeInFullBlocks() {
     MassExit exit = new MassExit(1);
-    exit.handOff(0, 40_000, false);
+    exit.handOff(0, 40_000);
     assertThat(clear(exit, 40_000)).isEqualTo(Math.ceilDiv(40_000, 300));
   }
 
   @Test
-  void fourHundredThousandBareClearInSevenBlocks() {
+  void batchedHandOffsFillTheirBlocksAndAllStand() {
     MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
-    exit.handOff(0, 400_000, true);
-    assertThat(clear(exit, 400_000)).isLessThanOrEqualTo(7);
-  }
-
-  @Test
-  void proofsFollowAndEveryBareHandOffStands() {
-    MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
-    exit.handOff(0, 30_000, true);
-    clear(exit, 30_000);
-    List<LeaseTerms> leases = IntStream.range(0, 30_000).mapToObj(MassExit::terms).toList();
-    assertThat(leases)
-        .allMatch(terms -> exit.m.submit(exit.m.answer(terms, exit.version(terms))) == null);
+    exit.handOff(0, 30_000);
+    assertThat(clear(exit, 30_000)).isLessThanOrEqualTo(4);
     exit.m.endWindows();
-    assertThat(leases)
+    assertThat(IntStream.range(0, 30_000).mapToObj(MassExit::terms))
         .allMatch(terms -> exit.m.status(terms).verdict() instanceof Verdict.HandedOff);
     assertThat(exit.m.ledger.totals().bondsLost()).isZero();
   }

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.ledger;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.WINDOW;
 import static org.keelrow.protocol.ledger.Market.count;
@@ -14,8 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -74,34 +71,6 @@ class WindowBudgetTest {
   }
 
   @Test
-  void bareHandOffsTakeTheEarliestEndsAndLeaveRoomForOrdinaryWindows() {
-    Market m = chain(4, Params.AS_MANY_AS_FIT);
-    List<Item> bare =
-        IntStream.range(0, 2500).<Item>mapToObj(i -> handOff(path(1, i), 0, null)).toList();
-    queue(m, bare);
-    m.until(4);
-    TreeMap<Long, Integer> ends = new TreeMap<>();
-    for (Status status : m.ledger.snapshot(List.of(0)).statuses()) {
-      if (status instanceof Status.Lease lease) {
-        Status.Window window = requireNonNull(lease.window());
-        assertThat(window.end() - window.opened()).isBetween((long) WINDOW, 3L * WINDOW);
-        ends.merge(window.end(), 1, Integer::sum);
-      }
-    }
-    assertThat(ends.firstKey()).isEqualTo(1 + WINDOW);
-    assertThat(ends).hasSize(2 * WINDOW + 4);
-    assertThat(Set.copyOf(ends.values())).as("every block is booked alike").hasSize(1);
-    assertThat(m.ledger.waiting(Lane.HAND_OFFS)).isPositive();
-
-    LeaseTerms shown = path(1, 9999);
-    m.queue(0, handOff(shown, 0, m.active(shown, 1, 9999)));
-    m.queue(0, new Item.ClaimChannel(PARTIES, null));
-    m.block();
-    assertThat(m.status(shown).window()).isEqualTo(new Status.Window(0, 5, 5 + WINDOW));
-    assertThat(m.channel(PARTIES).window()).isEqualTo(new Status.Window(0, 5, 5 + WINDOW));
-  }
-
-  @Test
   void placesThatTheBudgetDeniesGoToOthersAndClaimsKeepAFloorOfIt() {
     Market m = chain(30, Params.AS_MANY_AS_FIT);
     queue(
@@ -155,7 +124,7 @@ class WindowBudgetTest {
           .get(kind)
           .add(
               switch (kind) {
-                case 0 -> handOff(terms, 0, null);
+                case 0 -> new Item.ClaimLease(terms, m.active(terms, 1, 9999));
                 case 1 -> handOff(terms, 0, m.active(terms, 1, 9999));
                 case 2 -> new Item.ClaimLease(terms, null);
                 case 3 ->

@@ -78,28 +78,15 @@ class WatchtowerTest {
   }
 
   @Test
-  void aBareHandOffIsProvedOnlyInTheSecondHalfOfItsWindow() {
-    Write write = hold(HUB, handOff(null), onLease(active(1)));
-    hold(VICTIM, handOff(null), onLease(active(1)));
-    assertThat(block(100, handOff(null))).isEmpty();
-    assertThat(tower.onSave(write)).isEmpty();
-    reads = 0;
-    assertThat(heightsAnswered(101, 114)).isEmpty();
-    assertThat(reads).as("records read while it waits").isZero();
-    assertThat(block(115)).containsExactly(encoded(onLease(active(1))));
+  void aStaleHandOffIsAnsweredAtOnce() {
+    hold(HUB, handOff(active(1)), onLease(active(2)));
+    assertThat(block(100, handOff(active(1)))).containsExactly(encoded(onLease(active(2))));
   }
 
   @Test
-  void aStaleProofOfABareHandOffIsAnsweredAtOnce() {
-    hold(HUB, handOff(null), onLease(active(2)));
-    block(100, handOff(null));
-    assertThat(block(101, handOff(active(1)))).containsExactly(encoded(onLease(active(2))));
-  }
-
-  @Test
-  void closedIsShownAtOnceEvenAgainstABareHandOff() {
-    hold(HUB, handOff(null), onLease(CLOSED));
-    assertThat(block(100, handOff(null))).containsExactly(encoded(onLease(CLOSED)));
+  void closedIsShownAtOnceAgainstAHandOff() {
+    hold(HUB, handOff(active(1)), onLease(CLOSED));
+    assertThat(block(100, handOff(active(1)))).containsExactly(encoded(onLease(CLOSED)));
   }
 
   @Test
