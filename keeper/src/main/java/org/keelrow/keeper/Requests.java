@@ -10,12 +10,14 @@ import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Warnings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers nodes and other keepers. Only a node writes its log, and only its keepers also read. */
 final class Requests implements FrameHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
+  private static final Warnings WARNINGS = new Warnings(LOG);
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   /** Counted for each frame beside its bytes, so that many small ones are bounded too. */
@@ -84,7 +86,7 @@ final class Requests implements FrameHandler {
       }
       case Message.NextPart _ when isNode || isPeer -> uploads.next(from, node);
       default -> {
-        LOG.warn(
+        WARNINGS.warn(
             "Refused {} from {} for node {}",
             message.getClass().getSimpleName(),
             from,

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FrameReader extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
+  private static final Warnings WARNINGS = new Warnings(LOG);
   private static final int FORMAT = 1;
   private static final int GREETING = 'K' << 24 | 'R' << 16 | FORMAT;
   private static final int KEEP_ALIVE = -1;
@@ -144,11 +145,11 @@ final class FrameReader extends ByteToMessageDecoder {
             : thrown;
     Object remote = context.channel().remoteAddress();
     if (cause instanceof ProtocolException) {
-      LOG.warn("Closing the connection with {}: {}", remote, cause.getMessage());
+      WARNINGS.warn("Closing the connection with {}: {}", remote, cause.getMessage());
     } else if (cause instanceof IOException) {
       LOG.debug("Lost the connection with {}: {}", remote, cause.toString());
     } else {
-      LOG.warn("Closing the connection with {} after an error", remote, cause);
+      WARNINGS.warn("Closing the connection with {} after an error", remote, cause);
     }
     failed = true;
     context.pipeline().firstContext().close(); // Below TLS, which would wait to say goodbye.

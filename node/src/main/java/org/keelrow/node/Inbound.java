@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.net.Connection;
 import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Warnings;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * on the I/O threads, so that one busy party can use several cores.
  */
 final class Inbound implements FrameHandler {
-  private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
+  private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Inbound.class));
 
   /** Checking this many takes long enough to pay for waking other threads to help. */
   private static final int WORTH_SHARING = 24;
@@ -65,7 +65,8 @@ final class Inbound implements FrameHandler {
         }
       }
     } catch (Malformed e) {
-      LOG.warn("Closing the connection with {}: malformed mail, {}", connection, e.getMessage());
+      WARNINGS.warn(
+          "Closing the connection with {}: malformed mail, {}", connection, e.getMessage());
       connection.close();
     }
   }
