@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
@@ -99,6 +100,11 @@ public final class Node implements Host, AutoCloseable {
             signers,
             (account, signer) ->
                 new Setup(account, signer, network, directory, StandardRules.BOOK, store, policy));
+  }
+
+  /** Once started, changes to these keepers, of which at most one may be new. */
+  public void useKeepers(List<Endpoint> keepers) {
+    saver.useKeepers(keepers);
   }
 
   /** Catches up from the keepers and the ledger, however long that takes, and starts to serve. */

@@ -1,7 +1,9 @@
 package org.keelrow.node;
 
+import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.keelrow.net.ConfigWatch;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.node.api.ApiServer;
@@ -14,10 +16,10 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] args) throws Exception {
-    Service.run(args, ProcessConfig.Role.NODE, NodeMain::start);
+    Service.run(args, ProcessConfig.Role.NODE, config -> start(Path.of(args[0]), config));
   }
 
-  private static AutoCloseable start(ProcessConfig config) throws Exception {
+  private static AutoCloseable start(Path configFile, ProcessConfig config) throws Exception {
     Node node = new Node(config);
     node.fenced().thenRun(() -> Runtime.getRuntime().halt(EXIT_FENCED));
     // Both take seconds, and neither needs the other.
@@ -34,7 +36,9 @@ public final class NodeMain {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof Exception cause ? cause : e;
     }
+    var reloader = new ConfigWatch(configFile, edited -> node.useKeepers(edited.keepers()));
     return () -> {
+      reloader.close();
       try (api) {
         node.close();
       }

@@ -92,6 +92,10 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null || open.isFull() || store.isFull();
   }
 
+  void useKeepers(List<Endpoint> keepers) {
+    Objects.requireNonNull(log).useKeepers(keepers);
+  }
+
   int keepersInStep() {
     KeeperLog open = log;
     return open == null ? 0 : open.keepersInStep();
