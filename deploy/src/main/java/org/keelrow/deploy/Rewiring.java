@@ -44,7 +44,10 @@ public record Rewiring(Site site) {
       ProcessConfig config = home.config();
       List<Served> serves =
           config.serves().stream()
-              .map(node -> new Served(node.fingerprint(), swapped(node.keepers(), old, next)))
+              .map(
+                  node ->
+                      new Served(
+                          node.fingerprint(), swapped(node.keepers(), old, next), node.quotaMb()))
               .toList();
       ProcessConfig edited =
           with(
@@ -98,7 +101,8 @@ public record Rewiring(Site site) {
         ledger,
         keepers,
         serves,
-        config.node());
+        config.node(),
+        config.monitor());
   }
 
   /** In one step, since a running process may read the file at any moment. */

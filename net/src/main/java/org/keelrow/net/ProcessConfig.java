@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepers a node's three keepers
  * @param serves the nodes that a keeper serves
  * @param node what only a node needs
+ * @param monitor where a keeper or a replica runs its {@link Monitor}, if it does
  */
 public record ProcessConfig(
     @JsonProperty(required = true) Role role,
@@ -34,7 +35,8 @@ public record ProcessConfig(
     List<Endpoint> ledger,
     List<Endpoint> keepers,
     List<Served> serves,
-    @Nullable NodeSettings node) {
+    @Nullable NodeSettings node,
+    @Nullable Address monitor) {
 
   public enum Role {
     @JsonProperty("ledger")
@@ -45,9 +47,23 @@ public record ProcessConfig(
     NODE
   }
 
-  /** A node that a keeper serves, with that node's other keepers. */
+  /**
+   * A node that a keeper serves, with that node's other keepers.
+   *
+   * @param quotaMb the most disk that its records may take, if there is such a limit
+   */
   public record Served(
-      @JsonProperty(required = true) Fingerprint fingerprint, List<Endpoint> keepers) {}
+      @JsonProperty(required = true) Fingerprint fingerprint,
+      List<Endpoint> keepers,
+      @JsonProperty("quota_mb") @Nullable Integer quotaMb) {
+    public Served {
+      require(quotaMb == null || quotaMb > 0, "quota_mb must be positive");
+    }
+
+    public Served(Fingerprint fingerprint, List<Endpoint> keepers) {
+      this(fingerprint, keepers, null);
+    }
+  }
 
   /**
    * @param api where the client API listens
@@ -82,6 +98,25 @@ public record ProcessConfig(
     ledger = List.copyOf(ledger);
     keepers = List.copyOf(keepers);
     serves = List.copyOf(serves);
+  }
+
+  /** A config with no monitor. */
+  public ProcessConfig(
+      Role role,
+      String name,
+      Address listen,
+      Path identity,
+      Path genesis,
+      Path data,
+      @Nullable Address proxy,
+      int threads,
+      List<Endpoint> ledger,
+      List<Endpoint> keepers,
+      List<Served> serves,
+      @Nullable NodeSettings node) {
+    this(
+        role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node,
+        null);
   }
 
   /** Reads a file, or throws {@link ConfigException}. */
