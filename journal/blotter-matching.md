@@ -16,8 +16,11 @@ and corrections. The protocol has an open that waits for approval, and no way to
 saved contracts, after an empty save has shown that every earlier command is on disk. So there is no attempt counter or
 event cursor to get wrong in a crash, and a contract opened by hand is found the same way.
 
-**What it costs.** A seller's correction waits for the buyer's next offer, the buyer is not told what differs, and a pass
+**What it costs.** A seller's correction waits for the buyer's next offer, and a pass
 reads all of a party's contracts. Passes run only on news, and rest four times as long as they read.
+
+At first the buyer saw only that it was refused. A rejection now carries a line of text, in which the seller words the
+differences from the buyer's side. It is sent once and not stored for repeats, since the buyer's next offer draws another.
 
 **A wrong guess.** The rejected offers were expected to go unnoticed. On the first run one differing trade put six failed
 contracts into `contract list`, which now leaves failed ones out unless asked.

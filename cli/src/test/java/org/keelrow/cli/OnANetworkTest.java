@@ -78,6 +78,8 @@ class OnANetworkTest {
     await("blotter unmatched --as tanker-pool", "miller has price $300.00, not $301.00");
     await("blotter unmatched --as tanker-pool", "miller has price $400.00, not $401.00");
 
+    await("blotter unmatched --as miller", "tanker-pool has price $301.00, not $300.00");
+
     // The seller corrects one, and the buyer the other.
     assertThat(enter("tanker-pool", "B3 sell 300")).contains("1 amended");
     assertThat(enter("miller", "B1 buy 100", "B4 buy 401")).contains("1 amended, 1 unchanged");

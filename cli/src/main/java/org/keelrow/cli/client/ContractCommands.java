@@ -182,7 +182,7 @@ public final class ContractCommands {
       @Option(names = "--ask", paramLabel = "ID", description = "Which, if several wait")
           Optional<Long> ask,
       @Mixin Order order) {
-    decide(order, name, ask, true);
+    decide(order, name, ask, DecideAsk.newBuilder().setApprove(true));
   }
 
   @Command(description = "Reject what the other end has asked for")
@@ -190,8 +190,14 @@ public final class ContractCommands {
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
       @Option(names = "--ask", paramLabel = "ID", description = "Which, if several wait")
           Optional<Long> ask,
+      @Option(
+              names = "--reason",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "For the other end to read")
+          String reason,
       @Mixin Order order) {
-    decide(order, name, ask, false);
+    decide(order, name, ask, DecideAsk.newBuilder().setReason(reason));
   }
 
   @Command(description = "Settle early, by agreement")
@@ -266,7 +272,8 @@ public final class ContractCommands {
                     result.getNumber(), ContractText.operation(contract, update.getOperation())));
   }
 
-  private static void decide(Order order, String name, Optional<Long> id, boolean approve) {
+  private static void decide(
+      Order order, String name, Optional<Long> id, DecideAsk.Builder decide) {
     Contract contract = Lookup.contract(order.session(), name);
     List<ContractAsk> asks =
         contract.getAsksList().stream()
@@ -279,14 +286,13 @@ public final class ContractCommands {
               : "Several asks wait. Choose one with --ask; 'keelrow contract show' lists them.");
     }
     ContractAsk ask = asks.getFirst();
-    var decide =
-        DecideAsk.newBuilder()
-            .setContract(contract.getId())
-            .setAsk(ask.getId())
-            .setApprove(approve);
+    decide.setContract(contract.getId()).setAsk(ask.getId());
     order.send(
         Request.newBuilder().setDecide(decide),
-        _ -> (approve ? "Approved: " : "Rejected: ") + ContractText.ask(contract, ask) + ".");
+        _ ->
+            (decide.getApprove() ? "Approved: " : "Rejected: ")
+                + ContractText.ask(contract, ask)
+                + ".");
   }
 
   private static Contract forward(Order order, String name) {

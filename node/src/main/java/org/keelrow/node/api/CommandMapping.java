@@ -55,7 +55,8 @@ final class CommandMapping {
           new Command.Decide(
               contract(request.getDecide().getContract()),
               request.getDecide().getAsk(),
-              request.getDecide().getApprove());
+              request.getDecide().getApprove(),
+              Inputs.text("reason", request.getDecide().getReason(), Command.Decide.MAX_REASON));
       case FREEZE -> new Command.Freeze(contract(request.getFreeze().getContract()));
       case HAND_OFF -> new Command.HandOff(Inputs.hash("id", request.getHandOff().getId()));
       case DECLINE_RENEWAL ->

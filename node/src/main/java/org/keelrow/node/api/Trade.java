@@ -75,6 +75,12 @@ record Trade(
         buying ? theirCollateral : ownCollateral);
   }
 
+  /** With the sides swapped, as the counterparty would enter it. */
+  Trade mirrored() {
+    return new Trade(
+        peer, !buying, index, publisher, month, lots, unit, price, theirCollateral, ownCollateral);
+  }
+
   /** Empty exactly when the two are equal. Both are from this desk's side. */
   List<String> differences(Trade offered, IntFunction<String> nameOf) {
     List<String> found = new ArrayList<>();

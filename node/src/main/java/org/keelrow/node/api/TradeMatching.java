@@ -1,5 +1,9 @@
 package org.keelrow.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +21,15 @@ import org.keelrow.rules.PricingDates;
 
 /**
  * Decides what a blotter's row does next. The buyer offers, and the seller approves an offer that
- * equals its own row and rejects any other. A row has at most one contract under way, so it cannot
- * open twice, and an offer must be dead before an amended one follows it.
+ * equals its own row and rejects any other, saying what differs. A row has at most one contract
+ * under way, so it cannot open twice, and an offer must be dead before an amended one follows it.
  */
 record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
   /** Each side works out the cut-off from its own clock, and perhaps a day apart. */
   static final Duration CUT_OFF_TOLERANCE = Duration.ofHours(12);
+
+  /** Starts the reason for a rejection, by which the other blotter knows it. */
+  private static final String DIFFERS = "its blotter has ";
 
   /** The row afterwards, the decisions to make, and whether an offer should be sent. */
   record Move(TradeNote note, List<Command.Decide> decisions, boolean offer) {
@@ -97,10 +104,11 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
   /** The row when it has no contract under way, with the reason if one has just failed. */
   private TradeNote idle(TradeNote note, List<ContractView> contracts) {
     for (ContractView last : contracts) {
-      if (last.address().equals(note.contract())
-          && note.state() != State.DIFFERS
-          && differences(note.trade(), last).isEmpty()) {
-        return note.with(State.RETRYING, Hash.ZERO, "the last try failed: " + last.reason());
+      if (last.address().equals(note.contract()) && differences(note.trade(), last).isEmpty()) {
+        int told = last.reason().indexOf(DIFFERS);
+        return told < 0
+            ? note.with(State.RETRYING, Hash.ZERO, "the last try failed: " + last.reason())
+            : differs(note, Hash.ZERO, last.reason().substring(told + DIFFERS.length()));
       }
     }
     return hasNews(note)
@@ -120,9 +128,9 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
       long ask = offer.asks().getFirst().step().id();
       List<String> differences = differences(note.trade(), offer);
       if (!differences.isEmpty()) {
-        decisions.add(new Command.Decide(offer.address(), ask, false));
-        String detail = peerOf(note) + " has " + String.join("; ", differences);
-        next = matched ? next : note.with(State.DIFFERS, note.contract(), detail);
+        decisions.add(
+            new Command.Decide(offer.address(), ask, false, objection(note.trade(), offer)));
+        next = matched ? next : differs(note, note.contract(), String.join("; ", differences));
       } else if (free && !matched) {
         decisions.add(new Command.Decide(offer.address(), ask, true));
         next = note.with(State.OPENING, offer.address(), "");
@@ -132,13 +140,36 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
     return new Move(next, decisions, free && !matched && note.trade().buying());
   }
 
+  /** What differs, worded for the side that made the offer. */
+  private String objection(Trade trade, ContractView offer) {
+    ForwardTerms terms = TermsMapping.forwardOf(offer.terms());
+    List<String> found =
+        terms == null
+            ? List.of()
+            : Trade.of(terms, offer.side().other(), trade.peer())
+                .differences(trade.mirrored(), nameOf);
+    String words =
+        found.isEmpty()
+            ? "no trade with " + String.join("; ", differences(trade, offer))
+            : String.join("; ", found);
+    // The encoder stops at the last whole character that fits.
+    ByteBuffer fitting = ByteBuffer.allocate(Command.Decide.MAX_REASON);
+    UTF_8.newEncoder().encode(CharBuffer.wrap(DIFFERS + words), fitting, true);
+    return UTF_8.decode(fitting.flip()).toString();
+  }
+
+  private TradeNote differs(TradeNote note, Hash contract, String differences) {
+    return note.with(State.DIFFERS, contract, peerOf(note) + " has " + differences);
+  }
+
   private static boolean hasNews(TradeNote note) {
     return note.state() == State.DIFFERS || note.state() == State.RETRYING;
   }
 
   private TradeNote waiting(TradeNote note, Hash contract) {
-    String awaited = note.trade().buying() ? "no answer from " : "no offer from ";
-    return note.with(State.WAITING, contract, awaited + peerOf(note) + " yet");
+    String awaited =
+        note.trade().buying() ? "no answer from %s yet" : "%s has not entered it as a purchase yet";
+    return note.with(State.WAITING, contract, awaited.formatted(peerOf(note)));
   }
 
   private String peerOf(TradeNote note) {

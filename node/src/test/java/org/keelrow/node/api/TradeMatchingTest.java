@@ -1,6 +1,7 @@
 package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Instant;
 import java.time.YearMonth;
@@ -94,6 +95,16 @@ class TradeMatchingTest {
   }
 
   @Test
+  void aRejectionWordsTheDifferencesForTheBuyer() {
+    var offered = new Trade(SELLER, true, "C5", 2, MONTH, 5, LotUnit.DAY, 101, 31, 30);
+    assertThat(matching.next(sell, List.of(invitation(offered.terms(cutOff)))).decisions())
+        .map(Command.Decide::reason)
+        .containsExactly(
+            "its blotter has price $1.00, not $1.01; own_collateral $0.30, not $0.31;"
+                + " their_collateral $0.40, not $0.30");
+  }
+
+  @Test
   void aContractThatOpenedByTrustOrByHandIsCheckedAndNotOpenedAgain() {
     List<ContractView> live = List.of(contract(Side.FIRST, Phase.LIVE, agreed));
     assertThat(matching.next(buy, live).note().state()).isEqualTo(State.OPENED);
@@ -122,7 +133,9 @@ class TradeMatchingTest {
 
   private void assertRejected(ContractView offer, String difference) {
     TradeMatching.Move move = matching.next(sell, List.of(offer));
-    assertThat(move.decisions()).containsExactly(new Command.Decide(offer.address(), ASK, false));
+    assertThat(move.decisions())
+        .extracting(Command.Decide::contract, Command.Decide::ask, Command.Decide::approve)
+        .containsExactly(tuple(offer.address(), ASK, false));
     assertThat(move.note().state()).isEqualTo(State.DIFFERS);
     assertThat(move.note().detail()).contains(difference);
   }

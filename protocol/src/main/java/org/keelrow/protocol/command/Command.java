@@ -67,8 +67,19 @@ public sealed interface Command {
     }
   }
 
-  /** Approves or rejects what the other end asked for, an open included. Done when saved. */
-  record Decide(Hash contract, long ask, boolean approve) implements Once {
+  /**
+   * Approves or rejects what the other end asked for, an open included. Done when saved.
+   *
+   * @param reason goes with a rejection to the other end, once, so it may be lost
+   */
+  record Decide(Hash contract, long ask, boolean approve, String reason) implements Once {
+    public static final int MAX_REASON = 500;
+
+    public Decide(Hash contract, long ask, boolean approve) {
+      this(contract, ask, approve, "");
+    }
+
+    /** The reason is left out: under one id, a decision is the same however it is worded. */
     @Override
     public void write(Out out) {
       out.u8(10).put(contract).i64(ask).flag(approve);

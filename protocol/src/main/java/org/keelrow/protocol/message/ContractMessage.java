@@ -28,8 +28,15 @@ public sealed interface ContractMessage extends Message {
           new Request(ContractTerms.read(in), in.text(Command.Open.MAX_REFERENCE), Ask.read(in));
       case 36 -> new Grant(Hash.read(in), in.i64());
       case 37 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in));
+      case 47 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in), readReason(in));
       default -> throw new Malformed("unknown contract message");
     };
+  }
+
+  private static String readReason(In in) {
+    String reason = in.text(Command.Decide.MAX_REASON);
+    Malformed.unless(!reason.isEmpty(), "an empty reason");
+    return reason;
   }
 
   /** A signed next version. */
@@ -108,10 +115,18 @@ public sealed interface ContractMessage extends Message {
   }
 
   /** Ends the ask of either end or, with NEEDS_APPROVAL, says that it waits for a person. */
-  record Deny(Hash contract, Side by, long id, Refusal code) implements ContractMessage {
+  record Deny(Hash contract, Side by, long id, Refusal code, String reason)
+      implements ContractMessage {
+    public Deny(Hash contract, Side by, long id, Refusal code) {
+      this(contract, by, id, code, "");
+    }
+
     @Override
     public void write(Out out) {
-      out.u8(37).put(contract).choice(by).i64(id).choice(code);
+      out.u8(reason.isEmpty() ? 37 : 47).put(contract).choice(by).i64(id).choice(code);
+      if (!reason.isEmpty()) {
+        out.text(reason);
+      }
     }
   }
 }

@@ -111,7 +111,11 @@ final class Commands {
     Reply.Done done = c.requests.begin(id, decide);
     if (done == null) {
       ContractAsks.decide(
-          c, ContractCommands.find(c, decide.contract()), decide.ask(), decide.approve());
+          c,
+          ContractCommands.find(c, decide.contract()),
+          decide.ask(),
+          decide.approve(),
+          decide.reason());
       done = new Reply.Done(decide.contract(), c.height, null);
       c.requests.remember(id, done);
     }

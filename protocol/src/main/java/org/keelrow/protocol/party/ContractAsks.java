@@ -91,6 +91,7 @@ final class ContractAsks {
     if (deny.code() != Refusal.NEEDS_APPROVAL) {
       String detail =
           deny.by() == contract.side ? "the other end refused it" : "the other end gave it up";
+      detail += deny.reason().isEmpty() ? "" : ": " + deny.reason();
       ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
       contract.setStage(ask, Ask.Stage.WAITING);
@@ -100,7 +101,7 @@ final class ContractAsks {
   }
 
   /** The owner's decision on what the other end asked for. */
-  static void decide(Context c, ContractState contract, long id, boolean approve) {
+  static void decide(Context c, ContractState contract, long id, boolean approve, String reason) {
     ContractState.StepId step = new ContractState.StepId(contract.side.other(), id);
     Ask ask = contract.ask(step);
     if (ask == null) {
@@ -113,7 +114,7 @@ final class ContractAsks {
       grant(c, contract, ask);
       reply(c, contract, ask.at(Ask.Stage.GRANTED));
     } else {
-      close(c, contract, ask, new Reply.Failed(Refusal.REJECTED, "rejected by this end"));
+      close(c, contract, ask, new Reply.Failed(Refusal.REJECTED, "rejected by this end"), reason);
     }
   }
 
@@ -150,6 +151,11 @@ final class ContractAsks {
 
   /** Ends an ask that will not be carried out. If it was the open, the contract has failed. */
   static void close(Context c, ContractState contract, Ask ask, Reply.Failed failed) {
+    close(c, contract, ask, failed, "");
+  }
+
+  private static void close(
+      Context c, ContractState contract, Ask ask, Reply.Failed failed, String reason) {
     if (ask.stage() == Ask.Stage.REJECTED) {
       return;
     }
@@ -175,7 +181,7 @@ final class ContractAsks {
     c.changed(contract);
     c.outbox.send(
         contract.peer(),
-        new ContractMessage.Deny(contract.address, step.by(), step.id(), failed.code()));
+        new ContractMessage.Deny(contract.address, step.by(), step.id(), failed.code(), reason));
   }
 
   /**
