@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.keelrow.drill.acts.Acts;
 import org.keelrow.drill.audit.Audit;
+import org.keelrow.drill.crew.Crew;
 import org.keelrow.drill.load.CashOut;
 import org.keelrow.drill.load.Opening;
 import org.keelrow.drill.load.Publisher;
@@ -17,7 +18,6 @@ import org.keelrow.drill.market.Market;
 import org.keelrow.drill.remote.RemoteNetwork;
 import org.keelrow.drill.run.Hooks;
 import org.keelrow.drill.run.Run;
-import org.keelrow.drill.run.Share;
 import org.keelrow.drill.run.Testbed;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Act;
@@ -29,15 +29,17 @@ public final class Drill {
 
   private final Scenario scenario;
   private final Testbed network;
+  private final Crew crew;
   private final Run run;
   private final Publisher publisher;
   private final List<Hooks> hooks;
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
 
-  private Drill(Market market, Testbed network, Threads threads, Consumer<String> log) {
+  private Drill(Market market, Testbed network, Crew crew, Threads threads, Consumer<String> log) {
     this.scenario = market.scenario();
     this.network = network;
-    this.run = new Run(market, Share.ALL, network.access(), threads, log);
+    this.crew = crew;
+    this.run = new Run(market, crew.share(), network.access(), threads, log);
     this.publisher = new Publisher(run);
     Audit audit = new Audit(run);
     this.hooks = List.of(network.faults(run), new Acts(run, audit), audit);
@@ -53,25 +55,26 @@ public final class Drill {
     Market market = new Market(scenario);
     try (LocalNetwork network = new LocalNetwork(market, folder, cores)) {
       log.accept("starting " + network.processes() + " processes in " + folder);
-      return runOn(network, market, log).put("cores", cores);
+      return runOn(network, new Crew(1), market, log).put("cores", cores);
     }
   }
 
   /** The same on a new network that already runs on other machines, laid out in the folder. */
-  public static ObjectNode attach(Scenario scenario, Path folder, Consumer<String> log) {
+  public static ObjectNode attach(Scenario scenario, Path folder, Crew crew, Consumer<String> log) {
     Market market = new Market(scenario);
     try (RemoteNetwork network = new RemoteNetwork(market, folder)) {
       log.accept("attaching to " + network.processes() + " processes");
-      return runOn(network, market, log);
+      return runOn(network, crew, market, log);
     }
   }
 
-  private static ObjectNode runOn(Testbed network, Market market, Consumer<String> log) {
+  private static ObjectNode runOn(Testbed network, Crew crew, Market market, Consumer<String> log) {
     try (Threads threads = new Threads()) {
       return threads.supervise(
           () -> {
             network.awaitReady(threads);
-            return new Drill(market, network, threads, log).perform();
+            crew.awaitAssistants();
+            return new Drill(market, network, crew, threads, log).perform();
           });
     }
   }
@@ -86,7 +89,7 @@ public final class Drill {
         .put("format", REPORT_FORMAT)
         .put("scenario", scenario.name())
         .put("scale", scenario.scale());
-    report.put("processes", network.processes());
+    report.put("processes", network.processes()).put("drivers", crew.share().drivers());
     run.start();
     run.driver().submit(() -> run.driver().add(publisher));
     Opening opening = new Opening(run);
@@ -95,6 +98,7 @@ public final class Drill {
     if (network instanceof LocalNetwork local) {
       report.withObjectProperty("book").put("disk_mb", local.diskBytes() >> 20);
     }
+    crew.lendContracts(run);
     hooks.forEach(Hooks::beforeTimeZero);
     opening.awaitFirstHeight();
     runPhases();
@@ -114,6 +118,7 @@ public final class Drill {
     usage.take();
     run.threads().start("usage", usage::sampleForever);
     run.startClock();
+    crew.start();
     run.driver().submit(() -> phases.forEach(run.driver()::add));
     hooks.forEach(Hooks::atTimeZero);
     List<Thread> acts = scenario.acts().stream().map(this::schedule).toList();
@@ -128,7 +133,9 @@ public final class Drill {
               .put("seconds", traffic.phase().seconds());
       Threads.sleepUntil(run.nanosAt(traffic.endsAtS()));
       entry.setAll(usage.take());
-      entry.put("live_contracts", run.driver().call(() -> run.contracts().live().size()));
+      entry.put(
+          "live_contracts",
+          run.driver().call(() -> run.contracts().live().size() + crew.lentAndLive(run)));
       run.log(Summaries.phase(entry.setAll(run.driver().call(traffic::report))));
     }
 
@@ -136,6 +143,7 @@ public final class Drill {
     acts.forEach(Threads::join);
     publisher.stop();
     run.awaitNone("waiting for replies", run.driver()::unanswered);
+    crew.gather(run, phases);
     run.flushRecord();
     for (int i = 0; i < phases.size(); i++) {
       ((ObjectNode) entries.get(i)).setAll(run.driver().call(phases.get(i)::report));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,13 +16,19 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Machine;
+import org.keelrow.drill.crew.Assistant;
+import org.keelrow.drill.crew.Crew;
 import org.keelrow.drill.market.Market;
+import org.keelrow.drill.remote.RemoteNetwork;
 import org.keelrow.drill.remote.Spread;
 import org.keelrow.drill.run.DrillException;
 import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.drill.scenario.ScenarioException;
 import org.keelrow.drill.scenario.ScenarioFile;
+import org.keelrow.net.Address;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.Transport;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -70,6 +77,19 @@ public final class DrillCommand implements Callable<Integer> {
       description = "Start nothing: use the running network that --lay-out wrote there.")
   private @Nullable Path attach;
 
+  @Option(
+      names = "--drivers",
+      paramLabel = "N",
+      description = "With --attach: share the updates among N drivers, of which this one leads.")
+  private int drivers = 1;
+
+  @Option(
+      names = "--leader",
+      paramLabel = "HOST:PORT",
+      description =
+          "With --attach: where the leading driver listens. Without --drivers, assist it.")
+  private @Nullable String leader;
+
   private static final class LayOut {
     @Option(
         names = "--lay-out",
@@ -112,10 +132,34 @@ public final class DrillCommand implements Callable<Integer> {
       if (layOut != null) {
         return write(scenario, layOut);
       }
-      return conclude(Drill.attach(scenario, requireNonNull(attach), this::log)) ? 0 : 1;
-    } catch (DrillException | DeployException e) {
+      return runThere(scenario, requireNonNull(attach)) ? 0 : 1;
+    } catch (DrillException | DeployException | ConfigException | UncheckedIOException e) {
       log("The drill failed. " + e.getMessage());
       return 1;
+    }
+  }
+
+  private boolean runThere(Scenario scenario, Path folder) throws IOException {
+    if (leader == null) {
+      return conclude(Drill.attach(scenario, folder, new Crew(1), this::log));
+    }
+    Address address;
+    try {
+      address = Address.parse(leader);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), "--leader: " + e.getMessage(), e);
+    }
+    try (Transport transport = Crew.transport(folder)) {
+      if (drivers == 1) {
+        Market market = new Market(scenario);
+        try (RemoteNetwork network = new RemoteNetwork(market, folder)) {
+          new Assistant(market, network, this::log).serve(transport, address);
+        }
+        return true;
+      }
+      Crew crew = new Crew(drivers);
+      crew.listen(transport, address);
+      return conclude(Drill.attach(scenario, folder, crew, this::log));
     }
   }
 
@@ -176,6 +220,9 @@ public final class DrillCommand implements Callable<Integer> {
 
   private Scenario readInput() {
     require(scale > 0 && Double.isFinite(scale), "--scale must be above 0");
+    require(drivers > 0, "--drivers must be at least 1");
+    require(drivers == 1 || leader != null, "--drivers needs --leader");
+    require(leader == null || attach != null, "--leader needs --attach");
     require(cores > 0, "--cores must be at least 1");
     require(work == null || !Files.exists(work), "--work: " + work + " already exists");
     require(

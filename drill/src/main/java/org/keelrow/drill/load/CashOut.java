@@ -38,9 +38,7 @@ public final class CashOut {
     run.forAll("settling contracts", open, (contract, done) -> settle(contract, prices, done));
     awaitCollected();
     List<Integer> channels = IntStream.range(0, run.genesis().channels().size()).boxed().toList();
-    if (run.share().leads()) {
-      channels.forEach(channel -> run.driver().submit(() -> close(channel)));
-    }
+    channels.forEach(channel -> run.driver().submit(() -> close(channel)));
     run.awaitNone(
         "closing channels",
         () -> (int) channels.stream().filter(channel -> !run.chain().isClosed(channel)).count());

@@ -1,15 +1,23 @@
 package org.keelrow.drill.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.keelrow.api.v1.Result;
 import org.keelrow.drill.run.Driver;
 import org.keelrow.drill.run.Requests;
+import org.keelrow.net.Connection;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
 
 /** Counts and times one kind of request in one phase. For the driver's thread. */
-final class Meter {
+final class Meter implements Writable {
+  private static final int LONGEST_CODE = 64;
+
   private final Histogram micros = new Histogram(3);
   private final Map<String, Integer> failures = new TreeMap<>();
   private long offered;
@@ -54,6 +62,26 @@ final class Meter {
       entry.put("skipped", skipped);
     }
     failures.forEach((code, count) -> entry.withObjectProperty("failures").put(code, count));
+  }
+
+  @Override
+  public void write(Out out) {
+    ByteBuffer times = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+    int length = micros.encodeIntoByteBuffer(times);
+    out.count(offered).count(skipped).bytes(Arrays.copyOf(times.array(), length));
+    out.count(failures.size());
+    failures.forEach((code, count) -> out.text(code).count(count));
+  }
+
+  /** Adds what another driver's meter wrote. */
+  void merge(In in) {
+    offered += in.count();
+    skipped += in.count();
+    micros.add(
+        Histogram.decodeFromByteBuffer(ByteBuffer.wrap(in.bytes(Connection.MAX_FRAME_BYTES)), 0));
+    for (long left = in.count(); left > 0; left--) {
+      failures.merge(in.text(LONGEST_CODE), (int) in.count(), Integer::sum);
+    }
   }
 
   private double millisAt(double percentile) {

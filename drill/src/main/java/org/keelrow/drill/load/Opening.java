@@ -5,13 +5,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.RouteChoice;
 import org.keelrow.drill.market.Deal;
 import org.keelrow.drill.run.Contract;
 import org.keelrow.drill.run.DrillException;
+import org.keelrow.drill.run.NodeApi;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.scenario.Scenario;
@@ -43,9 +46,8 @@ public final class Opening {
 
   public void open() {
     Map<Boolean, List<Deal>> deals =
-        run.market().book().stream()
-            .filter(run.share()::holds)
-            .collect(Collectors.partitioningBy(Deal::sharesDeadline));
+        run.market().book().stream().collect(Collectors.partitioningBy(Deal::sharesDeadline));
+
     List<Deal> ordinary = deals.getOrDefault(false, List.of());
     List<Deal> sharing = deals.getOrDefault(true, List.of());
     openAll(ordinary);
@@ -101,11 +103,18 @@ public final class Opening {
 
   private void openAll(List<Deal> deals) {
     long started = System.nanoTime();
-    int left = run.forAll("opening the book", deals, (deal, done) -> open(deal, 1, done));
+    int left =
+        run.forAll("opening the book", deals, this::nodesOf, (deal, done) -> open(deal, 1, done));
     if (left > 0) {
       throw new DrillException(left + " of the book's opens had no outcome.");
     }
     seconds += (System.nanoTime() - started) / 1e9;
+  }
+
+  private Set<NodeApi> nodesOf(Deal deal) {
+    return Stream.concat(Stream.of(deal.first(), deal.second()), deal.hubs().stream())
+        .map(run::nodeOf)
+        .collect(Collectors.toSet());
   }
 
   private void open(Deal deal, int attempt, Runnable done) {

@@ -53,9 +53,7 @@ final class Operations {
   }
 
   void open(Deal deal, long due) {
-    if (!run.share().holds(deal)) {
-      return;
-    }
+
     opens.offer();
     long cutOff = run.chain().height() + deal.life();
     Request.Builder command = Requests.open(run.market(), deal, cutOff, Requests.via(deal.hubs()));
@@ -236,6 +234,7 @@ final class Operations {
             new Bulk<>(
                 marked,
                 run.network().params(),
+                Bulk::oneLane,
                 (contract, done) -> mark(contract, prices[contract.deal().index()], due, done)));
   }
 
@@ -251,6 +250,11 @@ final class Operations {
               done.run();
               conclude("a mark", marks, contract, result, at - due, () -> {});
             });
+  }
+
+  /** The meters that every driver adds to. */
+  List<Meter> shared() {
+    return List.of(updates, untouched, marks);
   }
 
   ObjectNode report() {

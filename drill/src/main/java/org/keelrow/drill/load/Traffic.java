@@ -9,8 +9,9 @@ import org.keelrow.drill.market.Arrivals;
 import org.keelrow.drill.market.Deal;
 import org.keelrow.drill.run.Driver;
 import org.keelrow.drill.run.Run;
-import org.keelrow.drill.run.Share;
 import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 
 /**
  * One phase's open-loop load: each request is sent when it is due, whatever became of the others.
@@ -31,15 +32,19 @@ public final class Traffic implements Driver.Source {
     this.phase = phase;
     this.startsAtS = startsAtS;
     this.operations = new Operations(run, phase);
+    Flow updates =
+        new Flow(arrivals("updates", phase.updates() / run.share().drivers()), operations::update);
     this.flows =
-        List.of(
-            new Flow(
-                Arrivals.ofOpens(run.scenario(), phase),
-                due -> operations.open(planned.next(), due)),
-            new Flow(arrivals("updates", phase.updates()), operations::update),
-            new Flow(arrivals("closes", phase.closes()), operations::close),
-            new Flow(arrivals("hand-offs", phase.handOffs()), operations::handOff),
-            new Flow(arrivals("re-routes", phase.reroutes()), operations::reroute));
+        !run.share().leads()
+            ? List.of(updates)
+            : List.of(
+                new Flow(
+                    Arrivals.ofOpens(run.scenario(), phase),
+                    due -> operations.open(planned.next(), due)),
+                updates,
+                new Flow(arrivals("closes", phase.closes()), operations::close),
+                new Flow(arrivals("hand-offs", phase.handOffs()), operations::handOff),
+                new Flow(arrivals("re-routes", phase.reroutes()), operations::reroute));
   }
 
   /** One for each phase. Added to the driver in this order, each waits for its turn. */
@@ -85,11 +90,22 @@ public final class Traffic implements Driver.Source {
     return operations.report();
   }
 
+  /** For the driver's thread: its counts and times, for the leading driver to {@link #merge}. */
+  public Out write(Out out) {
+    operations.shared().forEach(out::put);
+    return out;
+  }
+
+  /** For the driver's thread. */
+  public void merge(In in) {
+    operations.shared().forEach(meter -> meter.merge(in));
+  }
+
   private Arrivals arrivals(String kind, double perSecond) {
-    Share share = run.share();
+
     return new Arrivals(
-        run.scenario().random(kind + " " + phase.name() + " " + share.index()),
-        perSecond / share.drivers(),
+        run.scenario().random(kind + " " + phase.name() + " " + run.share().index()),
+        perSecond,
         phase.seconds());
   }
 }

@@ -2,15 +2,19 @@ package org.keelrow.drill.run;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.keelrow.protocol.chain.Params;
 
 /**
- * Sends a great many calls as fast as they are answered. How many are outstanding grows while
- * replies are prompt and shrinks when they are not, so an open never queues past its arm-by.
+ * Sends a great many calls as fast as they are answered. Each call takes a place in some lanes,
+ * such as the nodes on its path. A lane widens while its replies are prompt and narrows when they
+ * are not, so an open never queues past its arm-by, even at a slow hub that few paths cross.
  */
 public final class Bulk<T> implements Driver.Source {
   private static final int FEWEST = 32;
@@ -25,29 +29,51 @@ public final class Bulk<T> implements Driver.Source {
     void start(T item, Runnable done);
   }
 
+  private static final class Lane {
+    int room = FEWEST;
+    int taken;
+
+    void release(boolean prompt) {
+      // Room that is never used would let a queue build up once this lane becomes the slowest.
+      int widening = 2 * taken > room ? 1 : 0;
+      room = Math.clamp(room + (prompt ? widening : -1), FEWEST, MOST);
+      taken--;
+    }
+  }
+
   private static final class Place {
+    final List<Lane> lanes;
     final long taken;
     boolean free;
 
-    Place(long taken) {
+    Place(List<Lane> lanes, long taken) {
+      this.lanes = lanes;
       this.taken = taken;
     }
   }
 
-  private final Iterator<T> items;
+  private final List<T> items;
+  private final Function<T, Collection<?>> lanesOf;
   private final Job<T> job;
   private final long prompt;
+  private final Map<Object, Lane> lanes = new HashMap<>();
   private final Deque<Place> places = new ArrayDeque<>();
   private final AtomicInteger finished = new AtomicInteger();
-  private int room = FEWEST;
-  private int taken;
-  private long fastest;
+  private int started;
+  private long fastest = Long.MAX_VALUE;
+  private long lastTick;
 
-  public Bulk(List<T> items, Params ledger, Job<T> job) {
-    this.items = items.iterator();
+  public Bulk(List<T> items, Params ledger, Function<T, Collection<?>> lanesOf, Job<T> job) {
+    this.items = items;
+    this.lanesOf = lanesOf;
     this.job = job;
     this.prompt =
         Duration.ofMillis(Math.min(LONGEST_PROMPT_MS, ledger.staleAfterMs() / 2)).toNanos();
+  }
+
+  /** For calls that have no deadline to miss, and whose node may be away. */
+  public static Collection<?> oneLane(Object item) {
+    return List.of(Bulk.class);
   }
 
   /** Any thread may ask. */
@@ -57,36 +83,47 @@ public final class Bulk<T> implements Driver.Source {
 
   @Override
   public boolean tick(long now) {
+    lastTick = now;
     while (!places.isEmpty()
         && (places.element().free || now - places.element().taken > STRAGGLER * limit())) {
       release(places.remove(), now);
     }
-    while (taken < room && items.hasNext()) {
-      Place place = new Place(now);
-      places.add(place);
-      taken++;
-      job.start(
-          items.next(),
-          () -> {
-            long ended = System.nanoTime();
-            fastest = fastest == 0 ? ended - now : Math.min(fastest, ended - now);
-            release(place, ended);
-            finished.incrementAndGet();
-          });
+    while (started < items.size() && start(items.get(started), now)) {
+      started++;
     }
-    return items.hasNext();
+    return started < items.size();
+  }
+
+  private boolean start(T item, long now) {
+    List<Lane> needed =
+        lanesOf.apply(item).stream()
+            .map(key -> lanes.computeIfAbsent(key, _ -> new Lane()))
+            .toList();
+    if (needed.stream().anyMatch(lane -> lane.taken >= lane.room)) {
+      return false;
+    }
+    needed.forEach(lane -> lane.taken++);
+    Place place = new Place(needed, now);
+    places.add(place);
+    job.start(
+        item,
+        () -> {
+          fastest = Math.min(fastest, lastTick - now);
+          release(place, lastTick);
+          finished.incrementAndGet();
+        });
+    return true;
   }
 
   /** On a network with long round trips, even a call that waits in no queue is slow. */
   private long limit() {
-    return Math.max(prompt, 2 * fastest);
+    return fastest == Long.MAX_VALUE ? prompt : Math.max(prompt, 2 * fastest);
   }
 
   private void release(Place place, long now) {
     if (!place.free) {
       place.free = true;
-      taken--;
-      room = Math.clamp(room + (now - place.taken < limit() ? 1 : -1), FEWEST, MOST);
+      place.lanes.forEach(lane -> lane.release(now - place.taken < limit()));
     }
   }
 }

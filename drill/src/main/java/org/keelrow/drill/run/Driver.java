@@ -45,7 +45,7 @@ public final class Driver {
   }
 
   private final Recorder recorder;
-  private final String idPrefix;
+  private final int drivers;
   private final Map<NodeApi, Pipe> pipes = new LinkedHashMap<>();
   private final List<Pipe> pipeByAccount;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -56,7 +56,8 @@ public final class Driver {
 
   Driver(List<NodeApi> hosts, Share share, Recorder recorder) {
     this.recorder = recorder;
-    this.idPrefix = share.index() + "-";
+    this.drivers = share.drivers();
+    this.lastTag = share.index();
     this.pipeByAccount =
         hosts.stream()
             .map(host -> pipes.computeIfAbsent(host, node -> new Pipe(this, node)))
@@ -92,8 +93,9 @@ public final class Driver {
   }
 
   private Call newCall(int party, Request.Builder command, @Nullable Deal deal, long due) {
-    long tag = ++lastTag;
-    command.setParty(Integer.toString(party)).setRequestId(idPrefix + tag).setTag(tag);
+    lastTag += drivers; // So no two drivers use the same.
+    long tag = lastTag;
+    command.setParty(Integer.toString(party)).setRequestId("d-" + tag).setTag(tag);
     return new Call(party, command.build(), deal, due);
   }
 

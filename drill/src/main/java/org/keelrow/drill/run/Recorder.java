@@ -28,7 +28,7 @@ public final class Recorder {
     return CompletableFuture.supplyAsync(task, this::put).join();
   }
 
-  void record(List<Consumer<Observer>> entries) {
+  public void record(List<Consumer<Observer>> entries) {
     put(() -> entries.forEach(observers::forEach));
   }
 

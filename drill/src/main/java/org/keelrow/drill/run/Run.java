@@ -1,9 +1,11 @@
 package org.keelrow.drill.run;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.KeelrowClient;
@@ -163,7 +165,13 @@ public final class Run {
    * @return how many did not finish
    */
   public <T> int forAll(String what, List<T> items, Bulk.Job<T> job) {
-    Bulk<T> bulk = new Bulk<>(items, network.params(), job);
+    return forAll(what, items, Bulk::oneLane, job);
+  }
+
+  /** The same, paced by the slowest of each item's lanes. */
+  public <T> int forAll(
+      String what, List<T> items, Function<T, Collection<?>> lanesOf, Bulk.Job<T> job) {
+    Bulk<T> bulk = new Bulk<>(items, network.params(), lanesOf, job);
     driver.submit(() -> driver.add(bulk));
     int left = awaitNone(what, () -> items.size() - bulk.finished());
     flushRecord();

@@ -1,0 +1,38 @@
+package org.keelrow.drill.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Params;
+
+class BulkTest {
+  @Test
+  void aSlowHubOnFewPathsGetsNoLongQueue() {
+    List<Runnable> atFastHubs = new ArrayList<>();
+    List<Runnable> atSlowHub = new ArrayList<>();
+    Bulk<Integer> bulk =
+        new Bulk<>(
+            IntStream.range(0, 10_000).boxed().toList(),
+            Params.DEFAULT,
+            item -> List.of("hub " + item % 10),
+            (item, done) -> (item % 10 == 0 ? atSlowHub : atFastHubs).add(done));
+
+    long now = 0;
+    int longestQueue = 0;
+    for (boolean more = true; more; now += Duration.ofMillis(100).toNanos()) {
+      more = bulk.tick(now);
+      longestQueue = Math.max(longestQueue, atSlowHub.size());
+      atFastHubs.forEach(Runnable::run);
+      atFastHubs.clear();
+      // Ten a second, so a queue of 600 would pass an arm-by.
+      atSlowHub.removeFirst().run();
+    }
+
+    assertThat(bulk.finished() + atSlowHub.size()).isEqualTo(10_000);
+    assertThat(longestQueue).isLessThan(100);
+  }
+}
