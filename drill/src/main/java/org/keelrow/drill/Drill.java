@@ -68,7 +68,7 @@ public final class Drill {
     }
   }
 
-  private static ObjectNode runOn(Testbed network, Crew crew, Market market, Consumer<String> log) {
+  static ObjectNode runOn(Testbed network, Crew crew, Market market, Consumer<String> log) {
     try (Threads threads = new Threads()) {
       return threads.supervise(
           () -> {
