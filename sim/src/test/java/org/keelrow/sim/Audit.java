@@ -3,6 +3,7 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -212,7 +213,23 @@ final class Audit {
           archive.versionsOfLease(lease),
           LeaseVersion::rank,
           v -> archive.hasSigned(account, lease, v));
+      checkDeadlinesGrow(account, lease);
     }
+  }
+
+  private void checkDeadlinesGrow(int account, Hash lease) {
+    List<Long> deadlines =
+        archive.versionsOfLease(lease).stream()
+            .filter(v -> v instanceof LeaseVersion.Active && archive.hasSigned(account, lease, v))
+            .sorted(Comparator.comparingLong(LeaseVersion::rank))
+            .map(term -> ((LeaseVersion.Active) term).deadline())
+            .toList();
+    Check.DEADLINES_GROW.that(
+        deadlines.equals(deadlines.stream().sorted().toList()),
+        "%s signed the deadlines %s for lease %s",
+        world.host(account),
+        deadlines,
+        lease);
   }
 
   private <V> void once(

@@ -154,7 +154,9 @@ final class Cheats {
     if (!isActive()) {
       return true;
     }
-    plots.onMessage(letter.message());
+    if (!plots.passes(letter)) {
+      return false;
+    }
     if (letter.message() instanceof LeaseMessage.Offer offer && dice.percent(forgePercent / 5)) {
       forgeries.push(offer.terms(), offer.draft());
     }

@@ -20,6 +20,8 @@ enum Check {
   ANSWERS_LAND,
   /** Rule 1. */
   SIGNS_ONCE,
+  /** Rule 5. */
+  DEADLINES_GROW,
   /** A party's own statement disagrees with the ledger. */
   BOOKS_AGREE,
   PROGRESS;

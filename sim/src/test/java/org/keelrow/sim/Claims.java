@@ -125,10 +125,16 @@ final class Claims {
         dice.shuffled(releases).stream()
             .filter(release -> release.lease().equals(terms.address()))
             .filter(release -> !hoards || release.expiry() < world.height())
-            .flatMap(release -> loot.cosign(release, ends.getFirst(), ends.getLast()).stream())
-            .forEach(release -> submit(ends, new Item.ReleasePot(release)));
+            .forEach(this::release);
       }
     }
+  }
+
+  void release(Release release) {
+    List<Integer> path = loot.seen.terms(release.lease()).parties();
+    List<Integer> ends = List.of(path.getFirst(), path.getLast());
+    loot.cosign(release, ends.getFirst(), ends.getLast())
+        .ifPresent(signed -> submit(ends, new Item.ReleasePot(signed)));
   }
 
   /** Shows a version that the others may never have seen complete. */

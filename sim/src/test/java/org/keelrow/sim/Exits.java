@@ -1,9 +1,14 @@
 package org.keelrow.sim;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Proxy;
 
 /**
@@ -14,6 +19,9 @@ final class Exits {
   private final World world;
   private final Clients clients;
 
+  /** The least that each channel has held. */
+  private final Map<Integer, Long> leastHeld = new HashMap<>();
+
   Exits(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
@@ -22,15 +30,17 @@ final class Exits {
   void watch() {
     if (world.plan.weather() != Plan.Weather.STORMY) {
       world.chain.watchers.add(block -> block.statuses().forEach(this::check));
+      world.chain.watchers.add(_ -> world.archive.leases.forEach(this::checkDeadline));
     }
   }
 
   private void check(Status status) {
-    if (status instanceof Status.Channel channel
-        && channel.window() != null
-        && world.plan.cheats().isEmpty()) {
-      Check.LEAVES_ALONE.that(
-          isClosedByItsOwner(channel), "a channel was claimed for no reason: %s", channel);
+    if (status instanceof Status.Channel channel) {
+      leastHeld.merge(channel.id(), channel.holds(), Math::min);
+      if (channel.window() != null && channel.accounts().stream().allMatch(world.plan::isHonest)) {
+        Check.LEAVES_ALONE.that(
+            isClosedByItsOwner(channel), "a channel was claimed for no reason: %s", channel);
+      }
     }
     if (status instanceof Status.Lease lease
         && lease.pot() != null
@@ -47,6 +57,40 @@ final class Exits {
         }
       }
     }
+  }
+
+  /** By the last deadline that a hub signed, the lease is closed, handed off or decided. */
+  private void checkDeadline(Hash lease, LeaseTerms terms) {
+    Set<LeaseVersion> versions = world.archive.versionsOfLease(lease);
+    Status.Lease status = world.chain.ledger.lease(lease);
+    if (versions.stream().noneMatch(version -> deadline(version) == world.height())
+        || (status != null && (status.pot() != null || status.verdict() != null))) {
+      return;
+    }
+    for (int position = 1; position <= terms.hubs(); position++) {
+      int hub = terms.parties().get(position);
+      long last =
+          versions.stream()
+              .filter(version -> world.archive.hasSigned(hub, lease, version))
+              .mapToLong(Exits::deadline)
+              .max()
+              .orElse(-1);
+      boolean bothShort =
+          terms.channels().subList(position - 1, position + 1).stream()
+              .allMatch(id -> leastHeld.getOrDefault(id, Long.MAX_VALUE) < terms.total());
+      Check.LEAVES_ALONE.that(
+          last != world.height()
+              || !world.plan.isHonest(hub)
+              || bothShort
+              || world.defences.highest(hub, lease) == LeaseVersion.CLOSED_RANK,
+          "%s is still in lease %s at its deadline",
+          world.host(hub),
+          lease);
+    }
+  }
+
+  private static long deadline(LeaseVersion version) {
+    return version instanceof LeaseVersion.Active term ? term.deadline() : -1;
   }
 
   private void checkRepaid(LeaseTerms terms, int position, int hop) {

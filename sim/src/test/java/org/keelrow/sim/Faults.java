@@ -43,6 +43,8 @@ final class Faults {
       host.saveTicks = stormy ? dice.oneOf(5, 50, 400) : dice.oneOf(5, 30);
       host.feedTicks = stormy ? dice.oneOf(50, 900, 2500) : dice.oneOf(50, 900);
       host.keepers.late = dice.percent(50);
+      // The promises ask only that the party or a keeper answers.
+      host.answers = dice.percent(70);
     }
     for (int i = dice.oneOf(1, 3, 8); i > 0; i--) {
       long at = dice.percent(25) ? 0 : dice.between(0, world.plan.blocks() * Clock.BLOCK - 1);

@@ -62,9 +62,9 @@ final class Forgeries {
       case 0, 1 ->
           dice.any(loot.seen.versionsOfLease(terms.address())).ifPresent(v -> push(terms, v));
       case 2 -> push(terms, inventedClose(terms));
-      case 3 -> push(terms, inventedTerm(terms));
+      case 3 -> push(terms, inventedTerm(terms, anyLength()));
       case 4, 5 -> changeProxy(terms, dice.below(terms.hubs() + 1));
-      case 6 -> proposeContract(terms);
+      case 6 -> proposeContract(terms, dice.percent(50));
       case 7 -> openCopy(terms);
       default -> release(terms);
     }
@@ -133,7 +133,7 @@ final class Forgeries {
   /** Opens another lease on the same path, with any arm-by and deadline. */
   private void openCopy(LeaseTerms model) {
     long now = world.height();
-    long armBy = Math.max(0, now + dice.oneOf(-2, 1, 1, 1, 4) * world.window());
+    long armBy = Math.max(0, now + (long) dice.oneOf(-2, 1, 1, 1, 4) * world.window());
     LeaseTerms terms =
         new LeaseTerms(
             model.contract(),
@@ -145,7 +145,7 @@ final class Forgeries {
     List<LeaseVersion.Loan> loans =
         Collections.nCopies(terms.hubs(), new LeaseVersion.Loan(0, 120_000));
     LeaseVersion term =
-        new LeaseVersion.Active(1, now, now + dice.oneOf(1, 4, 4) * world.window(), loans);
+        new LeaseVersion.Active(1, now, now + (long) dice.oneOf(1, 4, 4) * world.window(), loans);
     push(terms, term);
     IntStream.rangeClosed(0, terms.hubs())
         .forEach(hop -> world.clock.after(20, () -> changeProxy(terms, hop)));
@@ -162,8 +162,19 @@ final class Forgeries {
     return new LeaseVersion.Closed(share, asOf, interest);
   }
 
-  /** A renewal that may forget interest, overcharge, end at once, or reuse a number. */
-  private LeaseVersion inventedTerm(LeaseTerms terms) {
+  /** Renews a lease to an earlier deadline than it has, and soon closes it. */
+  void shorten(LeaseTerms terms) {
+    push(terms, inventedTerm(terms, 3L * world.window() + 2));
+    world.clock.after(2 * Clock.BLOCK, () -> push(terms, inventedClose(terms)));
+  }
+
+  private long anyLength() {
+    long most = world.plan.params().lease();
+    return dice.percent(60) ? most : dice.between(0, most);
+  }
+
+  /** A renewal that may forget interest, overcharge or reuse a number. */
+  private LeaseVersion inventedTerm(LeaseTerms terms, long length) {
     long now = world.height();
     Optional<LeaseVersion.Active> last = latestTerm(terms);
     List<LeaseVersion.Loan> loans = new ArrayList<>();
@@ -178,10 +189,7 @@ final class Forgeries {
     }
     int number =
         Math.max(1, last.map(LeaseVersion.Active::number).orElse(0) + dice.oneOf(0, 1, 1, 1));
-    long length =
-        dice.percent(60)
-            ? world.plan.params().lease()
-            : dice.between(0, world.plan.params().lease());
+
     return new LeaseVersion.Active(number, now, now + length, loans);
   }
 
@@ -276,7 +284,7 @@ final class Forgeries {
   }
 
   /** Moves the contract to this lease, whatever its state, or settles it at any gain. */
-  void proposeContract(LeaseTerms lease) {
+  void proposeContract(LeaseTerms lease, boolean settle) {
     ContractTerms terms = loot.seen.contracts.get(lease.contract());
     if (terms == null) {
       return;
@@ -291,7 +299,7 @@ final class Forgeries {
         base.number() > 0
             ? base.state()
             : StandardRules.BOOK.named(terms.rules()).start(terms.params());
-    boolean settles = base.number() > 0 && dice.percent(50);
+    boolean settles = base.number() > 0 && settle;
     long gain = settles ? dice.between(-lease.stakes().first(), lease.stakes().second()) : 0;
     Step step =
         new Step(
@@ -355,7 +363,7 @@ final class Forgeries {
   }
 
   /** Anything made in the name of an honest party is thrown away here. */
-  private void send(int from, int to, Message message) {
+  void send(int from, int to, Message message) {
     if (world.plan.cheats().contains(from) && world.plan.isHonest(to)) {
       world.trace.log("cheats", "forge the next message", "");
       world.archive.note(message);

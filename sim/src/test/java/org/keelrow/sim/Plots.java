@@ -1,12 +1,18 @@
 package org.keelrow.sim;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -21,6 +27,15 @@ final class Plots {
   private final Dice dice;
   private final long until;
   private final int percent;
+  private final int closeFirstPercent;
+  private final int shortenPercent;
+  private final int outlastPercent;
+
+  /** The CLOSED version that was put to a hub before each lease was armed. */
+  private final Map<Hash, LeaseVersion> refunds = new HashMap<>();
+
+  /** By sender and receiver. */
+  private final Map<List<Integer>, Long> pausedUntil = new HashMap<>();
 
   Plots(World world, Loot loot, Claims claims, Forgeries forgeries, long until) {
     this.world = world;
@@ -30,28 +45,130 @@ final class Plots {
     this.until = until;
     dice = world.dice.fork();
     percent = dice.oneOf(0, 70);
+    closeFirstPercent = dice.oneOf(0, 0, 0, 70);
+    shortenPercent = dice.oneOf(0, 0, 0, 70);
+    outlastPercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 50) : 0;
   }
 
-  /** Hands off a closed lease once everyone may have forgotten it, also from a closing channel. */
-  void onMessage(Message message) {
-    if (message instanceof LeaseMessage.Signatures(var terms, var signed)
-        && signed.version() instanceof LeaseVersion.Closed) {
-      List<SignedLease> all =
-          loot.ofLease(terms).stream()
-              .filter(each -> each.version() instanceof LeaseVersion.Active)
-              .toList();
-      if (!all.isEmpty() && dice.percent(percent)) {
-        long forgotten =
-            ((LeaseVersion.Active) all.getLast().version()).deadline()
-                + world.window()
-                + 2
-                - world.height();
-        if (dice.percent(50)) {
-          after(forgotten, () -> terms.channels().forEach(claims::claimChannel));
+  /** Sees each letter to or from a cheat, and says whether it may go on now. */
+  boolean passes(Wires.Letter letter) {
+    switch (letter.message()) {
+      case LeaseMessage.Offer offer when offer.draft().rank() == 1 -> closeFirst(letter, offer);
+      case LeaseMessage.Signatures(var terms, var signed)
+          when signed.version() instanceof LeaseVersion.Closed -> {
+        if (signed.version().equals(refunds.get(terms.address()))) {
+          loot.sign(terms, signed.version(), 0)
+              .map(complete -> new LeaseMessage.Complete(terms, complete))
+              .ifPresent(complete -> forgeries.send(letter.to(), letter.from(), complete));
+          return false;
         }
-        after(forgotten + 1, () -> claims.handOff(terms, all.getLast()));
+        handOffOnceForgotten(terms);
       }
+      case LeaseMessage.Complete(var terms, var signed) -> {
+        if (signed.version().rank() == 1 && dice.percent(shortenPercent)) {
+          after(1, () -> forgeries.shorten(terms));
+        }
+        if (signed.version() instanceof LeaseVersion.Active && dice.percent(outlastPercent)) {
+          outlast(terms, signed);
+        }
+        return !signed.version().equals(refunds.get(terms.address()));
+      }
+      case LeaseMessage.Releasing releasing -> useOnceExpired(releasing.release());
+      default -> {}
     }
+    long delay =
+        pausedUntil.getOrDefault(List.of(letter.from(), letter.to()), 0L) - world.clock.now();
+    if (delay > 0) {
+      world.clock.after(delay, () -> world.wires.deliver(letter));
+    }
+    return delay <= 0;
+  }
+
+  /** Has a hub close a lease before it is armed, and arms it once the hub may have forgotten. */
+  private void closeFirst(Wires.Letter letter, LeaseMessage.Offer offer) {
+    LeaseTerms terms = offer.terms();
+    int position = terms.parties().indexOf(letter.to());
+    if (!world.plan.isHonest(letter.to())
+        || position > terms.hubs()
+        || refunds.containsKey(terms.address())
+        || !dice.percent(closeFirstPercent)) {
+      return;
+    }
+    LeaseVersion refund =
+        new LeaseVersion.Closed(
+            terms.stakes().first(), world.height(), Collections.nCopies(terms.hubs(), 0L));
+    loot.sign(terms, refund, position + 1)
+        .ifPresent(
+            signed -> {
+              refunds.put(terms.address(), refund);
+              pausedUntil.put(List.of(letter.from(), letter.to()), world.clock.now() + 300);
+              forgeries.send(letter.from(), letter.to(), offer);
+              forgeries.send(
+                  terms.parties().get(position + 1),
+                  letter.to(),
+                  new LeaseMessage.Signatures(terms, signed));
+            });
+  }
+
+  /**
+   * Hands off a closed lease with its longest term, just as the last term ends or once everyone may
+   * have forgotten it, also from a closing channel.
+   */
+  private void handOffOnceForgotten(LeaseTerms terms) {
+    List<SignedLease> all =
+        loot.ofLease(terms).stream()
+            .filter(each -> each.version() instanceof LeaseVersion.Active)
+            .toList();
+    if (all.isEmpty() || !dice.percent(percent)) {
+      return;
+    }
+    SignedLease longest = Collections.max(all, Comparator.comparingLong(Plots::deadline));
+    long wait = deadline(all.getLast()) + dice.oneOf(-1, world.window() + 3) - world.height();
+    if (dice.percent(50)) {
+      after(wait - 1, () -> terms.channels().forEach(claims::claimChannel));
+    }
+    after(wait, () -> claims.handOff(terms, longest));
+    // The least that the promises assume: only a keeper answers, and late.
+    for (Host victim : world.honest()) {
+      victim.keepers.late = true;
+      victim.answers = false;
+    }
+  }
+
+  /** Keeps the honest parties down past a deadline, closes their channels and takes what it can. */
+  private void outlast(LeaseTerms terms, SignedLease term) {
+    long blocks = deadline(term) + 1 - world.height();
+    if (world.height() + blocks + 1 >= world.plan.blocks()) {
+      return;
+    }
+    after(blocks / 3, () -> world.honest().forEach(Host::kill));
+    after(
+        blocks - world.window() - 2,
+        () -> {
+          terms.channels().forEach(claims::claimChannel);
+          claims.claimLease(terms);
+        });
+    after(blocks, claims::collect);
+    after(blocks + 1, () -> world.honest().forEach(Host::start));
+  }
+
+  /** Keeps a release until it and every later one have expired, however long that is. */
+  private void useOnceExpired(Release release) {
+    if (dice.percent(percent)) {
+      world.clock.after(
+          (release.expiry() + 1 - world.height()) * Clock.BLOCK,
+          () -> {
+            if (loot.seen.releases.stream()
+                .filter(other -> other.lease().equals(release.lease()))
+                .allMatch(other -> other.expiry() < world.height())) {
+              claims.release(release);
+            }
+          });
+    }
+  }
+
+  private static long deadline(SignedLease term) {
+    return ((LeaseVersion.Active) term.version()).deadline();
   }
 
   /** Fills the pot, and then shows the settlement that it had refused. */
@@ -75,7 +192,7 @@ final class Plots {
         && frozen.window() == null
         && dice.percent(percent)) {
       Optional.ofNullable(loot.seen.leases.get(frozen.shown().lease()))
-          .ifPresent(lease -> after(1, () -> forgeries.proposeContract(lease)));
+          .ifPresent(lease -> after(1, () -> forgeries.proposeContract(lease, true)));
     }
   }
 
