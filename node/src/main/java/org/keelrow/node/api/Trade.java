@@ -1,6 +1,7 @@
 package org.keelrow.node.api;
 
 import java.math.BigDecimal;
+import java.time.Year;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.Side;
@@ -51,7 +53,7 @@ record Trade(
         in.flag(),
         in.text(ForwardTerms.MAX_INDEX_BYTES),
         in.id(),
-        YearMonth.of(in.id(), in.id()),
+        readMonth(in),
         in.count(),
         in.choice(LotUnit.values()),
         in.cents(),
@@ -99,6 +101,13 @@ record Trade(
     out.count(peer).flag(buying).text(index).count(publisher);
     out.count(month.getYear()).count(month.getMonthValue()).count(lots).choice(unit);
     out.count(price).count(ownCollateral).count(theirCollateral);
+  }
+
+  private static YearMonth readMonth(In in) {
+    int year = (int) in.upTo(Year.MAX_VALUE);
+    int month = (int) in.upTo(12);
+    Malformed.unless(month > 0, "no such month");
+    return YearMonth.of(year, month);
   }
 
   private record Column(String name, Function<Trade, String> show) {}

@@ -6,6 +6,7 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
@@ -37,9 +38,17 @@ record TradeNote(
                 in.text(MAX_LABEL),
                 in.text(MAX_LABEL),
                 Trade.read(in),
-                State.forNumber(in.u8()),
+                readState(in),
                 Hash.read(in),
                 in.text(MAX_DETAIL)));
+  }
+
+  private static State readState(In in) {
+    State state = State.forNumber(in.u8());
+    if (state == null) {
+      throw new Malformed("unknown state of a trade");
+    }
+    return state;
   }
 
   TradeNote with(State next, Hash nextContract, String nextDetail) {

@@ -37,6 +37,12 @@ public sealed interface Status extends Writable {
     };
   }
 
+  static <S extends Status> S read(In in, Class<S> kind) {
+    Status status = read(in);
+    Malformed.unless(kind.isInstance(status), "a status of the wrong kind");
+    return kind.cast(status);
+  }
+
   /**
    * An open dispute window.
    *

@@ -26,7 +26,7 @@ final class Channels {
       implements Writable {
     static Held read(In in) {
       return new Held(
-          Image.status(in, Status.Channel.class),
+          Status.read(in, Status.Channel.class),
           in.maybe(i -> Cosigned.read(i, ChannelVersion::read)));
     }
 

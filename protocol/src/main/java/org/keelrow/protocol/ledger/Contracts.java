@@ -22,7 +22,7 @@ final class Contracts {
     static Held read(In in) {
       return new Held(
           ContractTerms.read(in),
-          Image.status(in, Status.Contract.class),
+          Status.read(in, Status.Contract.class),
           in.maybe(i -> Cosigned.read(i, ContractVersion::read)));
     }
 

@@ -105,12 +105,6 @@ public final class Image {
     }
   }
 
-  static <S extends Status> S status(In in, Class<S> kind) {
-    Status status = Status.read(in);
-    Malformed.unless(kind.isInstance(status), "a status of the wrong kind");
-    return kind.cast(status);
-  }
-
   private static In next(Iterator<byte[]> chunks) {
     Malformed.unless(chunks.hasNext(), "the ledger image is cut short");
     return new In(chunks.next()).format(FORMAT);

@@ -27,7 +27,7 @@ final class Leases {
     static Held read(In in) {
       return new Held(
           LeaseTerms.read(in),
-          Image.status(in, Status.Lease.class),
+          Status.read(in, Status.Lease.class),
           Blob.read(in, AnswerSizes.LARGEST));
     }
 

@@ -16,6 +16,7 @@ import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
@@ -51,6 +52,11 @@ final class TxQueue {
   /** A queued transaction in an image, with the expiry of each item. */
   record Stored(long arrival, int sender, long due, List<Item> items, List<Long> expiries)
       implements Writable {
+    Stored {
+      Malformed.unless(
+          !items.isEmpty() && items.size() == expiries.size(), "an expiry for each item");
+    }
+
     static Stored read(In in) {
       return new Stored(
           in.count(),

@@ -100,8 +100,8 @@ final class ChannelState extends Stored {
 
   static ChannelState decode(int account, byte[] value) {
     In in = new In(value);
-    Answer.OnChannel answer = (Answer.OnChannel) Records.answer(in);
-    Status.Channel status = (Status.Channel) Status.read(in);
+    Answer.OnChannel answer = Records.answer(in, Answer.OnChannel.class);
+    Status.Channel status = Status.read(in, Status.Channel.class);
     Cosigned<ChannelVersion> complete = answer == null ? null : answer.version();
     ChannelState channel =
         new ChannelState(

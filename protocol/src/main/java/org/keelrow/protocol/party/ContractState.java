@@ -138,7 +138,7 @@ final class ContractState extends Stored {
 
   static ContractState decode(int account, Hash address, byte[] value) {
     In in = new In(value);
-    Answer.OnContract answer = (Answer.OnContract) Records.answer(in);
+    Answer.OnContract answer = Records.answer(in, Answer.OnContract.class);
     ContractTerms terms = ContractTerms.read(in);
     Side side = terms.first() == account ? Side.FIRST : Side.SECOND;
     ContractState k =
@@ -162,7 +162,7 @@ final class ContractState extends Stored {
     k.leasesMade = in.count();
     k.stay = in.flag();
     k.claimed = in.flag();
-    k.status = (Status.Contract) in.maybe(Status::read);
+    k.status = in.maybe(i -> Status.read(i, Status.Contract.class));
     k.failure = in.maybe(Refusal::read);
     k.endedAt = in.count();
     k.since = in.count();

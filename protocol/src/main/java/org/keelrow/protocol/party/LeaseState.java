@@ -111,7 +111,7 @@ final class LeaseState extends Stored {
 
   static LeaseState decode(int account, Hash address, byte[] value, Params params) {
     In in = new In(value);
-    Answer.OnLease answer = (Answer.OnLease) Records.answer(in);
+    Answer.OnLease answer = Records.answer(in, Answer.OnLease.class);
     LeaseState l = new LeaseState(address, LeaseTerms.read(in), account);
     l.term = in.maybe(SignedLease::read);
     if (answer != null && answer.version().version() instanceof LeaseVersion.Closed) {
@@ -140,7 +140,7 @@ final class LeaseState extends Stored {
     l.handOffUntil = in.count();
     l.since = in.count();
     l.scheduled = in.count();
-    l.status = (Status.Lease) in.maybe(Status::read);
+    l.status = in.maybe(i -> Status.read(i, Status.Lease.class));
     l.reason = in.text(Event.MAX_TEXT);
     l.left = in.maybe(l::readPlaced);
     l.right = in.maybe(l::readPlaced);

@@ -38,7 +38,7 @@ final class PartyState extends Stored {
     }
     In in = new In(value);
     Records.answer(in);
-    PartyState self = new PartyState((Status.Balance) Status.read(in));
+    PartyState self = new PartyState(Status.read(in, Status.Balance.class));
     self.policy = in.maybe(Policy::read);
     self.eventsNoted = in.count();
     self.errands =

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -82,6 +83,12 @@ public final class Records {
   /** Reads the start of a value, and leaves the reader at the party's own state. */
   public static @Nullable Answer answer(In value) {
     return value.format(FORMAT).maybe(Answer::read);
+  }
+
+  public static <A extends Answer> @Nullable A answer(In value, Class<A> kind) {
+    Answer answer = answer(value);
+    Malformed.unless(answer == null || kind.isInstance(answer), "an answer of the wrong kind");
+    return kind.cast(answer);
   }
 
   public static @Nullable Answer answer(byte[] value) {

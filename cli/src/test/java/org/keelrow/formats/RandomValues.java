@@ -1,25 +1,35 @@
-package org.keelrow.protocol.codec;
+package org.keelrow.formats;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ProtocolMessageEnum;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
+import java.time.YearMonth;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.PricingDates;
 
 /** Makes a random value of any record, enum or sealed type, so that no new type goes untested. */
 final class RandomValues {
@@ -61,6 +71,22 @@ final class RandomValues {
       return Hash.of(bytes(8));
     } else if (plain == Signature.class) {
       return new Signature(bytes(64));
+    } else if (plain == Fingerprint.class) {
+      return Fingerprint.of(bytes(Fingerprint.BYTES));
+    } else if (plain == byte[].class) {
+      // Most byte arrays are opaque, but a keeper's must be a run of writes.
+      Write write = new Write(bytes(5 + random.nextInt(9)), random.nextBoolean() ? bytes(3) : null);
+      return Writes.encode(Collections.nCopies(random.nextInt(3), write));
+    } else if (plain == Refused.class) {
+      return ((Refusal) of(Refusal.class)).because((String) of(String.class));
+    } else if (plain == YearMonth.class) {
+      return YearMonth.of(2000 + random.nextInt(99), 1 + random.nextInt(12));
+    } else if (plain == PricingDates.class) {
+      return PricingDates.of(
+          random.ints(1 + random.nextInt(9), 100, 130).distinct().sorted().boxed().toList());
+    } else if (ProtocolMessageEnum.class.isAssignableFrom(plain)) {
+      // The last stands for numbers that the schema does not know.
+      return plain.getEnumConstants()[random.nextInt(plain.getEnumConstants().length - 1)];
     } else if (plain.isEnum()) {
       return plain.getEnumConstants()[random.nextInt(plain.getEnumConstants().length)];
     } else if (plain.isSealed()) {

@@ -1,0 +1,51 @@
+package org.keelrow.keeper.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AppendLogTest {
+  private static final int HEADER = 8;
+
+  @Test
+  void aDamagedFileGivesExactlyTheRecordsBeforeTheDamage(@TempDir Path folder) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    List<byte[]> records = new ArrayList<>();
+    try (AppendLog log = new AppendLog(folder, Limits.DEFAULT)) {
+      for (int i = 0; i < 12; i++) {
+        byte[] record = new byte[1 + random.nextInt(20)];
+        random.nextBytes(record);
+        records.add(record);
+        log.append(record);
+      }
+      log.sync();
+    }
+    Path file = folder.resolve("0000000000.log");
+    byte[] whole = Files.readAllBytes(file);
+    int intact = 0;
+    int end = HEADER + records.getFirst().length;
+    for (int at = 0; at < whole.length; at++) {
+      if (at == end) {
+        end += HEADER + records.get(++intact).length;
+      }
+      byte[] damaged = Arrays.copyOf(whole, random.nextInt(4) == 0 ? at : whole.length);
+      if (at < damaged.length) {
+        damaged[at] ^= (byte) random.nextInt(1, 256);
+      }
+      Files.write(file, damaged);
+      List<byte[]> read = new ArrayList<>();
+      try (AppendLog log = new AppendLog(folder, Limits.DEFAULT)) {
+        log.replay(0, (record, _) -> read.add(record));
+      }
+      assertThat(read).as("damage at %d", at).containsExactlyElementsOf(records.subList(0, intact));
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package org.keelrow.protocol.party;
+
+import java.nio.ByteBuffer;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+
+/** Opens a party's private record formats to the simulator, which has the samples. */
+public final class RecordCodecs {
+  private RecordCodecs() {}
+
+  /** Decodes a record and encodes it again. */
+  public static byte[] recode(byte[] key, byte[] value, Params params) {
+    int account = Records.account(key);
+    return switch (kindOf(key)) {
+      case PARTY -> PartyState.load(holding(value), account).encode();
+      case CHANNEL -> ChannelState.decode(account, value).encode();
+      case LEASE -> LeaseState.decode(account, Views.address(key), value, params).encode();
+      case CONTRACT -> ContractState.decode(account, Views.address(key), value).encode();
+      case REQUEST ->
+          RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
+      case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();
+      case NOTE -> throw new IllegalArgumentException("a note's layout is its host's");
+    };
+  }
+
+  public static Records.Kind kindOf(byte[] key) {
+    return Records.Kind.values()[key[Integer.BYTES]];
+  }
+
+  private static Store holding(byte[] value) {
+    return new Store() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return value;
+      }
+
+      @Override
+      public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {}
+    };
+  }
+}
