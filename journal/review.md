@@ -55,5 +55,4 @@ These are arguments from reading. The exhaustive model covers none of the three.
   capital for nothing; strangers can send invitations and open channels.
 - The ledger takes any identity and rations nobody, so a flood from many addresses could keep answers
   out. It also keeps every lease and contract for good, at a cent for a transaction of claims.
-- With two channels to one neighbour, a hand-off of invented terms makes a party close the newer one,
-  which may be the wrong one. That costs time, not principal.
+

@@ -37,10 +37,7 @@ public sealed interface Command {
     }
   }
 
-  /**
-   * Applies an operation of the contract's rules. Done when a version with it counts. Of marks,
-   * only the ids of the last eight are remembered; an older one that is repeated is applied again.
-   */
+  /** Applies an operation of the contract's rules. Done when a version with it counts. */
   record Update(Hash contract, Blob operation) implements Once {
     @Override
     public void write(Out out) {
@@ -90,13 +87,28 @@ public sealed interface Command {
    * Settles without the other end: claims the contract, hands it off, and collects at maturity.
    * Done when the claim is in a block.
    */
-  record Freeze(Hash contract) implements Command {}
+  record Freeze(Hash contract) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(11).put(contract);
+    }
+  }
 
   /** Hands off a lease, or the one that backs a contract. Done when a hand-off is in a block. */
-  record HandOff(Hash leaseOrContract) implements Command {}
+  record HandOff(Hash leaseOrContract) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(12).put(leaseOrContract);
+    }
+  }
 
   /** Makes a hub decline this lease's next renewal. Done when saved. */
-  record DeclineRenewal(Hash lease) implements Command {}
+  record DeclineRenewal(Hash lease) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(13).put(lease);
+    }
+  }
 
   /** Done when it is in a block; the reply's number is the channel. */
   record OpenChannel(int peer, long deposit) implements Once {
@@ -134,10 +146,21 @@ public sealed interface Command {
   }
 
   /** Registers and funds someone's key. Done when it is in a block; the number is the account. */
-  record Sponsor(Item.Register registration) implements Command {}
+  record Sponsor(Item.Register registration) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(14).put(registration);
+    }
+  }
 
   /** Publishes a new address, node or offer. Done when it is in a block. */
-  record Publish(Profile profile) implements Command {}
+  record Publish(Profile profile) implements Once {
+    /** A client sends only what changes, so the whole may differ in a repeat. */
+    @Override
+    public void write(Out out) {
+      out.u8(15);
+    }
+  }
 
   /** Posts index values as this party. Done when all are in blocks. */
   record PostFixings(List<Value> values) implements Once {
@@ -158,7 +181,13 @@ public sealed interface Command {
   }
 
   /** Done when saved. */
-  record SetPolicy(Policy policy) implements Command {}
+  record SetPolicy(Policy policy) implements Once {
+    /** A client sends only what changes, so the whole may differ in a repeat. */
+    @Override
+    public void write(Out out) {
+      out.u8(16);
+    }
+  }
 
   /**
    * Saves the host's own data, such as a blotter, as records of kind NOTE. Done when saved.

@@ -59,6 +59,9 @@ final class ChannelState extends Stored {
   // Not saved.
   final ProxySlots slots = new ProxySlots();
 
+  /** The status whose money was last counted against the proxies. */
+  Status.@Nullable Channel audited;
+
   /** Leases that may want a change in the next version. */
   final Set<Hash> wishes = new LinkedHashSet<>();
 

@@ -3,6 +3,8 @@ package org.keelrow.protocol.party;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -22,7 +24,7 @@ final class Commands {
   private Commands() {}
 
   static void run(Context c, long ticket, String requestId, Command command) {
-    long id = waitId(c, requestId, command);
+    long id = Requests.idOf(c.account, requestId);
     Reply reply;
     try {
       reply =
@@ -36,19 +38,18 @@ final class Commands {
       reply = failed;
     }
     if (reply == null) {
-      c.requests.await(id, ticket);
+      c.requests.await(waitId(id, command), ticket);
     } else {
       c.outbox.reply(ticket, reply, false);
     }
   }
 
   /** The id under which the outcome will be announced. */
-  private static long waitId(Context c, String requestId, Command command) {
+  private static long waitId(long id, Command command) {
     return switch (command) {
-      case Command.HandOff handOff -> LeaseExit.waitId(leaseOf(c, handOff));
       case Command.Freeze freeze -> ContractClaims.waitId(freeze.contract());
       case Command.CloseChannel close -> ChannelClaims.waitId(Math.max(0, close.channel()));
-      default -> Requests.idOf(c.account, requestId);
+      default -> id;
     };
   }
 
@@ -58,10 +59,11 @@ final class Commands {
       case Command.Update update -> ContractCommands.update(c, id, update);
       case Command.Settle settle -> ContractCommands.settle(c, id, settle);
       case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
-      case Command.Decide decide -> decide(c, id, decide);
-      case Command.Freeze freeze -> freeze(c, ContractCommands.find(c, freeze.contract()));
-      case Command.HandOff handOff -> handOff(c, lease(c, leaseOf(c, handOff)));
-      case Command.DeclineRenewal decline -> declineRenewal(c, lease(c, decline.lease()));
+      case Command.Decide decide -> atOnce(c, id, decide, () -> decide(c, decide));
+      case Command.Freeze freeze -> freeze(c, id, freeze);
+      case Command.HandOff handOff -> handOff(c, id, handOff);
+      case Command.DeclineRenewal decline ->
+          atOnce(c, id, decline, () -> declineRenewal(c, lease(c, decline.lease())));
       case Command.CloseChannel close -> closeChannel(c, close);
       case Command.OpenChannel open ->
           errand(c, id, open, () -> Errands.openChannel(c, id, open.peer(), open.deposit()));
@@ -93,54 +95,73 @@ final class Commands {
           errand(c, id, sponsor, () -> Errands.sponsor(c, id, sponsor.registration()));
       case Command.Publish publish ->
           errand(c, id, publish, () -> Errands.publish(c, id, publish.profile()));
-      case Command.SetPolicy set -> setPolicy(c, set.policy());
+      case Command.SetPolicy set -> atOnce(c, id, set, () -> setPolicy(c, set.policy()));
       case Command.PutNotes put -> putNotes(c, put.notes());
       case Command.Summarise _ -> c.tally.summary(c);
     };
   }
 
-  private static @Nullable Reply errand(Context c, long id, Command command, Runnable start) {
-    Reply.Done done = command instanceof Command.Once once ? c.requests.begin(id, once) : null;
+  private static @Nullable Reply errand(Context c, long id, Command.Once command, Runnable start) {
+    Reply.Done done = c.requests.begin(id, command);
     if (done == null && !Errands.isRunning(c, id)) {
       start.run();
     }
     return done;
   }
 
-  private static Reply decide(Context c, long id, Command.Decide decide) {
-    Reply.Done done = c.requests.begin(id, decide);
+  /** For a command that is done when it is saved. */
+  private static Reply atOnce(Context c, long id, Command.Once command, Supplier<Reply.Done> work) {
+    Reply.Done done = c.requests.begin(id, command);
     if (done == null) {
-      ContractAsks.decide(
-          c,
-          ContractCommands.find(c, decide.contract()),
-          decide.ask(),
-          decide.approve(),
-          decide.reason());
-      done = new Reply.Done(decide.contract(), c.height, null);
+      done = work.get();
       c.requests.remember(id, done);
     }
     return done;
   }
 
-  private static @Nullable Reply freeze(Context c, ContractState contract) {
+  private static Reply.Done decide(Context c, Command.Decide decide) {
+    ContractAsks.decide(
+          c,
+          ContractCommands.find(c, decide.contract()),
+          decide.ask(),
+          decide.approve(),
+          decide.reason());
+    return new Reply.Done(decide.contract(), c.height, null);
+  }
+
+  private static @Nullable Reply freeze(Context c, long id, Command.Freeze freeze) {
+    ContractState contract = ContractCommands.find(c, freeze.contract());
+    c.requests.begin(id, freeze);
     if (contract.status != null) {
       return new Reply.Done(contract.address, contract.status.shown().number(), null);
     }
-    Refusal.WRONG_STATE.unless(!contract.leases.isEmpty(), "the contract holds no money");
+    Refusal.WRONG_STATE.unless(
+        contract.claimed || !contract.leases.isEmpty(), "the contract holds no money");
     ContractClaims.claim(c, contract, "this end chose to settle alone");
     return null;
   }
 
-  private static @Nullable Reply handOff(Context c, LeaseState lease) {
-    if (lease.likelyVerdict(c.params) != null) {
-      return Leases.handOffOutcome(lease);
+  /** The request stays with the lease that it first meant, wherever the contract moves. */
+  private static @Nullable Reply handOff(Context c, long id, Command.HandOff handOff) {
+    boolean repeat = c.requests.find(id, handOff) != null;
+    if (repeat) {
+      return c.requests.begin(id, handOff);
     }
-    Refusal.WRONG_STATE.unless(lease.signedNumber > 0, "the lease is not armed");
-    LeaseExit.now(c, lease, "this party chose to hand it off");
+    LeaseState lease = lease(c, leaseOf(c, handOff));
+    Refusal.OVERLOADED.unless(
+        lease.handOffRequests.size() < LeaseState.MOST_REQUESTS,
+        "too many requests wait for this hand-off");
+    c.requests.begin(id, handOff);
+    if (lease.likelyVerdict(c.params) == null) {
+      Refusal.WRONG_STATE.unless(lease.signedNumber > 0, "the lease is not armed");
+      LeaseExit.now(c, lease, "this party chose to hand it off");
+    }
+    lease.handOffRequests = Stream.concat(lease.handOffRequests.stream(), Stream.of(id)).toList();
+    c.changed(lease);
     return null;
   }
 
-  private static Reply declineRenewal(Context c, LeaseState lease) {
+  private static Reply.Done declineRenewal(Context c, LeaseState lease) {
     Refusal.WRONG_STATE.unless(lease.isHub(), "only a hub declines a renewal");
     lease.leaving = true;
     c.changed(lease);
@@ -157,7 +178,7 @@ final class Commands {
     return channel.status.isUsable() ? null : Reply.Done.with(channel.id());
   }
 
-  private static Reply setPolicy(Context c, Policy policy) {
+  private static Reply.Done setPolicy(Context c, Policy policy) {
     boolean startsDraining = policy.lending().draining() && !c.policy().lending().draining();
     // What could not be read back must never be saved.
     c.self.policy = In.decode(policy.encode(), Policy::read);

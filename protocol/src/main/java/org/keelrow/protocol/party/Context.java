@@ -70,6 +70,9 @@ final class Context {
   /** Writes of records that no table holds. */
   final List<Write> looseWrites = new ArrayList<>();
 
+  /** The key of the request at which the sweep goes on. */
+  byte @Nullable [] sweptTo;
+
   long height;
   long startedAt = -1;
 

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
@@ -108,6 +109,10 @@ final class ContractClaims {
       contract.versions.adopt(stood);
       ContractOutcomes.completed(c, contract, before, signed.changes());
     }
+    for (ContractState.Overtaken overtaken : contract.overtaken) { if (overtaken.proposal().version().equals(stood)) { ContractOutcomes.stood(c, contract, overtaken.proposal());
+      }
+    }
+    contract.overtaken = List.of();
     contract.versions.pending.clear();
     contract.versions.awaiting = false;
     ContractOutcomes.dropAll(

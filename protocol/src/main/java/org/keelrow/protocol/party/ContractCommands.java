@@ -9,10 +9,10 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 
 /** An end's commands on contracts. Each returns its reply, or null if that is still to come. */
 final class ContractCommands {
@@ -27,21 +27,20 @@ final class ContractCommands {
         "a reference is at most 120 bytes");
     ContractState fresh =
         ContractState.unopened(open.terms(c.account, requestId), Side.FIRST, open.reference());
-    c.requests.begin(id, open);
     ContractState known = c.contracts.get(fresh.address);
     if (known == null) {
+      c.requests.begin(id, open);
       Step step = ContractMoves.plainMove(Side.FIRST, id);
       ContractAsks.tryOut(c, fresh, step);
       fresh.stay = open.route().stay();
       c.contracts.add(fresh);
       ContractAsks.ask(c, fresh, step, open.route());
+    } else if (isRepeat(c, known, id, open)) {
+      return underWay(known, id);
     } else if (known.failure != null) {
       return new Reply.Failed(known.failure, known.reason);
     } else if (known.isOpened()) {
-      ContractState.Recent recent = known.recent(new ContractState.StepId(Side.FIRST, id));
-      repeatDone(c, known, id, recent == null ? 1 : recent.number(), null);
-    } else {
-      return underWay(known, id);
+      ContractRepeats.repeatDone(c, known, id, 1, null);
     }
     return null;
   }
@@ -50,7 +49,9 @@ final class ContractCommands {
     ContractState contract = find(c, update.contract());
     ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
     Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
-    if (isRepeat(c, contract, id, manner == ContractRules.Manner.MARK ? null : update)) {
+    RequestState request =
+        manner == ContractRules.Manner.MARK ? c.requests.find(id, update) : c.requests.tie(id, update);
+    if (ContractRepeats.isRepeat(c, contract, id, request)) {
       return underWay(contract, id);
     }
     requireOpen(c, contract, step);
@@ -128,31 +129,9 @@ final class ContractCommands {
     Refusal.WRONG_STATE.unless(contract.isOpened(), "the contract is not open yet");
   }
 
-  /** Whether the request is done or under way. A mark, with no record of its own, passes null. */
   private static boolean isRepeat(
-      Context c, ContractState contract, long id, Command.@Nullable Once command) {
-    ContractState.StepId step = new ContractState.StepId(contract.side, id);
-    Reply.Done done = command == null ? null : c.requests.begin(id, command);
-    ContractState.Recent recent = contract.recent(step);
-    if (done != null) {
-      repeatDone(c, contract, id, done.number(), done.version());
-    } else if (recent != null) {
-      repeatDone(c, contract, id, recent.number(), null);
-    }
-    return done != null
-        || recent != null
-        || contract.queue.containsKey(step)
-        || contract.ask(step) != null
-        || contract.unconfirmed.stream().anyMatch(waiting -> waiting.id() == id);
-  }
-
-  private static void repeatDone(
-      Context c, ContractState contract, long id, long number, @Nullable ContractVersion version) {
-    ContractVersion held = contract.versions.held;
-    Reply.Done done =
-        new Reply.Done(contract.address, number, number == held.number() ? held : version);
-    ContractOutcomes.confirmLater(contract, id, number, done);
-    c.stirredContracts.add(contract.address);
+      Context c, ContractState contract, long id, Command.Once command) {
+    return ContractRepeats.isRepeat(c, contract, id, c.requests.tie(id, command));
   }
 
   private static @Nullable Reply underWay(ContractState contract, long id) {

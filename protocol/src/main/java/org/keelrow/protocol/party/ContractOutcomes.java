@@ -11,7 +11,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -58,35 +58,48 @@ final class ContractOutcomes {
         approved && cause.code().isTransient()
             ? new Reply.Failed(Refusal.NO_CAPACITY, cause.detail())
             : cause;
-    if (contract.versions.anyPending(signed -> ContractState.StepId.of(signed).equals(id))) {
-      contract.queue.putIfAbsent(id, step);
-      contract.doomed.putIfAbsent(id, failed);
-    } else {
-      end(c, contract, step, failed, !c.isSaved(contract));
-      // In the same write, so that no restart comes between the ask's end and the memory of it.
-      if (step.by() == contract.side && contract.ask(id) == null) {
-        c.requests.remember(step.id(), failed);
-      }
-    }
+    giveUp(c, contract, step, failed, !c.isSaved(contract) || contract.overtaken(id) != null);
   }
 
-  /** Gives up every step and ask, now that no further version will be signed. */
+  /** Gives up every step and ask, now that the contract can take none. */
   static void dropAll(Context c, ContractState contract, Reply.Failed failed) {
-    List.copyOf(contract.queue.values()).forEach(step -> end(c, contract, step, failed, true));
-    List.copyOf(contract.asks).forEach(ask -> end(c, contract, ask.step(), failed, true));
+    List.copyOf(contract.queue.values()).forEach(step -> giveUp(c, contract, step, failed, true));
+    List.copyOf(contract.asks).forEach(ask -> giveUp(c, contract, ask.step(), failed, true));
+  }
+
+  /** A proposal that was overtaken has stood after all: its steps are done, and no later one is. */
+  static void stood(Context c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+    ContractVersion version = proposal.version();
+    Reply.Done done = new Reply.Done(contract.address, version.number(), version);
+    ContractRepeats.startFiling(c, contract);
+    for (Step step : proposal.changes()) {
+      ContractState.StepId id = ContractState.StepId.of(step);
+      contract.asks.remove(contract.ask(id));
+      contract.queue.remove(id);
+      contract.doomed.remove(id);
+      if (step.by() == contract.side) {
+        contract.unconfirmed.removeIf(waiting -> waiting.id() == step.id());
+        ContractRepeats.done(c, contract, step, done, false);
+        c.requests.resolve(step.id(), done);
+      }
+    }
+    if (!version.lease().isZero()) {
+      contract.failure = null;
+    }
   }
 
   /** Replies once the held version counts. */
   static void confirmLater(ContractState contract, long id, long number, Reply reply) {
-    ContractVersion held = contract.versions.held;
-    long base = number == held.number() ? held.base() : 0;
     contract.unconfirmed.add(
-        new ContractState.Unconfirmed(contract.completedIn, number, base, id, reply));
+        new ContractState.Unconfirmed(contract.completedIn, number, id, reply));
   }
 
   /** Rule 3, for the replies that wait. */
   static void confirm(Context c, ContractState contract) {
     long shown = contract.status == null ? -1 : contract.status.shown().number();
+    if (!contract.overtaken.isEmpty() && !contract.isDisputed()) {
+contract.overtaken = contract.overtaken.stream().filter(signed -> signed.batch() > c.savedBatch).toList();
+    }
     Iterator<ContractState.Unconfirmed> all = contract.unconfirmed.iterator();
     while (all.hasNext()) {
       ContractState.Unconfirmed next = all.next();
@@ -97,13 +110,12 @@ final class ContractOutcomes {
         c.requests.resolve(next.id(), next.reply(), next.reply() instanceof Reply.Done);
       } else if (!contract.isFrozen()) {
         continue;
-      } else if (shown <= next.base()) {
+      } else if (next.reply() instanceof Reply.Failed failed) {
+        c.requests.resolve(next.id(), failed);
+      } else {
         c.requests.resolve(
             next.id(),
             new Reply.Failed(Refusal.DISPUTED, "the contract froze at version " + shown));
-      } else {
-        c.requests.resolve(
-            next.id(), new Reply.Pending("nothing more: the contract froze at version " + shown));
       }
       all.remove();
     }
@@ -116,27 +128,18 @@ final class ContractOutcomes {
       Context c, ContractState contract, ContractVersion before, Step step) {
     ContractVersion version = contract.versions.held;
     ContractState.StepId id = ContractState.StepId.of(step);
-    boolean mark =
-        step.kind() == Step.Kind.APPLY
-            && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.MARK;
     boolean asked = contract.asks.remove(contract.ask(id));
     contract.queue.remove(id);
     contract.doomed.remove(id);
-    if (asked || step.by() == contract.side) {
-      if (contract.recent.size() == ContractState.MOST_RECENT) {
-        contract.recent.removeFirst();
-      }
-      contract.recent.add(new ContractState.Recent(id, version.number()));
-    }
     boolean open = before.lease().isZero();
-    if (step.by() == contract.side) {
+    if (asked || step.by() == contract.side) {
       Reply.Done done = new Reply.Done(contract.address, version.number(), version);
-      if (!mark && !open) {
-        c.requests.remember(step.id(), done);
+      ContractRepeats.done(c, contract, step, done, open);
+      if (step.by() == contract.side) {
+        confirmLater(contract, step.id(), version.number(), done);
       }
-      confirmLater(contract, step.id(), version.number(), done);
     }
-    if (mark) {
+    if (ContractRepeats.isMark(c, contract, step)) {
       return false;
     }
     contract.since = c.height;
@@ -157,11 +160,23 @@ final class ContractOutcomes {
     return step.kind() == Step.Kind.APPLY;
   }
 
+  private static void giveUp(
+      Context c, ContractState contract, Step step, Reply.Failed failed, boolean onceItCounts) {
+    ContractState.StepId id = ContractState.StepId.of(step);
+    if (contract.versions.anyPending(signed -> ContractState.StepId.of(signed).equals(id))) {
+      contract.queue.putIfAbsent(id, step);
+      contract.doomed.putIfAbsent(id, failed);
+    } else {
+      end(c, contract, step, failed, onceItCounts);
+    }
+  }
+
   private static void end(
       Context c, ContractState contract, Step step, Reply.Failed failed, boolean onceItCounts) {
     ContractState.StepId id = ContractState.StepId.of(step);
     contract.queue.remove(id);
     contract.doomed.remove(id);
+    ContractRepeats.track(c, contract, step);
     Ask ask = contract.ask(id);
     if (ask == null
         && failed.code() == Refusal.NEEDS_APPROVAL
@@ -176,6 +191,8 @@ final class ContractOutcomes {
     if (step.by() != contract.side) {
       return;
     }
+    // In the same write, so that no restart comes between the step's end and the memory of it.
+    c.requests.remember(step.id(), failed);
     if (onceItCounts && !contract.isFrozen()) {
       confirmLater(contract, step.id(), contract.versions.held.number(), failed);
     } else {

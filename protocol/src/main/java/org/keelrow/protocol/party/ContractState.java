@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
@@ -19,6 +20,7 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -46,7 +48,19 @@ final class ContractState extends Stored {
   }
 
   /** A reply that waits for a complete version to count. */
-  record Unconfirmed(long batch, long number, long base, long id, Reply reply) {}
+  record Unconfirmed(long batch, long number, long id, Reply reply) {}
+
+  /** A proposal of this end's that could still stand, until the batch that overtook it counts. */
+  record Overtaken(long batch, Proposal<ContractVersion, Step> proposal) implements Writable {
+    static Overtaken read(In in) {
+      return new Overtaken(0, Proposal.read(in, ContractVersion::read, Step::read));
+    }
+
+    @Override
+    public void write(Out out) {
+      out.put(proposal);
+    }
+  }
 
   static final int MOST_RECENT = 8;
 
@@ -66,6 +80,11 @@ final class ContractState extends Stored {
   List<Ask> asks = new ArrayList<>();
 
   List<Recent> recent = new ArrayList<>();
+
+  /** Whether this end's marks have records of their own, and so are not among the recent. */
+  boolean filesMarks;
+
+  List<Overtaken> overtaken = List.of();
 
   /**
    * For the first end: the lease that it is opening for a move, and the hubs that have declined.
@@ -169,6 +188,11 @@ final class ContractState extends Stored {
     k.scheduled = in.count();
     k.payout = in.cents();
     k.reason = in.text(Event.MAX_TEXT);
+    if (!in.isDone()) {
+      k.filesMarks = in.flag();
+      k.overtaken =
+          in.list(Integer.MAX_VALUE, Overtaken::read);
+    }
     for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
       signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
     }
@@ -187,7 +211,11 @@ final class ContractState extends Stored {
     if (failure != null) {
       out.choice(failure);
     }
-    return out.count(endedAt).count(since).count(scheduled).count(payout).text(reason).toBytes();
+    out.count(endedAt).count(since).count(scheduled).count(payout).text(reason);
+    if (filesMarks || !overtaken.isEmpty()) {
+      out.flag(filesMarks).list(overtaken);
+    }
+    return out.toBytes();
   }
 
   @Override
@@ -252,6 +280,27 @@ final class ContractState extends Stored {
       }
     }
     return null;
+  }
+
+  /** The step, if it is in an overtaken proposal. */
+  @Nullable Step overtaken(StepId id) {
+    for (Overtaken signed : overtaken) { for (Step step : signed.proposal.changes()) {
+        if (StepId.of(step).equals(id)) {
+          return step;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Holds a complete version, and keeps the proposals that it overtakes. */
+  void complete(long batch, ContractVersion version, Signature own, Signature others) {
+    for (Proposal<ContractVersion, Step> signed : versions.pending) {
+      if (signed.version().number() != version.number()) {
+        overtaken = Stream.concat(overtaken.stream(), Stream.of(new Overtaken(batch, signed))).toList();
+      }
+    }
+    versions.complete(version, own, others);
   }
 
   ContractView.Phase phase() {

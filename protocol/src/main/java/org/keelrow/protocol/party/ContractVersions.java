@@ -40,7 +40,7 @@ final class ContractVersions {
         && !contract.isDisputed()
         && c.isBy(contract.peer(), accept.signature(), mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held;
-      contract.versions.complete(mine.version(), mine.signature(), accept.signature());
+      contract.complete(c.batch, mine.version(), mine.signature(), accept.signature());
       ContractOutcomes.completed(c, contract, before, mine.changes());
     }
   }
@@ -134,7 +134,7 @@ final class ContractVersions {
     ContractVersion version = proposal.version();
     if (mayAccept && objections.isEmpty() && version.equals(next.version(version.number()))) {
       ContractVersion before = contract.versions.held;
-      contract.versions.complete(version, c.sign(version.digest(c.network)), proposal.signature());
+      contract.complete(c.batch, version, c.sign(version.digest(c.network)), proposal.signature());
       ContractOutcomes.completed(c, contract, before, proposal.changes());
       sendAcceptance(c, contract);
     } else {

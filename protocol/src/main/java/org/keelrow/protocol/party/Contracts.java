@@ -56,8 +56,8 @@ final class Contracts {
     long maturity = c.rulesOf(contract).maturity(contract.terms.params());
     if (contract.phase() == ContractView.Phase.LIVE) {
       settleAtMaturity(c, contract, maturity, repeat);
-    } else if (!contract.isOpened() && !contract.versions.pending.isEmpty()) {
-      giveUpOpening(c, contract);
+    } else if (!contract.versions.pending.isEmpty() && !contract.isDisputed()) {
+      giveUpWaiting(c, contract);
     }
     ContractVersions.advance(c, contract);
     ContractClaims.advance(c, contract, repeat);
@@ -91,14 +91,16 @@ final class Contracts {
   }
 
   /**
-   * The other end may hold version 1 complete, so only a freeze can free the lease that it names.
+   * An open, or a contract whose lease is gone, has no maturity to force an answer. The other end
+   * may hold the proposal complete, so only a freeze can decide its steps and free its lease.
    */
-  private static void giveUpOpening(Context c, ContractState contract) {
+  private static void giveUpWaiting(Context c, ContractState contract) {
     long at = c.outOfPatience(contract.since + c.params.lease() / 2);
     if (c.height < at) {
       contract.wakeBy(at);
-    } else if (!contract.leases.isEmpty()) {
-      ContractClaims.claim(c, contract, "the other end never answered the open");
+    } else {
+      String what = contract.isOpened() ? "a proposal" : "the open";
+      ContractClaims.claim(c, contract, "the other end never answered " + what);
     }
   }
 

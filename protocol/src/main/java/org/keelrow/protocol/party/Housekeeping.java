@@ -13,6 +13,9 @@ final class Housekeeping {
   /** So that a sweep fits one batch. */
   private static final int MOST_DELETED = 50_000;
 
+  /** So that a sweep does not hold up the party's other work. */
+  private static final int MOST_READ = 10_000;
+
   private Housekeeping() {}
 
   static void restore(Context c) {
@@ -61,11 +64,11 @@ final class Housekeeping {
           ContractState contract = ContractState.decode(c.account, Views.address(key), value);
           c.tally.add(contract, 1);
           boolean quiet =
-              contract.endedAt > 0
-                  || (contract.tallied == ContractView.Phase.LIVE
-                      && contract.leases.size() == 1
-                      && contract.asks.isEmpty()
-                      && contract.versions.pending.isEmpty());
+              contract.versions.pending.isEmpty()
+                  && (contract.endedAt > 0
+                      || (contract.tallied == ContractView.Phase.LIVE
+                          && contract.leases.size() == 1
+                          && contract.asks.isEmpty()));
           c.contractAgenda.add(contract.scheduled, contract.address);
           if (!quiet) {
             c.contractAgenda.add(0, contract.address);
@@ -93,19 +96,31 @@ final class Housekeeping {
               }
               return old && c.looseWrites.size() < MOST_DELETED;
             });
+    return sweepRequests(c, before) && c.looseWrites.size() < MOST_DELETED;
+  }
+
+  /** Ids are in no order of age, so all are read: a part in each block. */
+  private static boolean sweepRequests(Context c, long before) {
     byte[] requests = Records.prefix(c.account, Records.Kind.REQUEST);
+    byte[] from = c.sweptTo == null ? requests : c.sweptTo;
+    int[] read = {0};
+    c.sweptTo = null;
     c.setup
         .store()
         .scan(
             requests,
-            requests,
+            from,
             (key, value) -> {
+              if (read[0]++ == MOST_READ) {
+                c.sweptTo = key;
+                return false;
+              }
               if (RequestState.decode(0, value).height < before) {
                 c.looseWrites.add(new Write(key, null));
               }
-              return c.looseWrites.size() < MOST_DELETED;
+              return true;
             });
-    return c.looseWrites.size() < MOST_DELETED;
+    return c.sweptTo == null;
   }
 
   private static void scan(Context c, Records.Kind kind, BiConsumer<byte[], byte[]> visitor) {

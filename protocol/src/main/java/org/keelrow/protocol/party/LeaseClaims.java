@@ -2,12 +2,14 @@ package org.keelrow.protocol.party;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
@@ -131,17 +133,42 @@ final class LeaseClaims {
         || (position != pot.hop() && position != pot.hop() + 1)) {
       return;
     }
-    boolean stale = lease == null || (lease.proxy(pot.hop()) == null && !lease.sawHandOff);
-    Integer id =
-        lease == null
-            ? c.directory.neighbours(c.account).get(window.sender())
-            : lease.terms.channels().get(pot.hop());
-    ChannelState channel = stale && id != null ? c.channels.get(id) : null;
-    if (channel != null) {
-      ChannelClaims.claim(
-          c,
-          channel,
-          "the neighbour handed off lease " + status.address() + ", which is not in the channel");
+    String reason =
+        "the neighbour handed off lease " + status.address() + ", which is not in the channel";
+    if (lease == null) {
+      // The status does not name the channel, and there may be several with this neighbour.
+      int neighbour = status.accounts().get(position == pot.hop() ? position + 1 : pot.hop());
+      for (ChannelState channel : List.copyOf(c.channels.inMemory())) {
+        if (channel.peer() == neighbour && channel.isUsable() && isOverdrawn(c, channel)) {
+          ChannelClaims.claim(c, channel, reason);
+        }
+      }
+    } else if (lease.proxy(pot.hop()) == null && !lease.sawHandOff) {
+      ChannelState channel = c.channels.get(lease.terms.channels().get(pot.hop()));
+      if (channel != null) {
+        ChannelClaims.claim(c, channel, reason);
+      }
     }
+  }
+
+  /** Whether the channel holds less than its free balances and its proxies come to. */
+  private static boolean isOverdrawn(Context c, ChannelState channel) {
+    Status.Channel status = channel.status;
+    // It reads every lease, so once for each status is enough.
+    if (status.equals(channel.audited)) {
+      return false;
+    }
+    channel.audited = status;
+    List<Hash> leases = new ArrayList<>();
+    channel.slots.forEach(leases::add);
+    long needed = channel.applied.free(status.deposited(), status.withdrawn()).total();
+    for (Hash address : leases) {
+      LeaseState lease = requireNonNull(c.lease(address));
+      int hop = lease.hopIn(channel.id());
+      Status.Pot pot = lease.pot();
+      needed += requireNonNull(lease.placed(hop)).proxy().locks(lease.terms).total();
+      needed -= pot != null && pot.hop() == hop ? lease.terms.total() : 0;
+    }
+    return status.holds() < needed;
   }
 }

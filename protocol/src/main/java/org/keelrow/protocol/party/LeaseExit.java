@@ -2,7 +2,6 @@ package org.keelrow.protocol.party;
 
 import java.util.Arrays;
 import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -13,10 +12,6 @@ import org.keelrow.protocol.rules.Refusal;
  */
 final class LeaseExit {
   private LeaseExit() {}
-
-  static long waitId(Hash lease) {
-    return Requests.idOf("hand off", lease);
-  }
 
   /** Hands off as soon as it can. */
   static void now(Context c, LeaseState lease, String reason) {

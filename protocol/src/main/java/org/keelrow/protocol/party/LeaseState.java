@@ -29,6 +29,7 @@ final class LeaseState extends Stored {
   record Placed(int slot, Proxy proxy, boolean paid) {}
 
   static final int NOBODY = -1;
+  static final int MOST_REQUESTS = 64;
 
   final Hash address;
   final LeaseTerms terms;
@@ -90,6 +91,9 @@ final class LeaseState extends Stored {
   /** Neighbours' signatures on the removal of their proxies. */
   List<Signature> removals = new ArrayList<>();
 
+  /** The ids of the owner's requests that wait for its hand-off. */
+  List<Long> handOffRequests = List.of();
+
   Status.@Nullable Lease status;
   String reason = "";
   private @Nullable Placed left;
@@ -144,6 +148,9 @@ final class LeaseState extends Stored {
     l.reason = in.text(Event.MAX_TEXT);
     l.left = in.maybe(l::readPlaced);
     l.right = in.maybe(l::readPlaced);
+    if (!in.isDone()) {
+      l.handOffRequests = in.list(MOST_REQUESTS, In::i64);
+    }
     l.tallied = l.entry(params);
     return l;
   }
@@ -164,6 +171,10 @@ final class LeaseState extends Stored {
     out.count(since).count(scheduled).maybe(status).text(reason);
     writePlaced(out, left);
     writePlaced(out, right);
+    if (!handOffRequests.isEmpty()) {
+      out.count(handOffRequests.size());
+      handOffRequests.forEach(out::i64);
+    }
     return out.toBytes();
   }
 

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Reply;
@@ -61,8 +62,8 @@ final class Leases {
     if (!lease.isHub() && !lease.collected) {
       Pots.advance(c, lease, verdict, repeat);
     }
-    if (c.requests.anyoneWaits() && lease.likelyVerdict(c.params) != null) {
-      c.requests.resolve(LeaseExit.waitId(lease.address), handOffOutcome(lease));
+    if (!lease.handOffRequests.isEmpty() && lease.likelyVerdict(c.params) != null) {
+      answerHandOffRequests(c, lease);
     }
     if (verdict != null) {
       forgetInTime(c, lease);
@@ -74,11 +75,18 @@ final class Leases {
     c.schedule(c.leaseAgenda, lease, lease.address);
   }
 
-  static Reply handOffOutcome(LeaseState lease) {
+  private static void answerHandOffRequests(Context c, LeaseState lease) {
     Status.Pot pot = lease.pot();
-    return pot != null
-        ? new Reply.Done(lease.address, pot.height(), null)
-        : new Reply.Failed(Refusal.CONTRACT_ENDED, "the lease has ended without a hand-off");
+    for (long id : lease.handOffRequests) {
+      if (pot != null) {
+        c.requests.succeed(id, new Reply.Done(lease.address, pot.height(), null));
+      } else {
+        c.requests.resolve(
+            id, new Reply.Failed(Refusal.CONTRACT_ENDED, "the lease has ended without a hand-off"));
+      }
+    }
+    lease.handOffRequests = List.of();
+    c.leases.changed(lease);
   }
 
   /** Whether no proxy of this party is in any channel version that could still stand. */

@@ -2,7 +2,9 @@ package org.keelrow.protocol.party;
 
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -11,7 +13,15 @@ import org.keelrow.protocol.store.Records;
 
 /** What a request id was used for and, once that has ended, its reply. */
 final class RequestState extends Stored {
+  /** In place of the command's digest, for a mark whose price was not kept. */
+  static final long SOME_UPDATE = 0;
+
   private static final int MAX_DETAIL = 1 << 16;
+
+  // How the reply is written.
+  private static final int NOT_DONE = 0;
+  private static final int WHOLE = 1;
+  private static final int NUMBER_ONLY = 2;
 
   final long id;
   final long command;
@@ -30,9 +40,20 @@ final class RequestState extends Stored {
     Records.answer(in);
     RequestState request = new RequestState(id, in.i64(), in.count());
     request.done =
-        in.maybe(i -> new Reply.Done(Hash.read(i), i.count(), i.maybe(ContractVersion::read)));
+        switch (in.u8()) {
+          case NOT_DONE -> null;
+          case WHOLE -> new Reply.Done(Hash.read(in), in.count(), in.maybe(ContractVersion::read));
+          case NUMBER_ONLY -> Reply.Done.with(in.count());
+          default -> throw new Malformed("unknown kind of reply");
+        };
     request.failed = in.maybe(i -> new Reply.Failed(Refusal.read(i), i.text(MAX_DETAIL)));
     return request;
+  }
+
+  boolean isFor(Command.Once asked) {
+    return command == SOME_UPDATE
+        ? asked instanceof Command.Update
+        : command == Requests.digestOf(asked);
   }
 
   @Override
@@ -42,9 +63,13 @@ final class RequestState extends Stored {
 
   @Override
   byte[] encode() {
-    Out out = Records.begin(null).i64(command).count(height).flag(done != null);
-    if (done != null) {
-      out.put(done.subject()).count(done.number()).maybe(done.version());
+    Out out = Records.begin(null).i64(command).count(height);
+    if (done == null) {
+      out.u8(NOT_DONE);
+    } else if (done.subject().isZero() && done.version() == null) {
+      out.u8(NUMBER_ONLY).count(done.number());
+    } else {
+      out.u8(WHOLE).put(done.subject()).count(done.number()).maybe(done.version());
     }
     out.flag(failed != null);
     if (failed != null) {

@@ -44,18 +44,50 @@ final class Requests {
    * Ties the id to the command. Returns its reply if it is done, and refuses it if it has failed.
    */
   Reply.@Nullable Done begin(long id, Command.Once command) {
-    long digest = Domain.REQUEST.address(command).w0();
-    RequestState known = table.get(id);
-    if (known == null) {
-      table.add(new RequestState(id, digest, c.height));
-      return null;
-    }
-    Refusal.REQUEST_REUSED.unless(
-        known.command == digest, "this request id was used for a different request");
+    RequestState known = tie(id, command);
     if (known.done == null && known.failed != null) {
       throw known.failed.code().because(known.failed.detail());
     }
     return known.done;
+  }
+
+  /** The id's record, which is made if need be. Refuses an id that is another command's. */
+  RequestState tie(long id, Command.Once command) {
+    RequestState known = find(id, command);
+    return known != null ? known : add(id, digestOf(command));
+  }
+
+  /** The same, without making one. */
+  @Nullable RequestState find(long id, Command.Once command) {
+    RequestState known = table.get(id);
+    Refusal.REQUEST_REUSED.unless(
+        known == null || known.isFor(command), "this request id was used for a different request");
+    return known;
+  }
+
+  /** The id's record, whichever command's it is; a new one is this command's. */
+  RequestState track(long id, Command.Once command) {
+    RequestState known = table.get(id);
+    return known != null ? known : add(id, digestOf(command));
+  }
+
+  /** Saves that a mark is in this version. It reads nothing, and writes as little as will do. */
+  void file(long id, Command.Once mark, long number) {
+    add(id, digestOf(mark)).done = Reply.Done.with(number);
+  }
+
+  /** The same for a step of which only the id was kept. */
+  void fileIfNew(long id, long number) {
+    RequestState known = table.get(id);
+    if (known == null) {
+      add(id, RequestState.SOME_UPDATE).done = Reply.Done.with(number);
+    } else if (known.done == null) {
+      remember(id, Reply.Done.with(number));
+    }
+  }
+
+  static long digestOf(Command.Once command) {
+    return Domain.REQUEST.address(command).w0();
   }
 
   /** Saves the outcome, if the id is that of a request which {@link #begin} saw. */
@@ -81,8 +113,11 @@ final class Requests {
 
   /** The same for a command that is refused at once, unless its id is another command's. */
   void refused(long id, Command.Once command, Reply.Failed failed) {
-    RequestState request = table.get(id);
-    if (request != null && request.command == Domain.REQUEST.address(command).w0()) {
+    if (failed.code().isTransient()) {
+      return;
+    }
+    RequestState request = track(id, command);
+    if (request.isFor(command)) {
       remember(id, failed);
     }
   }
@@ -94,10 +129,6 @@ final class Requests {
           tickets.removeFirst(), new Reply.Pending("a later repeat of this request"), true);
     }
     tickets.add(ticket);
-  }
-
-  boolean anyoneWaits() {
-    return !waiters.isEmpty();
   }
 
   /** Replies once this flush is saved. */
@@ -118,5 +149,11 @@ final class Requests {
   void succeed(long id, Reply.Done done) {
     remember(id, done);
     resolve(id, done);
+  }
+
+  private RequestState add(long id, long command) {
+    RequestState request = new RequestState(id, command, c.height);
+    table.add(request);
+    return request;
   }
 }

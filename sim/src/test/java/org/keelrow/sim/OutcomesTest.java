@@ -1,0 +1,271 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.keelrow.protocol.command.Summary;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.SPARE_HUB;
+import static org.keelrow.sim.Scene.STAKE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardState;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+
+/** Every request gets an outcome that is true and final, and a repeat never acts twice. */
+class OutcomesTest {
+  private static final int HUB = PATH.getFirst();
+  private static final long PRICE = 2_000_00;
+
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+
+  @ParameterizedTest
+  @ValueSource(longs = {2169529, 2615319})
+  void anOpenEndsThoughItsContractFreezesBelowTheVersionThatCompletedIt(long seed) {
+    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPaymentThatLostACrossingIsDoneIfItsVersionStandsAfterAll(boolean restart) {
+    Hash contract = scene.open(3 * LEASE);
+    List<ContractVersion> proposed = silenceAlice();
+    Clients.Request payment = scene.pay(ALICE, contract, 100);
+    world.run(1);
+    ContractVersion hers = proposed.getFirst();
+    world.host(ALICE).answers = false;
+    world.host(ALICE).keepers.watching = false;
+    ContractVersion held = scene.view(ALICE, contract).version();
+    ContractVersion his =
+        new ContractVersion(
+            contract, hers.number() + 1, held.number(), held.lease(), false, 0, held.state());
+    // He lets her see his version only with the block in which he claims hers.
+    world.host(ALICE).savesStalledUntil = world.clock.now() + 2 * Clock.BLOCK;
+    toAlice(
+        new ContractMessage.Propose(
+            0,
+            new Proposal<>(his, List.of(), Stamps.keyOf(BOB).sign(his.digest(world.network.id())))));
+    world.host(BOB).retire();
+    world.host(BOB).keepers.watching = false;
+    claim(hers);
+    world.run(3);
+    assertThat(scene.view(ALICE, contract).version()).isEqualTo(his);
+    if (restart) {
+      scene.restart(ALICE);
+    }
+    assertThat(scene.done(payment).outcome).isEqualTo(new Reply.Done(contract, 3, hers));
+    assertThat(scene.gain(ALICE, contract)).isEqualTo(-100);
+  }
+
+  @Test
+  void aSignedPaymentDoesNotFailBecauseTheLeaseIsVoided() {
+    Hash contract = scene.open(3 * LEASE);
+    LeaseTerms lease = world.host(ALICE).leases().getFirst().terms();
+    List<ContractVersion> proposed = silenceAlice();
+    Clients.Request payment = scene.pay(ALICE, contract, 100);
+    world.run(WINDOW + 1);
+    for (Host host : world.hosts) {
+      host.answers = false;
+      host.keepers.watching = false;
+    }
+    assertThat(world.chain.submitNow(HUB, new Item.ClaimLease(lease, null))).isNull();
+    assertThat(world.runUntil(LEASE, () -> scene.view(ALICE, contract).leases().isEmpty())).isTrue();
+    world.run(1);
+    assertThat(payment.outcome).isNull();
+    claim(proposed.getFirst());
+    scene.done(payment);
+  }
+
+  @Test
+  void anOldMarkIsNotAppliedAgain() {
+    Hash contract = openForward();
+    List<Clients.Request> marks = new ArrayList<>();
+    for (int i = 1; i <= 20; i++) {
+      marks.add(scene.done(scene.clients.ask(ALICE, mark(contract, PRICE + i))));
+    }
+    scene.restart(ALICE);
+    for (Clients.Request mark : marks) {
+      long number = ((Reply.Done) requireNonNull(mark.outcome)).number();
+      assertThat(repeat(mark)).isInstanceOfSatisfying(
+          Reply.Done.class, done -> assertThat(done.number()).isEqualTo(number));
+    }
+    assertThat(markOf(contract)).isEqualTo(PRICE + 20);
+    assertThat(send(ALICE, marks.getLast().id, mark(contract, PRICE)))
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED));
+  }
+
+  @Test
+  void anExpiredMarkIsNotAskedAgain() {
+    Hash contract = openForward();
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    Clients.Request far = scene.ended(scene.clients.ask(ALICE, mark(contract, 2 * PRICE)));
+    assertThat(far.outcome).isInstanceOf(Reply.Failed.class);
+    scene.restart(ALICE);
+    assertThat(repeat(far)).isEqualTo(far.outcome);
+    assertThat(scene.view(ALICE, contract).asks()).isEmpty();
+  }
+
+  @Test
+  void aHandOffThatNamesAContractStaysWithItsFirstLease() {
+    Hash contract = scene.open(3 * LEASE);
+    Clients.Request handOff = scene.done(scene.clients.ask(ALICE, new Command.HandOff(contract)));
+    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, Route.via(List.of(SPARE_HUB)))));
+    assertThat(repeat(handOff)).isEqualTo(handOff.outcome);
+    Hash backing = scene.view(ALICE, contract).version().lease();
+    assertThat(requireNonNull(world.host(ALICE).views().lease(backing)).stage())
+        .isEqualTo(LeaseView.Stage.ACTIVE);
+  }
+
+  @Test
+  void aRepeatedPolicyDoesNotUndoALaterOne() {
+    Clients.Request trust =
+        scene.done(scene.clients.ask(BOB, new Command.SetPolicy(world.host(BOB).policy)));
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    assertThat(repeat(trust)).isEqualTo(trust.outcome);
+    assertThat(send(BOB, "summary", new Command.Summarise(true)))
+        .isInstanceOfSatisfying(
+            Summary.class,
+            summary -> assertThat(summary.policy()).isEqualTo(Policy.DEFAULT));
+    }
+
+  @Test
+  void ofTwoChannelsWithACheatOnlyTheOneThatItDrewOnIsClosed() {
+    scene.open(LEASE);
+    int older = scene.channel(ALICE, HUB).id();
+    int newer = world.genesis.channels().size();
+    assertThat(world.chain.submitNow(HUB, new Item.OpenChannel(ALICE, 1, STAKE))).isNull();
+    world.run(2);
+    // Alice has no record of this lease, as if it had ended long ago.
+    long now = world.height();
+    LeaseTerms terms =
+        new LeaseTerms(
+            Hash.ZERO,
+            List.of(ALICE, HUB, BOB),
+            List.of(older, scene.channel(HUB, BOB).id()),
+            new Amounts(STAKE, STAKE),
+            now,
+            0);
+    LeaseVersion term =
+        new LeaseVersion.Active(1, now, now + LEASE, List.of(new LeaseVersion.Loan(0, 0)));
+    Hash digest = term.digest(world.network.id(), terms.address());
+    SignedLease signed =
+        new SignedLease(
+            term, terms.parties().stream().map(p -> Stamps.keyOf(p).sign(digest)).toList());
+    world.host(HUB).retire();
+    assertThat(world.chain.submitNow(HUB, new Item.HandOff(terms, 0, signed, null))).isNull();
+    world.run(WINDOW);
+    assertThat(world.chain.channel(older)).matches(channel -> !channel.isUsable());
+    assertThat(world.chain.channel(newer)).matches(Status.Channel::isUsable);
+  }
+
+  /** Loses all that Alice says about contracts, and gives the versions that she proposes. */
+  private List<ContractVersion> silenceAlice() {
+    List<ContractVersion> proposed = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> {
+          if (letter.from() == ALICE && letter.message() instanceof ContractMessage.Propose m) {
+            proposed.add(m.proposal().version());
+          }
+          return !(letter.from() == ALICE && letter.message() instanceof ContractMessage);
+        });
+    return proposed;
+  }
+
+  /** Bob signs a version that Alice proposed, and claims the contract with it. */
+  private void claim(ContractVersion version) {
+    Hash digest = version.digest(world.network.id());
+    ContractView view = scene.view(ALICE, version.contract());
+    Cosigned<ContractVersion> signed =
+        Cosigned.of(
+            version, Side.FIRST, Stamps.keyOf(ALICE).sign(digest), Stamps.keyOf(BOB).sign(digest));
+    assertThat(world.chain.submitNow(BOB, new Item.ClaimContract(view.terms(), signed))).isNull();
+  }
+
+  private void toAlice(Message message) {
+    world.wires.deliver(new Wires.Letter(BOB, ALICE, message));
+  }
+
+  private Hash openForward() {
+    ForwardTerms terms =
+        new ForwardTerms(
+            Side.FIRST,
+            "made-up",
+            world.plan.outsider(),
+            Workload.DATES,
+            world.height() + 3 * LEASE,
+            10,
+            LotUnit.DAY,
+            PRICE,
+            1,
+            STAKE,
+            STAKE);
+    Command open = new Command.Open(BOB, ForwardRules.NAME, terms.toBlob(), "", Route.via(PATH));
+    return scene.done(scene.clients.ask(ALICE, open)).contract();
+  }
+
+  private static Command mark(Hash contract, long price) {
+    return new Command.Update(contract, new ForwardOperation.Mark(price).toBlob());
+  }
+
+  private long markOf(Hash contract) {
+    return ForwardState.of(scene.view(ALICE, contract).version().state()).mark();
+  }
+
+  private Reply repeat(Clients.Request request) {
+    return send(request.account, request.id, request.command);
+  }
+
+  /** One try, outside the clients' books, which must be answered within a block or two. */
+  private Reply send(int account, String id, Command command) {
+    Host host = world.host(account);
+    BiConsumer<Long, Reply> usual = host.onReply;
+    List<Reply> replies = new ArrayList<>();
+    host.onReply =
+        (ticket, reply) -> {
+          if (ticket < 0) {
+            replies.add(reply);
+          } else {
+            usual.accept(ticket, reply);
+          }
+        };
+    host.command(-1, id, command);
+    world.runUntil(2, () -> !replies.isEmpty());
+    host.onReply = usual;
+    assertThat(replies).hasSize(1);
+    return replies.getFirst();
+  }
+}
