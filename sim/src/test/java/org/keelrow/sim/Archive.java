@@ -16,6 +16,7 @@ import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ChannelVersion;
@@ -39,6 +40,9 @@ final class Archive {
   final Map<Hash, ContractTerms> contracts = new LinkedHashMap<>();
   final Set<Release> releases = new LinkedHashSet<>();
   final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
+
+  /** What each contract version that was proposed adds to its base. */
+  final Map<ContractVersion, List<Step>> steps = new HashMap<>();
 
   private final Genesis genesis;
   private final Hash network;
@@ -99,7 +103,10 @@ final class Archive {
         signatures.addAll(accept.removals());
       }
       case ChannelMessage.Withdraw m -> note(m.withdrawal(), m.signature());
-      case ContractMessage.Propose(_, var p) -> note(p.version(), p.signature());
+      case ContractMessage.Propose(_, var p) -> {
+        note(p.version(), p.signature());
+        steps.putIfAbsent(p.version(), p.changes());
+      }
       case ContractMessage.Accept m -> note(m.version(), m.signature());
       case ContractMessage.Request m -> note(m.terms());
       case LeaseMessage.Offer m -> note(note(m.terms()), new SignedLease(m.draft(), List.of()));

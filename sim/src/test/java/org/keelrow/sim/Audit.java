@@ -53,6 +53,7 @@ final class Audit {
       Check.NO_BOND_LOST.that(lost == 0, "%s lost %d in bonds", host, lost);
       checkSignedOnce(host.account);
       Bookkeeping.checkStatement(world, host);
+      new ReplyAudit(world, clients, host.account).run();
     }
     archive.contracts.values().forEach(terms -> Bookkeeping.checkPayments(world, clients, terms));
   }
@@ -75,7 +76,8 @@ final class Audit {
       start += channel.second() == account ? channel.deposits().second() : 0;
     }
     Status.Balance end = world.chain.balance(account);
-    long gained = end.free() + end.feesPaid() + end.bondsLost() - start;
+    long given = new ReplyAudit(world, clients, account).transferred();
+    long gained = end.free() + end.feesPaid() + end.bondsLost() + given - start;
     (world.plan.isHub(account) ? Check.HUB_REPAID : Check.END_PAID)
         .that(
             world.plan.cheats().isEmpty() ? gained == owed : gained >= owed,

@@ -24,6 +24,8 @@ enum Check {
   DEADLINES_GROW,
   /** A party's own statement disagrees with the ledger. */
   BOOKS_AGREE,
+  /** A request acted twice, or its client was told something that is not so. */
+  REPLIES_TRUE,
   PROGRESS;
 
   /** A failed check. */

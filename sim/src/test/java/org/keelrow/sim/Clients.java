@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.rules.Refusal;
 
-/** The parties' owners. Each repeats a command, under the same id, until it hears how it ended. */
+/**
+ * The parties' owners. Each repeats a command, under the same id, until it hears how it ended. Some
+ * lose that answer and repeat it again, however long after.
+ */
 final class Clients {
   /** A command and, once known, its outcome. */
   static final class Request {
@@ -48,9 +50,13 @@ final class Clients {
 
   private final World world;
   private final List<Request> byTicket = new ArrayList<>();
+  private final Dice dice;
+  private final int forgetPercent;
 
   Clients(World world) {
     this.world = world;
+    dice = world.dice.fork();
+    forgetPercent = world.plan.commands() == 0 ? 0 : dice.oneOf(0, 20, 60);
     world.hosts.forEach(host -> host.onReply = this::onReply);
   }
 
@@ -82,19 +88,45 @@ final class Clients {
 
   private boolean send(Request request) {
     if (!request.hasEnded()) {
-      byTicket.add(request);
-      world.host(request.account).command(byTicket.size(), request.id, request.command);
+      repeat(request);
     }
     return !request.hasEnded();
+  }
+
+  private void repeat(Request request) {
+    byTicket.add(request);
+    world.host(request.account).command(byTicket.size(), request.id, request.command);
+  }
+
+  private void repeatLater(Request request) {
+    long at = world.clock.now() + dice.between(1, dice.oneOf(1, 6, 40) * Clock.BLOCK);
+    // Not into the cash-out, whose audit would miss what the repeat did.
+    if (at < world.plan.blocks() * Clock.BLOCK) {
+      world.clock.at(at, () -> repeat(request));
+    }
   }
 
   private void onReply(long ticket, Reply reply) {
     Request request = byTicket.get((int) ticket - 1);
     world.trace.log(world.host(request.account), "replies to " + request.id, reply);
-    boolean retry = reply instanceof Reply.Failed failed && failed.code() == Refusal.OVERLOADED;
-    // "Failed" holds only until the command is asked for again, which a repeat may have done.
-    if (!(reply instanceof Reply.Pending) && !retry && !request.isDone()) {
+    if (reply instanceof Reply.Pending
+        || (reply instanceof Reply.Failed failed && failed.code().isTransient())) {
+      return;
+    }
+    if (!request.hasEnded()) {
       request.outcome = reply;
     }
+    if (request.command instanceof Command.Once && world.plan.isHonest(request.account)) {
+      Check.REPLIES_TRUE.that(agrees(request, reply), "%s, and later %s", request, reply);
+      if (dice.percent(forgetPercent)) {
+        repeatLater(request);
+      }
+    }
+  }
+
+  private static boolean agrees(Request request, Reply later) {
+    return request.outcome instanceof Reply.Done first
+        ? later instanceof Reply.Done done && done.subject().equals(first.subject())
+        : later instanceof Reply.Failed;
   }
 }

@@ -60,6 +60,9 @@ final class Workload {
       at = dice.percent(50) ? at + dice.below(20) : dice.between(2 * Clock.BLOCK, end - 1000);
       world.clock.at(at, this::command);
     }
+    if (dice.percent(15)) {
+      world.clock.at(dice.between(3 * Clock.BLOCK, end / 2), this::flurry);
+    }
     for (int i = dice.below(5); i > 0; i--) {
       world.clock.at(dice.between(0, end), this::publishFixing);
     }
@@ -85,6 +88,15 @@ final class Workload {
     contracts.stream()
         .filter(terms -> terms.address().equals(contract))
         .forEach(terms -> clients.ask(end, new Command.Update(contract, operation(terms))));
+  }
+
+  /** Enough updates by one end that a repeat of the first is of a step long past. */
+  private void flurry() {
+    ContractTerms terms = dice.pick(contracts);
+    int end = dice.oneOf(terms.first(), terms.second());
+    for (int i = 0; i < 20; i++) {
+      world.clock.after(dice.between(0, 3 * Clock.BLOCK), () -> update(terms.address(), end));
+    }
   }
 
   private void command() {
@@ -201,9 +213,10 @@ final class Workload {
   private void onChannel(Status.Channel channel) {
     long amount = dice.between(1, channel.holds() / 2);
     Command command =
-        switch (dice.below(5)) {
+        switch (dice.below(6)) {
           case 0 -> new Command.CloseChannel(channel.id(), "its owner asked");
           case 1 -> new Command.Deposit(channel.id(), dice.between(1, 50_000_00));
+          case 2 -> new Command.Transfer(world.plan.outsider(), dice.between(1, 50_000_00));
           default -> new Command.Withdraw(channel.id(), amount);
         };
     clients.ask(dice.oneOf(channel.first(), channel.second()), command);

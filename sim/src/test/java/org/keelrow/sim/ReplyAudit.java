@@ -1,0 +1,133 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Domain;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * Compares what one honest party told its clients with the signed versions and the ledger. A
+ * request that is done acted once, and one that failed never, however often either was repeated.
+ */
+final class ReplyAudit {
+  private final World world;
+  private final int account;
+  private final List<Clients.Request> requests;
+
+  ReplyAudit(World world, Clients clients, int account) {
+    this.world = world;
+    this.account = account;
+    requests = clients.requests.stream().filter(request -> request.account == account).toList();
+  }
+
+  void run() {
+    for (Clients.Request request : requests) {
+      switch (request.command) {
+        case Command.Open _ -> checkStep(request, request.contract());
+        case Command.Update update -> checkStep(request, update.contract());
+        case Command.Settle settle -> checkStep(request, settle.contract());
+        case Command.Reroute reroute -> checkStep(request, reroute.contract());
+        default -> {}
+      }
+    }
+    long sent = done(command -> command instanceof Command.Transfer ? 1 : 0);
+    long made = world.chain.balance(account).transfers();
+    Check.REPLIES_TRUE.that(
+        made == sent, "%s made %d transfers and reported %d", world.host(account), made, sent);
+    if (!rebalances()) {
+      world.chain.channels().stream()
+          .filter(channel -> channel.accounts().contains(account))
+          .forEach(this::checkFunds);
+    }
+  }
+
+  /** The cents that this party's clients were told had left its account. */
+  long transferred() {
+    return done(command -> command instanceof Command.Transfer transfer ? transfer.amount() : 0);
+  }
+
+  private void checkStep(Clients.Request request, Hash address) {
+    ContractTerms terms = requireNonNull(world.archive.contracts.get(address));
+    Side side = account == terms.first() ? Side.FIRST : Side.SECOND;
+    // A cheat in first place may move the contract as it likes, under any id.
+    if (request.command instanceof Command.Reroute && !world.plan.isHonest(terms.first())) {
+      return;
+    }
+    long id = Domain.REQUEST.address(out -> out.count(account).text(request.id)).w0();
+    long times =
+        history(address).stream().filter(step -> step.by() == side && step.id() == id).count();
+    boolean byRelease =
+        request.command instanceof Command.Settle && world.chain.ledger.contract(address) != null;
+    Check.REPLIES_TRUE.that(
+        request.isDone() ? times == 1 || (times == 0 && byRelease) : times == 0,
+        "a request acted %d times: %s",
+        times,
+        request);
+  }
+
+  /** Every step that led to the version that stood. */
+  private List<Step> history(Hash contract) {
+    Status.Contract frozen = world.chain.ledger.contract(contract);
+    ContractView view = world.host(account).views().contract(contract);
+    long number =
+        frozen != null ? frozen.shown().number() : view == null ? 0 : view.version().number();
+    List<Step> steps = new ArrayList<>();
+    while (number > 0) {
+      ContractVersion version = signed(contract, number);
+      steps.addAll(world.archive.steps.getOrDefault(version, List.of()));
+      number = version.base();
+    }
+    return steps;
+  }
+
+  private ContractVersion signed(Hash contract, long number) {
+    return world.archive.versionsOfContract(contract).stream()
+        .filter(version -> version.number() == number && world.archive.hasSigned(account, version))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void checkFunds(Status.Channel channel) {
+    Side side = channel.sideOf(account);
+    Genesis.Channel opened = world.genesis.channels().get(channel.id());
+    long in = done(c -> c instanceof Command.Deposit(int id, long n) && id == channel.id() ? n : 0);
+    long out =
+        done(c -> c instanceof Command.Withdraw(int id, long n) && id == channel.id() ? n : 0);
+    Check.REPLIES_TRUE.that(
+        channel.deposited().of(side) == opened.deposits().of(side) + in
+            && channel.withdrawn().of(side) == out,
+        "%s reported deposits of %d and withdrawals of %d: %s",
+        world.host(account),
+        in,
+        out,
+        channel);
+  }
+
+  /** Such a party also moves money that no client asked for. */
+  private boolean rebalances() {
+    return requests.stream()
+        .anyMatch(
+            request ->
+                request.command instanceof Command.SetPolicy set
+                    && set.policy().rebalancing().high() > 0);
+  }
+
+  private long done(ToLongFunction<Command> amount) {
+    return requests.stream()
+        .filter(Clients.Request::isDone)
+        .map(request -> request.command)
+        .mapToLong(amount)
+        .sum();
+  }
+}
