@@ -33,7 +33,7 @@ final class Workload {
   static final String INDEX = "made-up";
 
   private static final long PRICE = 2_000_00;
-  private static final PricingDates DATES = PricingDates.of(List.of(100, 101, 103));
+  static final PricingDates DATES = PricingDates.of(List.of(100, 101, 103));
 
   private final World world;
   private final Clients clients;

@@ -109,7 +109,9 @@ final class ContractClaims {
       contract.versions.adopt(stood);
       ContractOutcomes.completed(c, contract, before, signed.changes());
     }
-    for (ContractState.Overtaken overtaken : contract.overtaken) { if (overtaken.proposal().version().equals(stood)) { ContractOutcomes.stood(c, contract, overtaken.proposal());
+    for (ContractState.Overtaken overtaken : contract.overtaken) {
+      if (overtaken.proposal().version().equals(stood)) {
+        ContractOutcomes.stood(c, contract, overtaken.proposal());
       }
     }
     contract.overtaken = List.of();

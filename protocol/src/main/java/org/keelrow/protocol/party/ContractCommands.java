@@ -12,7 +12,6 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.protocol.rules.Refused;
 
 /** An end's commands on contracts. Each returns its reply, or null if that is still to come. */
 final class ContractCommands {
@@ -50,7 +49,9 @@ final class ContractCommands {
     ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
     Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
     RequestState request =
-        manner == ContractRules.Manner.MARK ? c.requests.find(id, update) : c.requests.tie(id, update);
+        manner == ContractRules.Manner.MARK
+            ? c.requests.find(id, update)
+            : c.requests.tie(id, update);
     if (ContractRepeats.isRepeat(c, contract, id, request)) {
       return underWay(contract, id);
     }

@@ -98,7 +98,8 @@ final class ContractOutcomes {
   static void confirm(Context c, ContractState contract) {
     long shown = contract.status == null ? -1 : contract.status.shown().number();
     if (!contract.overtaken.isEmpty() && !contract.isDisputed()) {
-contract.overtaken = contract.overtaken.stream().filter(signed -> signed.batch() > c.savedBatch).toList();
+      contract.overtaken =
+          contract.overtaken.stream().filter(signed -> signed.batch() > c.savedBatch).toList();
     }
     Iterator<ContractState.Unconfirmed> all = contract.unconfirmed.iterator();
     while (all.hasNext()) {

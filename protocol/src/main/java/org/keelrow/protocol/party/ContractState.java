@@ -190,8 +190,7 @@ final class ContractState extends Stored {
     k.reason = in.text(Event.MAX_TEXT);
     if (!in.isDone()) {
       k.filesMarks = in.flag();
-      k.overtaken =
-          in.list(Integer.MAX_VALUE, Overtaken::read);
+      k.overtaken = in.list(Integer.MAX_VALUE, Overtaken::read);
     }
     for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
       signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
@@ -284,7 +283,8 @@ final class ContractState extends Stored {
 
   /** The step, if it is in an overtaken proposal. */
   @Nullable Step overtaken(StepId id) {
-    for (Overtaken signed : overtaken) { for (Step step : signed.proposal.changes()) {
+    for (Overtaken signed : overtaken) {
+      for (Step step : signed.proposal.changes()) {
         if (StepId.of(step).equals(id)) {
           return step;
         }
@@ -297,7 +297,8 @@ final class ContractState extends Stored {
   void complete(long batch, ContractVersion version, Signature own, Signature others) {
     for (Proposal<ContractVersion, Step> signed : versions.pending) {
       if (signed.version().number() != version.number()) {
-        overtaken = Stream.concat(overtaken.stream(), Stream.of(new Overtaken(batch, signed))).toList();
+        overtaken =
+            Stream.concat(overtaken.stream(), Stream.of(new Overtaken(batch, signed))).toList();
       }
     }
     versions.complete(version, own, others);
