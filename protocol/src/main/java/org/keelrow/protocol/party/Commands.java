@@ -121,11 +121,11 @@ final class Commands {
 
   private static Reply.Done decide(Context c, Command.Decide decide) {
     ContractAsks.decide(
-          c,
-          ContractCommands.find(c, decide.contract()),
-          decide.ask(),
-          decide.approve(),
-          decide.reason());
+        c,
+        ContractCommands.find(c, decide.contract()),
+        decide.ask(),
+        decide.approve(),
+        decide.reason());
     return new Reply.Done(decide.contract(), c.height, null);
   }
 
