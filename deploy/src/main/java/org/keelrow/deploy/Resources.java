@@ -32,7 +32,11 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     return new Resources(
         threads,
         2 * heapMb,
-        List.of("-XX:+UseZGC", "-Xms" + heapMb + "m", "-XX:SoftMaxHeapSize=" + heapMb + "m"));
+        List.of(
+            "-XX:+UseShenandoahGC",
+            "-XX:ShenandoahGCMode=generational",
+            "-Xms" + heapMb + "m",
+            "-XX:SoftMaxHeapSize=" + heapMb + "m"));
   }
 
   List<String> jvmFlags() {
@@ -52,6 +56,11 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     if (cores == 1) {
       // The compiler shares the core for minutes after a start, and requests must come first.
       all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=5"));
+    }
+    if (threads > 1) {
+      // Parties are scattered over the heap, so small pages cost a miss for each. Only Linux has
+      // the flag.
+      all.addAll(List.of("-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseTransparentHugePages"));
     }
     all.addAll(flags);
     return all;

@@ -17,15 +17,12 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
 import org.slf4j.LoggerFactory;
 
-/**
- * Takes mail from other nodes to the shards. Decoding and the arithmetic of signatures happen here,
- * on the I/O threads, so that one busy party can use several cores.
- */
+/** Decodes mail from other nodes, and takes it to the shards. */
 final class Inbound implements FrameHandler {
   private static final Warnings WARNINGS = new Warnings(LoggerFactory.getLogger(Inbound.class));
 
-  /** Checking this many takes long enough to pay for waking other threads to help. */
-  private static final int WORTH_SHARING = 24;
+  /** The most messages that one thread checks at a time. */
+  private static final int MAIL_A_DELIVERY = 8;
 
   /** What one read of a connection has brought so far. */
   private static final class Reading {
@@ -38,8 +35,15 @@ final class Inbound implements FrameHandler {
   private final Directory directory;
   private final Map<Integer, Shard> hosted;
   private final Tally tally;
+  private final Runnable whenDelivered;
 
-  Inbound(Hash network, Directory directory, Map<Integer, Shard> hosted, Tally tally) {
+  Inbound(
+      Hash network,
+      Directory directory,
+      Map<Integer, Shard> hosted,
+      Tally tally,
+      Runnable whenDelivered) {
+    this.whenDelivered = whenDelivered;
     this.network = network;
     this.directory = directory;
     this.hosted = hosted;
@@ -79,17 +83,27 @@ final class Inbound implements FrameHandler {
     }
     List<Mail> all = reading.mail;
     tally.messagesReceived.add(all.size());
-    (all.size() < WORTH_SHARING ? all.stream() : all.parallelStream())
-        .forEach(mail -> mail.message().precheck(network, directory, mail.from(), mail.to()));
+    long bytesEach = reading.bytes / Math.max(1, all.size());
     all.stream()
         .collect(groupingBy(mail -> hosted.get(mail.to())))
-        .forEach(
-            (shard, mail) -> {
-              if (!shard.deliver(mail, reading.bytes * mail.size() / all.size())) {
-                connection.pauseReading();
-                shard.whenRoom(connection::resumeReading);
-              }
-            });
+        .forEach((shard, mail) -> deliver(connection, shard, mail, bytesEach));
+    whenDelivered.run();
+  }
+
+  private void deliver(Connection from, Shard shard, List<Mail> mail, long bytesEach) {
+    boolean room = true;
+    for (int start = 0; start < mail.size(); start += MAIL_A_DELIVERY) {
+      List<Mail> some = mail.subList(start, Math.min(mail.size(), start + MAIL_A_DELIVERY));
+      room = shard.deliver(new Delivery(some, bytesEach * some.size(), this::precheck));
+    }
+    if (!room) {
+      from.pauseReading();
+      shard.whenRoom(from::resumeReading);
+    }
+  }
+
+  private void precheck(Mail mail) {
+    mail.message().precheck(network, directory, mail.from(), mail.to());
   }
 
   @Override

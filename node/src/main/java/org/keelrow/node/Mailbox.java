@@ -1,24 +1,22 @@
 package org.keelrow.node;
 
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Mail that waits for a shard. When it is full, senders stop reading until there is room. */
 final class Mailbox {
   private static final long FULL_BYTES = 8 << 20;
-
-  private record Delivery(List<Mail> mail, long bytes) {}
 
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> waitingForRoom = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
   /** Always takes the mail, and returns false if the sender should now wait for room. */
-  boolean add(List<Mail> mail, long size) {
-    deliveries.add(new Delivery(mail, size));
-    return bytes.addAndGet(size) < FULL_BYTES;
+  boolean add(Delivery delivery) {
+    deliveries.add(delivery);
+    return bytes.addAndGet(delivery.bytes()) < FULL_BYTES;
   }
 
   void whenRoom(Runnable resume) {
@@ -26,15 +24,16 @@ final class Mailbox {
     resumeIfRoom();
   }
 
-  /** The next delivery, or no mail if there is none. */
-  List<Mail> poll() {
-    Delivery delivery = deliveries.poll();
-    if (delivery == null) {
-      return List.of();
+  /** The next delivery, checked. Null if there is none, or another thread is still checking it. */
+  @Nullable Delivery poll() {
+    Delivery next = deliveries.peek();
+    if (next == null || !(next.check() || next.isChecked())) {
+      return null;
     }
-    bytes.addAndGet(-delivery.bytes);
+    deliveries.remove();
+    bytes.addAndGet(-next.bytes());
     resumeIfRoom();
-    return delivery.mail;
+    return next;
   }
 
   boolean isEmpty() {

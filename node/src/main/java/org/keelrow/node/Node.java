@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.keelrow.ledger.client.GenesisFile;
@@ -44,6 +45,8 @@ public final class Node implements Host, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration WRITE_BEHIND = Duration.ofMillis(250);
 
+  private static final long TICK_MS = 10;
+
   private final ProcessConfig config;
   private final Genesis genesis;
   private final Network network;
@@ -60,9 +63,8 @@ public final class Node implements Host, AutoCloseable {
   private final LedgerClient ledger;
   private final LedgerFeed feed;
 
-  // Apart, so that checking incoming signatures never holds up a save or a send.
-  private final Transport dialing;
-  private final Transport listening;
+  private final Transport transport;
+  private final Crew crew;
 
   /** Reads the node's files and opens its disk. It answers {@code OVERLOADED} until started. */
   public Node(ProcessConfig config) {
@@ -76,21 +78,16 @@ public final class Node implements Host, AutoCloseable {
 
     this.cache = new RocksCache(config.data().resolve("records"));
     this.store = new WriteBehindStore(cache, WRITE_BEHIND);
-    this.dialing = new Transport(identity, config.proxy(), 1);
-    this.listening = new Transport(identity, null, config.threads());
-    this.saver = new Saver(store, tally, () -> shards.forEach(Shard::onSaved), this::onFenced);
-    this.ledger = new LedgerClient(dialing, config.ledgerEndpoints(), network);
+    this.transport = new Transport(identity, config.proxy(), 1);
+    this.saver = new Saver(store, tally, this::onSaved, this::onFenced);
+    // The last shard to end its turn commits for all.
+    this.crew = new Crew(config.threads(), last -> saver.commit(!last));
+    this.ledger = new LedgerClient(transport, config.ledgerEndpoints(), network);
 
-    Outbound outbound = new Outbound(dialing, directory, tally);
+    Outbound outbound = new Outbound(transport, directory, tally);
+    var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
-      var outlets =
-          new Shard.Outlets(
-              saver,
-              () -> shards.stream().anyMatch(Shard::isBusy),
-              outbound,
-              this::toLedger,
-              lastEvents);
-      shards.add(new Shard("shard-" + i, outlets, tally, staleAfter));
+      shards.add(new Shard(crew, outlets, tally, staleAfter));
     }
     this.feed =
         new LedgerFeed(
@@ -110,17 +107,21 @@ public final class Node implements Host, AutoCloseable {
   /** Catches up from the keepers and the ledger, however long that takes, and starts to serve. */
   public void start() throws InterruptedException, ExecutionException {
     long began = System.nanoTime();
-    saver.open(dialing, config.keepers(), cache);
+    saver.open(transport, config.keepers(), cache);
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
       return;
     }
-    shards.forEach(Shard::start);
+    crew.start();
+    var _ =
+        transport
+            .scheduler()
+            .scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
     CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
-    listening.listen(
+    transport.listen(
         config.listen(),
         feed::isListed,
-        new Inbound(network.id(), directory, feed.hosted(), tally));
+        new Inbound(network.id(), directory, feed.hosted(), tally, this::onInput));
     if (state.compareAndSet(State.LOADING, State.SERVING)) {
       LOG.info(
           "Serving {} parties at height {}, after {} ms for the keepers and {} ms to load",
@@ -181,6 +182,7 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     shard.submit(account, requestId, command, callback);
+    onInput();
   }
 
   @Override
@@ -216,16 +218,36 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public void close() throws InterruptedException {
     state.set(State.STOPPED);
-    listening.close();
     ledger.close();
-    shards.forEach(Shard::stop);
-    for (Shard shard : shards) {
-      shard.join();
-    }
+    stopShards();
     saver.close();
-    dialing.close();
+    transport.close();
     store.close();
     cache.close();
+  }
+
+  private void stopShards() throws InterruptedException {
+    crew.stop();
+    crew.join();
+    shards.forEach(Shard::abandon);
+  }
+
+  /** Waking a thread can cost as much as an update, so input waits for a save that is under way. */
+  private void onInput() {
+    if (!saver.isSaving()) {
+      crew.call();
+    }
+  }
+
+  private void onSaved() {
+    shards.forEach(Shard::onSaved);
+    crew.call();
+  }
+
+  /** Bounds the wait of work that came during a slow save, or is behind a long turn. */
+  private void tick() {
+    shards.forEach(Shard::onTick);
+    crew.call();
   }
 
   private void requireServing() {
@@ -261,7 +283,7 @@ public final class Node implements Host, AutoCloseable {
   private void onFenced() {
     LOG.error("A newer copy of this node has started, so this one stops for good");
     state.set(State.FENCED);
-    shards.forEach(Shard::stop);
+    crew.stop();
     fenced.complete(null);
   }
 }

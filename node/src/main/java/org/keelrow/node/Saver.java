@@ -19,7 +19,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private static final long GROUP_BYTES = 1 << 20;
 
   /** A single core cannot afford the wake-ups that buy a short wait. */
-  static final boolean ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
+  private static final boolean ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
 
   /** The least time between two group commits. */
   private static final Duration PACE = Duration.ofMillis(ONE_CORE ? 8 : 1);
@@ -84,6 +84,11 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   /** The ticket up to which all batches are saved, and readable in the store. */
   long saved() {
     return saved;
+  }
+
+  /** Whether a group is on its way to the keepers. Their answer will be heard of. */
+  boolean isSaving() {
+    return !unsaved.isEmpty();
   }
 
   /** Whether new work must wait for the keepers or the local disk. */

@@ -12,8 +12,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
@@ -25,8 +23,9 @@ import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
- * One thread and the parties that it owns. Each turn it releases what has been saved, gives the
- * parties what has arrived, and flushes those that have work. Other threads only add to its queues.
+ * Some of a node's parties, run in turns by its {@link Crew}. Each turn releases what has been
+ * saved, gives the parties what has arrived, and flushes those that have work. Between turns, other
+ * threads only add to its queues.
  */
 final class Shard {
   /** Commands without a reply yet. One party may hold half, so it cannot shut the others out. */
@@ -34,20 +33,13 @@ final class Shard {
 
   // A turn is kept short, because what is saved meanwhile waits for its end.
   private static final int TASKS_PER_TURN = 512;
-  private static final int MAIL_PER_TURN = 512;
+  private static final long MAIL_NANOS_PER_TURN = Duration.ofMillis(1).toNanos();
   private static final long FLUSH_NANOS_PER_TURN = Duration.ofMillis(2).toNanos();
   private static final long BACKLOG_NANOS_PER_TURN = FLUSH_NANOS_PER_TURN / 4;
 
-  /** How long input may gather while a save is under way, or while the node is full. */
-  private static final Duration NAP = Duration.ofMillis(Saver.ONE_CORE ? 4 : 1);
-
   /** Where effects go. */
   record Outlets(
-      Saver saver,
-      BooleanSupplier anyShardBusy,
-      Outbound outbound,
-      Consumer<Submission> ledger,
-      Map<Integer, Long> lastEvents) {}
+      Saver saver, Outbound outbound, Consumer<Submission> ledger, Map<Integer, Long> lastEvents) {}
 
   private static final class Hosted {
     final int account;
@@ -70,16 +62,21 @@ final class Shard {
   private final Outlets outlets;
   private final Tally tally;
   private final long staleAfterNanos;
-  private final Thread thread;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Crew crew;
+  private final Crew.Seat seat;
+  private final Queue<Runnable> fromClients = new ConcurrentLinkedQueue<>();
+
+  /** Apart, so that no crowd of commands can keep a block from its parties. */
+  private final Queue<Runnable> fromLedger = new ConcurrentLinkedQueue<>();
+
   private final Mailbox mailbox = new Mailbox();
   private final AtomicInteger commands = new AtomicInteger();
   private final Unsaved<Held> unsaved;
-  private volatile boolean idle;
-  private volatile boolean busy;
-  private volatile boolean stopped;
 
-  // Used by the shard's thread only.
+  /** Whether it has left work undone because the node was full. */
+  private volatile boolean heldBack;
+
+  // Used in its turns only.
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Consumer<Reply>> callbacks = new Long2ObjectOpenHashMap<>();
   private final Queue<Hosted> toFlush = new ArrayDeque<>();
@@ -94,32 +91,37 @@ final class Shard {
   /** Whether some party may have work that waits for a fresh view. */
   private boolean sawStale;
 
-  Shard(String name, Outlets outlets, Tally tally, Duration staleAfter) {
+  Shard(Crew crew, Outlets outlets, Tally tally, Duration staleAfter) {
     this.outlets = outlets;
     this.tally = tally;
     this.unsaved = new Unsaved<>(outlets.saver, outlets.outbound);
     this.mailNow = outlets.outbound.new Parcel();
     this.staleAfterNanos = staleAfter.toNanos();
     this.currentAsOfNanos = System.nanoTime() - staleAfterNanos;
-    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
-  }
-
-  void start() {
-    thread.start();
+    this.crew = crew;
+    this.seat = crew.seat(this::turn);
   }
 
   void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
     if (commands.incrementAndGet() > MAX_COMMANDS) {
       overloaded(callback);
     } else {
-      post(() -> onCommand(parties.get(account), requestId, command, callback));
+      fromClients.add(() -> onCommand(parties.get(account), requestId, command, callback));
+      seat.ready();
     }
   }
 
   /** Returns false if the sender should now wait for {@link #whenRoom}. */
-  boolean deliver(List<Mail> mail, long bytes) {
-    boolean room = mailbox.add(mail, bytes);
-    wakeIfIdle();
+  boolean deliver(Delivery delivery) {
+    boolean room = mailbox.add(delivery);
+    seat.ready();
+    crew.addChore(
+        () -> {
+          if (delivery.check()) {
+            seat.ready();
+          }
+        },
+        delivery::isBegun);
     return room;
   }
 
@@ -159,86 +161,52 @@ final class Shard {
     return commands.get();
   }
 
-  /** Whether it is in a turn, which will end with a commit. */
-  boolean isBusy() {
-    return busy;
-  }
-
   /** More of the node's log is saved. */
   void onSaved() {
-    if (unsaved.sendSavedMail()) {
-      busy = true; // Already, so that a shard that is quicker to wake waits for this one.
-      LockSupport.unpark(thread);
+    if (unsaved.sendSavedMail() || heldBack) {
+      seat.ready();
     }
   }
 
-  /** Ends the thread after its turn. Nothing unsaved is released. */
-  void stop() {
-    stopped = true;
-    LockSupport.unpark(thread);
+  /** Looks again whether the node has room, since its own disk tells nobody. */
+  void onTick() {
+    if (heldBack) {
+      seat.ready();
+    }
   }
 
-  void join() throws InterruptedException {
-    thread.join();
+  /** Answers every command that waits, once the crew has stopped. Nothing unsaved is released. */
+  void abandon() {
+    Reply unknown = new Reply.Pending("the node to start again");
+    callbacks.values().forEach(callback -> callback.accept(unknown));
+    callbacks.clear();
   }
 
   private void post(Runnable task) {
-    tasks.add(task);
-    wakeIfIdle();
+    fromLedger.add(task);
+    seat.ready();
+    crew.call();
   }
 
-  private void wakeIfIdle() {
-    if (idle) {
-      LockSupport.unpark(thread);
-    }
-  }
-
-  private void run() {
-    while (!stopped) {
-      busy = true;
-      releaseSaved();
-      boolean cutShort = runTasks();
-      boolean full = outlets.saver.isFull();
+  private boolean turn() {
+    releaseSaved();
+    boolean cutShort = run(fromLedger);
+    cutShort |= run(fromClients);
+    boolean full = outlets.saver.isFull();
+    heldBack = full;
+    if (!full) {
       // A stale party could only pile mail up, so the senders hold it instead.
-      boolean takesMail = !full && isFresh();
-      if (takesMail) {
-        cutShort |= readMail();
-      }
-      if (!full) {
-        cutShort |= flushParties();
-      }
-      mailNow.send();
-      busy = false;
-      // The last shard to end its turn commits for all.
-      outlets.saver.commit(outlets.anyShardBusy.getAsBoolean());
-      if (!cutShort && !unsaved.hasSaved()) {
-        rest(full, takesMail);
-      }
+      cutShort |= isFresh() && readMail();
+      cutShort |= flushParties();
     }
-    Reply unknown = new Reply.Pending("the node to start again");
-    callbacks.values().forEach(callback -> callback.accept(unknown));
-  }
-
-  /**
-   * Waking a thread can cost as much as an update. So while a save is under way, new input wakes
-   * nobody: it gathers until the save or the end of a nap.
-   */
-  private void rest(boolean full, boolean takesMail) {
-    if (full || !unsaved.isEmpty()) {
-      LockSupport.parkNanos(NAP.toNanos());
-      return;
-    }
-    idle = true;
-    if (tasks.isEmpty() && (!takesMail || mailbox.isEmpty())) {
-      LockSupport.park();
-    }
-    idle = false;
+    mailNow.send();
+    return cutShort || unsaved.hasSaved();
   }
 
   /** Returns whether it may have left some for the next turn, as the other two steps do. */
-  private boolean runTasks() {
+  private static boolean run(Queue<Runnable> queue) {
     int left = TASKS_PER_TURN;
-    for (Runnable task; left > 0 && (task = tasks.poll()) != null; left--) {
+    for (Runnable task; left > 0 && (task = queue.poll()) != null; left--) {
       task.run();
     }
     return left == 0;
@@ -268,16 +236,18 @@ final class Shard {
   }
 
   private boolean readMail() {
-    int read = 0;
-    while (read < MAIL_PER_TURN && !mailbox.isEmpty()) {
-      for (Mail mail : mailbox.poll()) {
+    long end = System.nanoTime() + MAIL_NANOS_PER_TURN;
+    for (Delivery delivery; (delivery = mailbox.poll()) != null; ) {
+      for (Mail mail : delivery.mail()) {
         Hosted hosted = parties.get(mail.to());
         hosted.party.onMessage(mail.from(), mail.message());
         queueIfWork(hosted);
-        read++;
+      }
+      if (System.nanoTime() - end > 0) {
+        return true;
       }
     }
-    return read >= MAIL_PER_TURN;
+    return false;
   }
 
   private void queueIfWork(Hosted hosted) {

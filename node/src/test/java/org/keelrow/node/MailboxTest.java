@@ -11,7 +11,7 @@ class MailboxTest {
   void aSenderThatFillsItIsResumedOnceWhenThereIsRoom() {
     Mailbox mailbox = new Mailbox();
     int added = 1;
-    while (mailbox.add(List.of(), 1 << 16)) {
+    while (mailbox.add(new Delivery(List.of(), 1 << 16, _ -> {}))) {
       assertThat(++added).isLessThan(1000);
     }
     AtomicInteger resumed = new AtomicInteger();

@@ -73,7 +73,7 @@ final class Hosting {
 
   Resources node(String name) {
     long held = contracts.getOrDefault(name, 0L);
-    int threads = Math.clamp(Math.min(cores / 5, (int) (size / 2)), 1, 6);
+    int threads = Math.clamp(Math.min(cores / 4, (int) (size / 2)), 1, 8);
     // Every update waits for its two traders' collectors, and for no hub's.
     return threads > 1 && name.startsWith(TRADERS)
         ? Resources.pauseless(threads, 896 + (int) (held / 1000))

@@ -13,8 +13,17 @@ public final class Out {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private byte[] bytes = new byte[256];
+  private byte[] bytes;
   private int size;
+
+  public Out() {
+    this(128);
+  }
+
+  /** For a value whose size is roughly known. */
+  public Out(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
 
   public Out u8(int value) {
     room(1);
@@ -96,7 +105,8 @@ public final class Out {
   }
 
   public byte[] toBytes() {
-    return Arrays.copyOf(bytes, size);
+    // A full array is never written again, so a value that ends in a long run needs no copy.
+    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
   }
 
   private Out varint(long value) {

@@ -21,6 +21,9 @@ public final class Records {
   /** The longest key. */
   public static final int MAX_KEY = 256;
 
+  /** Most records are shorter. */
+  private static final int USUAL_BYTES = 640;
+
   /** What a record is of. */
   public enum Kind {
     PARTY,
@@ -77,7 +80,7 @@ public final class Records {
 
   /** Starts a value. */
   public static Out begin(@Nullable Answer answer) {
-    return new Out().u8(FORMAT).maybe(answer);
+    return new Out(USUAL_BYTES).u8(FORMAT).maybe(answer);
   }
 
   /** Reads the start of a value, and leaves the reader at the party's own state. */

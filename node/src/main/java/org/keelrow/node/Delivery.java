@@ -1,0 +1,49 @@
+package org.keelrow.node;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * Some mail for one shard. The arithmetic of its signatures is done once, by the shard or by a
+ * spare thread that comes to it first, so one busy party can use several cores.
+ */
+final class Delivery {
+  private final List<Mail> mail;
+  private final long bytes;
+  private final Consumer<Mail> precheck;
+  private final AtomicBoolean begun = new AtomicBoolean();
+  private volatile boolean checked;
+
+  Delivery(List<Mail> mail, long bytes, Consumer<Mail> precheck) {
+    this.mail = mail;
+    this.bytes = bytes;
+    this.precheck = precheck;
+  }
+
+  List<Mail> mail() {
+    return mail;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean isBegun() {
+    return begun.get();
+  }
+
+  boolean isChecked() {
+    return checked;
+  }
+
+  /** Does the arithmetic unless another call has begun it, and says whether this one did. */
+  boolean check() {
+    if (begun.getAndSet(true)) {
+      return false;
+    }
+    mail.forEach(precheck);
+    checked = true;
+    return true;
+  }
+}

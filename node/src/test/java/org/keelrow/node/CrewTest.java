@@ -1,0 +1,81 @@
+package org.keelrow.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class CrewTest {
+  private final Crew crew = new Crew(4, _ -> {});
+
+  @BeforeEach
+  void start() {
+    crew.start();
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    crew.stop();
+    crew.join();
+  }
+
+  @Test
+  void aSeatMissesNoInputAndNeverRunsTwiceAtOnce() throws InterruptedException {
+    int inputs = 200_000;
+    AtomicInteger given = new AtomicInteger();
+    AtomicInteger inside = new AtomicInteger();
+    AtomicInteger overlaps = new AtomicInteger();
+    CountDownLatch sawAll = new CountDownLatch(1);
+    Crew.Seat seat =
+        crew.seat(
+            () -> {
+              overlaps.addAndGet(inside.getAndIncrement());
+              if (given.get() == inputs) {
+                sawAll.countDown();
+              }
+              inside.decrementAndGet();
+              return false;
+            });
+    IntStream.range(0, inputs)
+        .parallel()
+        .forEach(
+            _ -> {
+              given.incrementAndGet();
+              seat.ready();
+              crew.call();
+            });
+    assertThat(sawAll.await(30, SECONDS)).isTrue();
+    assertThat(overlaps).hasValue(0);
+  }
+
+  @Test
+  void workBehindALongTurnGetsAnotherThread() throws InterruptedException {
+    CountDownLatch othersDone = new CountDownLatch(2);
+    crew.seat(
+            () -> {
+              Uninterruptibles.awaitUninterruptibly(othersDone);
+              return false;
+            })
+        .ready();
+    crew.seat(
+            () -> {
+              othersDone.countDown();
+              return false;
+            })
+        .ready();
+    crew.addChore(othersDone::countDown, () -> false);
+    for (int call = 0; call < 3000 && othersDone.getCount() > 0; call++) {
+      crew.call();
+      Thread.sleep(10);
+    }
+    assertThat(othersDone.getCount()).isZero();
+  }
+}
