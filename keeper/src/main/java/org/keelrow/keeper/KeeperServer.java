@@ -21,7 +21,8 @@ public final class KeeperServer implements AutoCloseable {
   private final Transport.Listener listener;
 
   /**
-   * Recovers the data folder and starts to serve. Closing the server closes the transport too.
+   * Recovers the data folder and starts to serve. The transport is for dialling other keepers, and
+   * closing the server closes it too.
    *
    * @throws IllegalArgumentException if a node is not listed with two other keepers
    */
@@ -31,14 +32,15 @@ public final class KeeperServer implements AutoCloseable {
     Roster roster = Roster.of(nodes, transport.identity().fingerprint());
     this.transport = transport;
     vault = new Vault(data, limits);
-    loop = new SyncLoop(vault);
+    loop = new SyncLoop(vault, transport.identity());
     peers = new Peers(transport, vault, loop);
     peers.use(roster);
     listener =
-        transport.listen(
-            listen,
-            peer -> peers.roster().admitted().contains(peer),
-            new Requests(vault, loop, peers, uploads));
+        loop.transport()
+            .listen(
+                listen,
+                peer -> peers.roster().admitted().contains(peer),
+                new Requests(vault, loop, peers, uploads));
     loop.start(peers::tick);
   }
 

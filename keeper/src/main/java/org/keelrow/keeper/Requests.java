@@ -2,7 +2,6 @@ package org.keelrow.keeper;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.keelrow.keeper.disk.Upload;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
@@ -18,16 +17,11 @@ import org.slf4j.LoggerFactory;
 final class Requests implements FrameHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
-
-  /** Counted for each frame beside its bytes, so that many small ones are bounded too. */
-  private static final int FRAME_OVERHEAD = 256;
 
   private final Vault vault;
   private final SyncLoop loop;
   private final Peers peers;
   private final Uploads uploads;
-  private final AtomicLong queuedBytes = new AtomicLong();
 
   /** A later state says all that an earlier one did, so one a sync is enough. */
   private final Map<Connection, Message.State> states = new HashMap<>();
@@ -42,19 +36,7 @@ final class Requests implements FrameHandler {
   @Override
   public void onFrame(Connection connection, byte[] frame) {
     Packet packet = Packet.decode(frame);
-    int size = frame.length + FRAME_OVERHEAD;
-    boolean overloaded = queuedBytes.addAndGet(size) > MAX_QUEUED_BYTES;
-    if (overloaded) {
-      connection.pauseReading();
-    }
-    loop.execute(
-        () -> {
-          queuedBytes.addAndGet(-size);
-          handle(connection, packet.node(), packet.message());
-          if (overloaded) {
-            connection.resumeReading();
-          }
-        });
+    loop.execute(() -> handle(connection, packet.node(), packet.message()));
   }
 
   @Override

@@ -4,43 +4,57 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.keelrow.keeper.disk.Vault;
+import org.keelrow.net.Identity;
+import org.keelrow.net.Scrape;
+import org.keelrow.net.Transport;
 
 /**
- * The thread that owns the vault: it runs all tasks that wait, syncs once, then lets replies go.
+ * The one thread that reads requests, owns the vault and writes replies: it takes all that has
+ * arrived, syncs once, then lets the replies go. Handing a request from thread to thread would cost
+ * more than the work. While it writes it reads nothing, which holds back a node that is too fast.
  */
 final class SyncLoop implements AutoCloseable {
-  /** The least time from one sync to the next, so that a fast disk does not cost more CPU. */
+  /** The least time from one sync to the next while requests come faster than that. */
   private static final long PACE_NANOS =
-      Runtime.getRuntime().availableProcessors() == 1 ? 4_000_000 : 250_000;
+      Runtime.getRuntime().availableProcessors() == 1 ? 4_000_000 : Long.getLong("pace", 1_000_000);
 
   private static final long TICK_MILLIS = 100;
 
   private final Vault vault;
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final Transport transport;
   private final List<Runnable> afterSync = new ArrayList<>();
-  private final Thread thread = Thread.ofPlatform().name("sync").unstarted(this::run);
-  private Runnable tick = () -> {};
-  private boolean running = true;
+  private boolean stopped;
+  private boolean syncQueued;
+  private long roundBegan;
+  private long rounds;
+  private long syncNanos;
 
-  SyncLoop(Vault vault) {
+  SyncLoop(Vault vault, Identity identity) {
     this.vault = vault;
+    this.transport = new Transport(identity, null, 1);
   }
 
-  /** Starts the thread, which also runs {@code tick} ten times a second. */
+  /** The transport whose only thread this is. */
+  Transport transport() {
+    return transport;
+  }
+
+  /** Runs a task ten times a second from now on. */
   void start(Runnable tick) {
-    this.tick = tick;
-    thread.start();
+    var _ =
+        transport
+            .scheduler()
+            .scheduleWithFixedDelay(() -> run(tick), TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
   }
 
   /** From any thread. */
   void execute(Runnable task) {
-    tasks.add(task);
+    enqueue(() -> run(task));
   }
 
   /** From another thread: runs a task and waits for its result. */
@@ -53,44 +67,61 @@ final class SyncLoop implements AutoCloseable {
     afterSync.add(reply);
   }
 
+  /** From a task. */
+  void report(Scrape scrape) {
+    scrape.counter("keeper.rounds", "Rounds of requests, each with at most one sync", rounds);
+    scrape.counter("keeper.sync.seconds", "Time that rounds waited for the disk", syncNanos / 1e9);
+  }
+
   @Override
   public void close() {
-    execute(() -> running = false);
+    CompletableFuture.runAsync(() -> stopped = true, transport.scheduler()).join();
+    transport.close();
+  }
+
+  private void run(Runnable task) {
+    if (!syncQueued) {
+      syncQueued = true;
+      roundBegan = System.nanoTime();
+      enqueue(() -> stopOnFailure(this::sync)); // Behind the other requests that have been read.
+    }
+    stopOnFailure(task);
+  }
+
+  private void sync() {
+    syncQueued = false;
+    long began = System.nanoTime();
+    vault.sync();
+    rounds++;
+    syncNanos += System.nanoTime() - began;
+    afterSync.forEach(Runnable::run);
+    // With one reply the keeper is not busy, and a pause would only delay the next request.
+    if (afterSync.size() > 1) {
+      long until = roundBegan + PACE_NANOS;
+      enqueue(() -> LockSupport.parkNanos(until - System.nanoTime())); // Behind the replies.
+    }
+    afterSync.clear();
+  }
+
+  /** Netty would log a failure and go on, but nothing may be confirmed after a failed write. */
+  private void stopOnFailure(Runnable task) {
     try {
-      thread.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      if (!stopped) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      stopped = true;
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), e);
     }
   }
 
-  private void run() {
-    List<Runnable> batch = new ArrayList<>();
-    long nextTick = System.nanoTime();
-    while (running) {
-      awaitTask(batch);
-      long began = System.nanoTime();
-      tasks.drainTo(batch);
-      batch.forEach(Runnable::run);
-      batch.clear();
-      if (began - nextTick >= 0) {
-        nextTick = began + MILLISECONDS.toNanos(TICK_MILLIS);
-        tick.run();
-      }
-      vault.sync();
-      afterSync.forEach(Runnable::run);
-      afterSync.clear();
-      LockSupport.parkNanos(began + PACE_NANOS - System.nanoTime());
-    }
-  }
-
-  private void awaitTask(List<Runnable> batch) {
+  private void enqueue(Runnable task) {
     try {
-      Runnable first = tasks.poll(TICK_MILLIS, MILLISECONDS);
-      if (first != null) {
-        batch.add(first);
-      }
-    } catch (InterruptedException e) {
-      throw new IllegalStateException("nothing interrupts this thread", e);
+      transport.scheduler().execute(task);
+    } catch (RejectedExecutionException closed) {
+      // The keeper has stopped, and whoever asked will ask again.
     }
   }
 }

@@ -1,23 +1,22 @@
 package org.keelrow.keeper;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Scrape;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
@@ -25,25 +24,37 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.protocol.watch.Watchtower;
 
-/** Runs the {@link Watchtower} on a keeper's records, away from the thread that saves them. */
+/**
+ * Runs the {@link Watchtower} on a keeper's records. It never waits for the thread that saves them,
+ * and its work grows with the disputes and not with the writes.
+ */
 final class Watch implements Vault.Observer, AutoCloseable {
-  private static final long POLL_MILLIS = 50;
-
   /** Each change of accounts costs the ledger a snapshot, so they are gathered. */
-  private static final int POLLS_PER_FOLLOW = 5;
+  private static final long FOLLOW_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  /** More than the cores, since a read may wait for the disk. */
+  private static final int READERS = 8;
+
+  private static final int SAVES_A_TURN = 4096;
 
   private final Vault vault;
   private final SyncLoop loop;
   private final Consumer<Answer> submit;
-  private final Watchtower tower; // Guarded by this.
-  private final Queue<Entry> saves = new ConcurrentLinkedQueue<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
-  private final AtomicBoolean missedSaves = new AtomicBoolean();
-  private final CountDownLatch closing = new CountDownLatch(1);
+  private final Watchtower tower;
+
+  /** Guards the tower. It is fair, so that a new block gets in between two reviews. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  /** Keys of disputed objects that were saved since the tower last looked. */
+  private final Set<Blob> saved = ConcurrentHashMap.newKeySet();
+
+  private final AtomicBoolean copied = new AtomicBoolean();
+  private final AtomicLong answers = new AtomicLong();
+  private final Semaphore news = new Semaphore(0);
+  private final ForkJoinPool readers = new ForkJoinPool(READERS);
   private final Set<Integer> followed = new HashSet<>();
-  private volatile boolean disputesOpen;
+  private volatile long height = -1;
+  private volatile boolean closed;
 
   Watch(KeeperServer server, Params params, Consumer<Answer> submit) {
     this.vault = server.vault();
@@ -54,51 +65,70 @@ final class Watch implements Vault.Observer, AutoCloseable {
 
   /** Starts to check saves, and to pass on the accounts whose disputes {@link #onBlock} needs. */
   void start(Consumer<List<Integer>> follow) {
-    loop.execute(() -> vault.observe(this));
-    Thread.ofPlatform().name("watch").start(() -> poll(follow));
+    loop.execute(
+        () -> {
+          vault.observe(this);
+          onCopy(); // It has missed what was saved until now.
+        });
+    Thread.ofPlatform().name("watch").start(() -> run(follow));
   }
 
-  synchronized void onBlock(Block block) {
-    if (isOpen()) {
-      disputesOpen = true; // Set before any record is read, so that no save falls in between.
-      tower.onBlock(block, new Latest()).forEach(submit);
-      disputesOpen = tower.openDisputes() > 0;
-    }
+  void onBlock(Block block) {
+    locked(() -> tower.onBlock(block));
+    height = block.height();
+    news.release();
   }
 
+  /** A dispute is open before its records are read, so a save is seen there or here. */
   @Override
   public void onEntry(Entry entry) {
-    if (!disputesOpen) {
+    if (tower.openDisputes() == 0) {
       return;
     }
-    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
-      missedSaves.set(true);
-    } else {
-      queuedBytes.addAndGet(entry.writes().length);
-      saves.add(entry);
+    boolean any = false;
+    for (Writes each = new Writes(entry.writes()); each.next(); ) {
+      byte[] key = each.key();
+      any |= tower.isDisputed(key) && saved.add(new Blob(key));
+    }
+    if (any) {
+      news.release();
     }
   }
 
   @Override
-  public void onOtherChange() {
-    missedSaves.set(true);
+  public void onCopy() {
+    copied.set(true);
+    news.release();
+  }
+
+  boolean hasSeenABlock() {
+    return height >= 0;
+  }
+
+  void report(Scrape scrape) {
+    scrape.gauge("ledger.height", "The latest block seen", height);
+    scrape.gauge(
+        "keeper.disputes", "Open windows of the accounts that it holds", tower.openDisputes());
+    scrape.counter("keeper.answers", "Answers sent to the ledger, with repeats", answers.get());
   }
 
   /** Once it returns, the keeper's records are no longer read. */
   @Override
-  public synchronized void close() {
-    closing.countDown();
+  public void close() {
+    locked(() -> closed = true);
+    news.release();
+    readers.close();
   }
 
-  private boolean isOpen() {
-    return closing.getCount() > 0;
-  }
-
-  private void poll(Consumer<List<Integer>> follow) {
+  private void run(Consumer<List<Integer>> follow) {
+    long nextFollow = System.nanoTime();
     try {
-      for (long polls = 0; !closing.await(POLL_MILLIS, MILLISECONDS); polls++) {
-        checkSaves();
-        if (polls % POLLS_PER_FOLLOW == 0 && vault.accounts().size() > followed.size()) {
+      while (!closed) {
+        var _ = news.tryAcquire(FOLLOW_NANOS, NANOSECONDS);
+        news.drainPermits();
+        locked(this::work);
+        if (System.nanoTime() - nextFollow >= 0 && vault.accounts().size() > followed.size()) {
+          nextFollow = System.nanoTime() + FOLLOW_NANOS;
           follow.accept(vault.accounts().stream().filter(followed::add).toList());
         }
       }
@@ -107,48 +137,48 @@ final class Watch implements Vault.Observer, AutoCloseable {
     }
   }
 
-  private synchronized void checkSaves() {
-    for (int left = saves.size(); left > 0 && isOpen(); left--) {
-      Entry entry = saves.remove();
-      queuedBytes.addAndGet(-entry.writes().length);
-      for (Write write : Writes.decode(entry.writes())) {
-        tower.onSave(write).forEach(submit);
-      }
+  /** Does a share of each kind of work, so that neither can starve the other. */
+  private void work() {
+    if (copied.getAndSet(false)) {
+      tower.onRecordsReplaced();
     }
-    if (missedSaves.getAndSet(false) && isOpen()) {
-      tower.reviewAll(new Latest()).forEach(submit);
+    if (tower.isReviewDue()) {
+      send(tower.review(new ParallelReads()));
+    }
+    for (Blob key : saved.stream().limit(SAVES_A_TURN).toList()) {
+      saved.remove(key);
+      vault.values(key.bytes()).forEach(value -> send(tower.onSave(new Write(key.bytes(), value))));
+    }
+    if (tower.isReviewDue() || !saved.isEmpty()) {
+      news.release();
     }
   }
 
-  /** The database together with the entries that have not reached it. Good for one review. */
-  private final class Latest implements Watchtower.Holdings {
-    private @Nullable Map<Blob, List<byte[]>> recent;
+  private void send(List<Answer> found) {
+    found.forEach(submit);
+    answers.addAndGet(found.size());
+  }
 
+  private void locked(Runnable task) {
+    lock.lock();
+    try {
+      if (!closed) {
+        task.run();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private final class ParallelReads implements Watchtower.Holdings {
     @Override
     public List<byte[]> values(byte[] key) {
-      if (recent == null) {
-        recent = lastOfEach(loop.call(vault::recent));
-      }
-      List<byte[]> values = new ArrayList<>(vault.values(key));
-      values.addAll(recent.getOrDefault(new Blob(key), List.of()));
-      return values;
+      return vault.values(key);
     }
 
-    private static Map<Blob, List<byte[]>> lastOfEach(List<List<Entry>> runs) {
-      Map<Blob, List<byte[]>> values = new HashMap<>();
-      for (List<Entry> run : runs) {
-        Map<Blob, byte[]> last = new HashMap<>();
-        for (Entry entry : run) {
-          for (Write write : Writes.decode(entry.writes())) {
-            if (write.value() != null) {
-              last.put(new Blob(write.key()), write.value());
-            }
-          }
-        }
-        last.forEach(
-            (key, value) -> values.computeIfAbsent(key, _ -> new ArrayList<>()).add(value));
-      }
-      return values;
+    @Override
+    public List<List<byte[]>> valuesOfEach(List<byte[]> keys) {
+      return readers.submit(() -> keys.parallelStream().map(this::values).toList()).join();
     }
   }
 }

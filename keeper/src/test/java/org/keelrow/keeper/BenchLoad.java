@@ -16,6 +16,7 @@ import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -24,9 +25,9 @@ import org.keelrow.protocol.store.Write;
  * another node, and at the proposer again. Its latency runs from when it was due.
  */
 final class BenchLoad implements AutoCloseable {
-  private static final Duration PACE =
-      Duration.ofNanos(1000 * Long.getLong("paceMicros", KeeperLog.PACE.toNanos() / 1000));
-  private static final int VALUE_BYTES = 350;
+  private static final Duration PACE = Duration.ofNanos(1000 * Long.getLong("paceMicros", 1000));
+  private static final int CONTRACT_BYTES = 350;
+  private static final int LEASE_BYTES = 480;
   private static final long SECOND = 1_000_000_000L;
 
   private final List<Endpoint> keepers;
@@ -42,7 +43,8 @@ final class BenchLoad implements AutoCloseable {
       throws InterruptedException {
     this.keepers = keepers;
     this.recordsPerNode = recordsPerNode;
-    this.contracts = recordsPerNode / 5;
+    this.contracts =
+        recordsPerNode * 2 / 7; // A contract has two ends, and its lease about five parties.
     ThreadLocalRandom.current().nextBytes(noise);
     for (Identity identity : identities) {
       nodes.add(new Node(identity));
@@ -144,13 +146,15 @@ final class BenchLoad implements AutoCloseable {
     }
 
     void save(int record, Runnable then) {
-      int from = ThreadLocalRandom.current().nextInt(noise.length - VALUE_BYTES);
-      byte[] id = Arrays.copyOf(Records.key(record * 0x9E3779B1, Records.Kind.NOTE, record), 32);
+      boolean isContract = record < contracts;
+      int length = isContract ? CONTRACT_BYTES : LEASE_BYTES;
+      int from = ThreadLocalRandom.current().nextInt(noise.length - length);
+      long mixed = record * 0x9E3779B97F4A7C15L;
+      Hash id = new Hash(mixed, mixed, mixed, mixed >> 32);
       byte[] key =
-          Records.key(
-              record % 1500, record < contracts ? Records.Kind.CONTRACT : Records.Kind.LEASE, id);
+          Records.key(record % 7500, isContract ? Records.Kind.CONTRACT : Records.Kind.LEASE, id);
       waiting.add(then);
-      log.append(List.of(new Write(key, Arrays.copyOfRange(noise, from, from + VALUE_BYTES))));
+      log.append(List.of(new Write(key, Arrays.copyOfRange(noise, from, from + length))));
     }
 
     void close() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -19,10 +20,11 @@ import org.keelrow.net.Transport;
 
 /** Measures three keeper processes under {@link BenchLoad}. docs/keepers.md has the command. */
 public final class KeeperBench {
-  private static final int NODES = Integer.getInteger("nodes", 20);
-  private static final int RECORDS = Integer.getInteger("records", 15_000_000);
-  private static final int SECONDS = Integer.getInteger("seconds", 30);
+  private static final int NODES = Integer.getInteger("nodes", 4);
+  private static final int RECORDS = Integer.getInteger("records", 2_000_000);
+  private static final int SECONDS = Integer.getInteger("seconds", 10);
   private static final String SERVER = System.getProperty("server", Server.class.getName());
+  private static final String FLAGS = System.getProperty("flags", "-XX:+UseSerialGC");
   private static final boolean FAULTS = !Boolean.getBoolean("noFaults");
 
   private final Path folder;
@@ -71,7 +73,9 @@ public final class KeeperBench {
     keepers.set(1, launch(1));
     measure("it catches up", () -> load.updateUntilInStep(20_000));
     keepers.get(1).destroyForcibly().waitFor();
-    Files.move(folder.resolve("data1"), folder.resolve("lost"));
+    try (Stream<Path> lost = Files.walk(folder.resolve("data1"))) {
+      lost.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+    }
     load.update(20_000, 1);
     keepers.set(1, launch(1));
     measure("it is wiped", () -> load.updateUntilInStep(20_000));
@@ -83,25 +87,29 @@ public final class KeeperBench {
   }
 
   private void measure(String name, Phase phase) throws Exception {
-    ProcessHandle keeper = keepers.getFirst().toHandle();
-    Duration keeperBefore = cpu(keeper);
+    List<Duration> before = keepers.stream().map(keeper -> cpu(keeper.toHandle())).toList();
     Duration ownBefore = cpu(ProcessHandle.current());
     long began = System.nanoTime();
     String result = phase.run();
     double nanos = (double) (System.nanoTime() - began);
+    List<String> cores = new ArrayList<>();
+    for (int keeper = 0; keeper < 3; keeper++) {
+      Duration used = cpu(keepers.get(keeper).toHandle()).minus(before.get(keeper));
+      cores.add(String.format(Locale.ROOT, "%.2f", used.toNanos() / nanos));
+    }
     System.out.printf(
         Locale.ROOT,
-        "%-26s %5.1f s  keeper %.2f cores %5d MB disk  nodes %.2f cores  %s%n",
+        "%-26s %5.1f s  keepers %s cores %5d MB disk  nodes %.2f cores  %s%n",
         name,
         nanos / 1e9,
-        cpu(keeper).minus(keeperBefore).toNanos() / nanos,
+        cores,
         megabytes(folder.resolve("data0")),
         cpu(ProcessHandle.current()).minus(ownBefore).toNanos() / nanos,
         result);
   }
 
   private static Duration cpu(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElseThrow();
+    return process.info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   private static long megabytes(Path data) throws IOException {
@@ -125,10 +133,8 @@ public final class KeeperBench {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
         List.of(
-            "-Xmx768m",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-XX:+UseParallelGC",
-            "-XX:ParallelGCThreads=4"));
+            "-Xmx768m", "-Xms192m", "-XX:ActiveProcessorCount=4", "-XX:+ExitOnOutOfMemoryError"));
+    command.addAll(List.of(FLAGS.split(" ", -1)));
     command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp"));
     command.addAll(List.of(System.getProperty("java.class.path"), SERVER, folder.toString()));
     command.addAll(List.of("" + keeper, "" + NODES));

@@ -25,7 +25,7 @@ import org.keelrow.net.Transport;
 /** Three keepers on real sockets and disks, which a test can stop, wipe and roll back. */
 final class Keepers implements AutoCloseable {
   /** A short log, so that tests also reach reused files and full copies. */
-  static final Limits SMALL = new Limits(64 << 10, 4);
+  static final Limits SMALL = new Limits(64 << 10, 4, 1 << 20);
 
   private static final AtomicInteger PORTS =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(5000, 9000));

@@ -70,7 +70,14 @@ final class Keepers {
   private void onBlock(Block block) {
     long most = late ? (world.window() / 3L) * Clock.BLOCK : 100;
     readUntil = Math.max(readUntil, world.clock.now() + dice.between(1, most));
-    world.clock.at(readUntil, () -> submit(tower.onBlock(block, this::values)));
+    world.clock.at(readUntil, () -> read(block));
+  }
+
+  private void read(Block block) {
+    tower.onBlock(block);
+    while (tower.isReviewDue()) {
+      submit(tower.review(this::values));
+    }
   }
 
   private List<byte[]> values(byte[] key) {

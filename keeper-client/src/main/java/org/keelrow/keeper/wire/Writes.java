@@ -96,6 +96,20 @@ public final class Writes {
     return valueLength == DELETE ? null : Arrays.copyOfRange(bytes.array(), at, at + valueLength);
   }
 
+  /** Where the run has the key. The value follows it. */
+  public int keyAt() {
+    return keyAt;
+  }
+
+  public int keyLength() {
+    return keyLength;
+  }
+
+  /** Negative for a deletion. */
+  public int valueLength() {
+    return valueLength;
+  }
+
   public int account() {
     return bytes.getInt(keyAt);
   }

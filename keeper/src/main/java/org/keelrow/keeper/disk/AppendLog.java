@@ -1,6 +1,6 @@
 package org.keelrow.keeper.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Checksummed records in numbered files. An address is a file's number in the high half and an
  * offset in the low. One thread writes, and any may {@link #read}.
  *
- * <p>Old files are renamed and overwritten, because syncing a file that does not grow needs no
- * commit of the file system's journal, which compaction keeps busy. The checksum covers the
- * address, so what is left of a file's earlier life reads as its end.
+ * <p>The next file is made ready in the background, by renaming an old one or by filling a new one,
+ * because a write within a file needs no commit of the file system's journal. The checksum covers
+ * the address, so what is left of a file's earlier life reads as its end.
  */
 final class AppendLog implements AutoCloseable {
   private static final int HEADER = 2 * Integer.BYTES;
@@ -33,8 +34,8 @@ final class AppendLog implements AutoCloseable {
   private final Path folder;
   private final Limits limits;
   private final TreeSet<Integer> segments = new TreeSet<>();
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
-  private @Nullable FileChannel file;
+  private final LogFile file;
+  private @Nullable CompletableFuture<FileChannel> next;
   private long end;
   private long neededFrom;
   private boolean dirty;
@@ -42,6 +43,7 @@ final class AppendLog implements AutoCloseable {
   AppendLog(Path folder, Limits limits) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.limits = limits;
+    this.file = new LogFile(folder);
     try (Stream<Path> files = Files.list(folder)) {
       files
           .map(path -> path.getFileName().toString())
@@ -84,14 +86,16 @@ final class AppendLog implements AutoCloseable {
   /** Returns the record's address. It is on disk after the next {@link #sync}. */
   long append(byte[] record) {
     try {
-      if ((int) end >= limits.segmentBytes()) {
+      if (!file.isOpen()) {
+        moveTo(segment(end));
+      } else if ((int) end + HEADER + record.length > limits.segmentBytes()) {
         sync();
-        close();
-        end = address(segment(end) + 1);
+        moveTo(segment(end) + 1);
       }
       long at = end;
-      put(ByteBuffer.allocate(HEADER).putInt(record.length).putInt(checksum(at, record)).array());
-      put(record);
+      file.put(
+          ByteBuffer.allocate(HEADER).putInt(record.length).putInt(checksum(at, record)).array());
+      file.put(record);
       end += HEADER + record.length;
       dirty = true;
       return at;
@@ -103,7 +107,7 @@ final class AppendLog implements AutoCloseable {
   void sync() {
     try {
       if (dirty) {
-        drain().force(false);
+        file.sync();
         dirty = false;
       }
     } catch (IOException e) {
@@ -111,11 +115,9 @@ final class AppendLog implements AutoCloseable {
     }
   }
 
-  /** The address up to which records must be released before the next file can be reused. */
-  long wantsReleased() {
-    // Two files ahead, so that the release has come by the time it is needed.
-    int surplus = segments.size() + 2 - limits.segments();
-    return surplus <= 0 ? 0 : address(segments.stream().skip(surplus).findFirst().orElse(0));
+  /** How many files have been started since an address. */
+  int filesSince(long address) {
+    return segment(end) - segment(address);
   }
 
   /** Records below this address will not be needed after a restart. */
@@ -147,49 +149,39 @@ final class AppendLog implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (file != null) {
-      file.close();
-      file = null;
+    file.close();
+    if (next != null) {
+      next.join().close();
     }
   }
 
-  private void put(byte[] bytes) throws IOException {
-    for (int at = 0; at < bytes.length; ) {
-      if (!buffer.hasRemaining()) {
-        drain();
-      }
-      int length = Math.min(buffer.remaining(), bytes.length - at);
-      buffer.put(bytes, at, length);
-      at += length;
-    }
+  private void moveTo(int segment) throws IOException {
+    file.moveTo((next == null ? prepare(segment) : next).join());
+    end = address(segment);
+    next = prepare(segment + 1);
   }
 
-  private FileChannel drain() throws IOException {
-    if (file == null) {
-      file = openSegment(segment(end));
-    }
-    for (buffer.flip(); buffer.hasRemaining(); ) {
-      file.write(buffer);
-    }
-    buffer.clear();
-    return file;
-  }
-
-  private FileChannel openSegment(int segment) throws IOException {
+  private CompletableFuture<FileChannel> prepare(int segment) {
+    List<Path> surplus = new ArrayList<>();
     while (segments.size() >= limits.segments() && segments.first() < segment(neededFrom)) {
-      Path oldest = path(segments.removeFirst());
-      if (segments.size() >= limits.segments()) {
-        Files.delete(oldest);
-      } else {
-        Files.move(oldest, path(segment));
-      }
+      surplus.add(path(segments.removeFirst()));
     }
     segments.add(segment);
-    FileChannel opened = FileChannel.open(path(segment), CREATE, WRITE);
+    return CompletableFuture.supplyAsync(
+        () -> reuse(surplus, path(segment)), Thread.ofPlatform().name("log-file")::start);
+  }
+
+  private FileChannel reuse(List<Path> surplus, Path path) {
     try (FileChannel names = FileChannel.open(folder, READ)) {
+      for (Path old : surplus) {
+        Files.move(old, path, ATOMIC_MOVE); // Each takes the place of the one before.
+      }
+      FileChannel prepared = file.prepare(path, limits.segmentBytes());
       names.force(true);
+      return prepared;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the log in " + folder, e);
     }
-    return opened;
   }
 
   /** Returns null unless a whole record was written at this address. */

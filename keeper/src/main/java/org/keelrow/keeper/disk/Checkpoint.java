@@ -8,8 +8,8 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
 /**
- * A node's replica after all changes below an address of the append log. It is stored in one batch
- * with the records of its committed entries, so RocksDB always holds a true, if old, state.
+ * A node's replica after all changes below an address of the append log. It is stored after the
+ * records of its committed entries.
  *
  * @param space the prefix of the node's records
  */

@@ -1,168 +1,162 @@
 package org.keelrow.keeper.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
+
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Write;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * RocksDB without its own log. A key starts with a 4-byte <em>space</em>: space 0 has each node's
- * {@link Checkpoint}, and each node's records have another, so that a full copy can be built beside
- * the records that it will replace. Any thread may use it.
+ * RocksDB, which is given records only as whole sorted files. Any thread may use it.
+ *
+ * <p>A key starts with a 4-byte <em>space</em>. Each node's records have their own, so that a full
+ * copy can be built beside the records that it will replace. Space 0 of the default family has each
+ * node's {@link Checkpoint}.
  */
 final class Database implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Database.class);
   private static final int CHECKPOINTS = 0;
-  private static final long MIB = 1 << 20;
+  private static final byte[] EMPTY = new byte[0];
+  private static final String NEW_FILE = ".new";
 
-  static {
-    RocksDB.loadLibrary();
-  }
+  /** A node's records, which hold all that the checkpoint has and perhaps later saved entries. */
+  record Contents(Checkpoint checkpoint, Cursor records) {}
 
-  private final BloomFilter filter = new BloomFilter(10);
-  private final Options options = options(filter);
-  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-  private final ReadOptions uncached = new ReadOptions().setFillCache(false);
+  private final Path folder;
+  private final Tuning tuning = new Tuning();
   private final RocksDB db;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final List<ColumnFamilyHandle> families;
 
-  Database(Path folder) {
-    db = call(() -> RocksDB.open(options, folder.toString()));
-  }
+  /** A key for each space and account with records, since finding them by seeks takes long. */
+  private final ColumnFamilyHandle accountKeys;
 
-  private static Options options(BloomFilter filter) {
-    return new Options()
-        .setCreateIfMissing(true)
-        .setCompressionType(CompressionType.NO_COMPRESSION) // Records are mostly signatures.
-        .setWriteBufferSize(64 * MIB)
-        .setMaxWriteBufferNumber(4)
-        .setLevel0FileNumCompactionTrigger(8)
-        .setLevel0SlowdownWritesTrigger(40)
-        .setLevel0StopWritesTrigger(60)
-        .setMaxBytesForLevelBase(1024 * MIB)
-        .setMaxBackgroundJobs(4)
-        .setBytesPerSync(MIB) // A backlog of dirty pages would hold up the append log's sync.
-        .setAllowFAllocate(false)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setKeepLogFileNum(2)
-        .setTableFormatConfig(
-            new BlockBasedTableConfig().setBlockSize(16 << 10).setFilterPolicy(filter));
-  }
+  private final Set<Long> accounts = ConcurrentHashMap.newKeySet();
+  private final AtomicLong filesWritten = new AtomicLong();
 
-  /** Changes that are stored together or not at all. */
-  static final class Batch {
-    private final WriteBatch batch;
-
-    private Batch(WriteBatch batch) {
-      this.batch = batch;
-    }
-
-    void put(int space, byte[] key, byte @Nullable [] value) {
-      if (value == null) {
-        run(() -> batch.delete(key(space, key)));
-      } else {
-        run(() -> batch.put(key(space, key), value));
+  Database(Path folder, Limits limits) throws IOException {
+    this.folder = folder;
+    try (var unfinished = Files.newDirectoryStream(folder, "*" + NEW_FILE)) {
+      for (Path file : unfinished) {
+        Files.delete(file);
       }
     }
-
-    void put(Checkpoint checkpoint) {
-      put(CHECKPOINTS, checkpoint.node().bytes(), checkpoint.encode());
+    List<ColumnFamilyDescriptor> all = new ArrayList<>();
+    for (int family = 0; family < Family.COUNT; family++) {
+      all.add(new ColumnFamilyDescriptor(Family.name(family).getBytes(UTF_8), tuning.of(family)));
     }
-
-    void drop(int space) {
-      run(() -> batch.deleteRange(prefix(space), prefix(space + 1)));
+    all.add(new ColumnFamilyDescriptor("accounts".getBytes(UTF_8), tuning.small));
+    all.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small));
+    db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
+    families = handles.subList(0, Family.COUNT);
+    accountKeys = handles.get(Family.COUNT);
+    try (RocksIterator each = db.newIterator(accountKeys)) {
+      each.seekToFirst();
+      for (byte[] key; (key = Cursor.keyAt(each)) != null; each.next()) {
+        accounts.add(ByteBuffer.wrap(key).getLong());
+      }
     }
+    moveRecordsOfLayout1(limits);
   }
 
-  /** The database as it was when the cursor was opened. For one thread at a time. */
-  final class Cursor implements AutoCloseable {
-    private final RocksIterator iterator = db.newIterator(uncached);
-    private int space;
-
-    /** Moves to the first of a node's records, and says what they add up to. */
-    @Nullable Checkpoint seek(Fingerprint node) {
-      enter(CHECKPOINTS, node.bytes());
-      Write found = next();
-      if (found == null || found.value() == null || !node.matches(found.key())) {
-        return null;
+  /**
+   * Returns when the records are on disk. A crash may keep only some, which does no harm: they are
+   * saved, and the entries since the last checkpoint are applied again.
+   *
+   * @param afterStep runs after each megabyte
+   */
+  void add(Stage stage, Runnable afterStep) {
+    Set<Long> found = new HashSet<>();
+    Map<ColumnFamilyHandle, Path> files = new HashMap<>();
+    for (int family = 0; family < Family.COUNT; family++) {
+      Path path = folder.resolve(filesWritten.incrementAndGet() + NEW_FILE);
+      try (SortedFile file = new SortedFile(tuning, path, found, afterStep)) {
+        stage.visitSorted(family, file);
+        if (file.finish()) {
+          files.put(families.get(family), path);
+        }
       }
-      Checkpoint checkpoint = Checkpoint.decode(found.value());
-      enter(checkpoint.space(), new byte[0]);
-      return checkpoint;
     }
-
-    /** The next record of the space. */
-    @Nullable Write next() {
-      byte[] key = current();
-      if (key == null || ByteBuffer.wrap(key).getInt() != space) {
-        return null;
-      }
-      Write record =
-          new Write(Arrays.copyOfRange(key, Integer.BYTES, key.length), iterator.value());
-      iterator.next();
-      return record;
-    }
-
-    @Override
-    public void close() {
-      iterator.close();
-    }
-
-    private void enter(int space, byte[] from) {
-      this.space = space;
-      iterator.seek(key(space, from));
-    }
-
-    private byte @Nullable [] current() {
-      if (iterator.isValid()) {
-        return iterator.key();
-      }
-      run(iterator::status); // A read error must not pass for the end.
-      return null;
-    }
+    // First, so that no space holds records unnoticed.
+    found.removeIf(accounts::contains);
+    write(
+        batch -> {
+          for (long account : found) {
+            batch.put(accountKeys, ByteBuffer.allocate(Long.BYTES).putLong(account).array(), EMPTY);
+          }
+        });
+    accounts.addAll(found);
+    files.forEach(
+        (family, path) ->
+            Rocks.run(
+                () -> db.ingestExternalFile(family, List.of(path.toString()), tuning.ingestion)));
   }
 
-  void write(Consumer<Batch> changes) {
-    try (WriteBatch batch = new WriteBatch()) {
-      changes.accept(new Batch(batch));
-      run(() -> db.write(unlogged, batch));
-    }
-  }
-
-  /** Returns when all that was written before is on disk. */
-  void flush() {
-    try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-      run(() -> db.flush(waiting));
+  /** Stores the checkpoints and drops the spaces, in one step and on disk. */
+  synchronized void commit(List<Checkpoint> checkpoints, Collection<Integer> dropped) {
+    write(
+        batch -> {
+          for (Checkpoint checkpoint : checkpoints) {
+            batch.put(key(CHECKPOINTS, checkpoint.node().bytes()), checkpoint.encode());
+          }
+          for (int space : dropped) {
+            for (ColumnFamilyHandle family : handles.subList(0, Family.COUNT + 1)) {
+              batch.deleteRange(family, prefix(space), prefix(space + 1));
+            }
+          }
+        });
+    if (!dropped.isEmpty()) {
+      accounts.removeIf(account -> dropped.contains((int) (account >> 32)));
     }
   }
 
   byte @Nullable [] get(int space, byte[] key) {
-    return call(() -> db.get(key(space, key)));
+    return Rocks.call(() -> db.get(families.get(Family.of(key, 0, key.length)), key(space, key)));
   }
 
-  Cursor cursor() {
-    return new Cursor();
+  /** Opens a node's records, if it has a checkpoint. No {@link #commit} comes in between. */
+  synchronized @Nullable Contents read(Fingerprint node) {
+    byte[] value = Rocks.call(() -> db.get(key(CHECKPOINTS, node.bytes())));
+    if (value == null) {
+      return null;
+    }
+    Checkpoint checkpoint = Checkpoint.decode(value);
+    List<RocksIterator> each = Rocks.call(() -> db.newIterators(families, tuning.uncached));
+    return new Contents(checkpoint, new Cursor(each, checkpoint.space()));
   }
 
   List<Checkpoint> checkpoints() {
     List<Checkpoint> all = new ArrayList<>();
-    try (Cursor cursor = cursor()) {
-      cursor.enter(CHECKPOINTS, new byte[0]);
+    try (Cursor cursor = new Cursor(List.of(db.newIterator()), CHECKPOINTS)) {
       for (Write each = cursor.next(); each != null && each.value() != null; each = cursor.next()) {
         all.add(Checkpoint.decode(each.value()));
       }
@@ -170,74 +164,71 @@ final class Database implements AutoCloseable {
     return all;
   }
 
-  /** The spaces that hold records. */
-  List<Integer> spaces() {
-    List<Integer> spaces = new ArrayList<>();
-    try (Cursor cursor = cursor()) {
-      cursor.enter(CHECKPOINTS + 1, new byte[0]);
-      for (byte[] key = cursor.current(); key != null; key = cursor.current()) {
-        spaces.add(ByteBuffer.wrap(key).getInt());
-        cursor.enter(spaces.getLast() + 1, new byte[0]);
-      }
-    }
-    return spaces;
+  /** The accounts that have had records, by space. */
+  Map<Integer, List<Integer>> accounts() {
+    return accounts.stream()
+        .collect(groupingBy(account -> (int) (account >> 32), mapping(Long::intValue, toList())));
   }
 
-  /** The accounts that have records in a space, found with one seek each. */
-  List<Integer> accounts(int space) {
-    List<Integer> accounts = new ArrayList<>();
-    try (Cursor cursor = cursor()) {
-      cursor.enter(space, new byte[0]);
-      for (Write each = cursor.next(); each != null; each = cursor.next()) {
-        int account = ByteBuffer.wrap(each.key()).getInt();
-        if (account < 0) {
-          break; // These sort last, and the ledger gives no such id.
-        }
-        accounts.add(account);
-        cursor.enter(space, prefix(account + 1));
-      }
+  /** About how much disk a space takes, with the old values that wait for a merge. */
+  long bytes(int space) {
+    try (Slice from = new Slice(prefix(space));
+        Slice to = new Slice(prefix(space + 1))) {
+      List<Range> range = List.of(new Range(from, to));
+      return families.stream()
+          .mapToLong(family -> db.getApproximateSizes(family, range, INCLUDE_FILES)[0])
+          .sum();
     }
-    return accounts;
   }
 
   @Override
   public void close() {
+    handles.forEach(ColumnFamilyHandle::close);
     db.close();
-    uncached.close();
-    unlogged.close();
-    options.close();
-    filter.close();
+    tuning.close();
   }
 
-  private static byte[] prefix(int number) {
-    return key(number, new byte[0]);
+  static byte[] prefix(int space) {
+    return key(space, EMPTY);
+  }
+
+  /** Layout 1 had all records in the default family. After a crash this starts again. */
+  private void moveRecordsOfLayout1(Limits limits) {
+    try (RocksIterator old = db.newIterator(tuning.uncached)) {
+      old.seek(prefix(CHECKPOINTS + 1));
+      if (Cursor.keyAt(old) == null) {
+        return;
+      }
+      LOG.info("Moving the records in {} to the present layout, which is done once", folder);
+      Stage stage = new Stage();
+      for (byte[] key; (key = Cursor.keyAt(old)) != null; old.next()) {
+        Write record = new Write(Arrays.copyOfRange(key, Integer.BYTES, key.length), old.value());
+        stage.add(ByteBuffer.wrap(key).getInt(), Writes.encode(List.of(record)));
+        if (stage.bytes() >= limits.stageBytes()) {
+          add(stage, () -> {});
+          stage.clear();
+        }
+      }
+      add(stage, () -> {});
+    }
+    write(batch -> batch.deleteRange(prefix(CHECKPOINTS + 1), prefix(Integer.MIN_VALUE)));
+    Rocks.run(db::compactRange);
+  }
+
+  private interface Changes {
+    void addTo(WriteBatch batch) throws RocksDBException;
+  }
+
+  private void write(Changes changes) {
+    try (WriteBatch batch = new WriteBatch()) {
+      Rocks.run(() -> changes.addTo(batch));
+      if (batch.count() > 0) {
+        Rocks.run(() -> db.write(tuning.synced, batch));
+      }
+    }
   }
 
   private static byte[] key(int space, byte[] key) {
     return ByteBuffer.allocate(Integer.BYTES + key.length).putInt(space).put(key).array();
-  }
-
-  private interface Call<T> {
-    T get() throws RocksDBException;
-  }
-
-  private interface Action {
-    void run() throws RocksDBException;
-  }
-
-  private static <T> T call(Call<T> call) {
-    try {
-      return call.get();
-    } catch (RocksDBException e) {
-      throw new IllegalStateException("the keeper's database failed: " + e.getMessage(), e);
-    }
-  }
-
-  private static void run(Action action) {
-    call(
-        () -> {
-          action.run();
-          return true;
-        });
   }
 }

@@ -1,39 +1,39 @@
 package org.keelrow.keeper.disk;
 
 import java.util.List;
-import org.keelrow.keeper.wire.Writes;
 
 /** A full copy of a node's records, built in a space of its own. Closing drops it unless kept. */
 public final class IncomingCopy implements AutoCloseable {
   private final Database database;
   private final int space;
+  private final long stageBytes;
+  private final Stage stage = new Stage();
   private List<Integer> accounts = List.of();
   private volatile boolean kept;
 
-  IncomingCopy(Database database, int space) {
+  IncomingCopy(Database database, int space, Limits limits) {
     this.database = database;
     this.space = space;
+    this.stageBytes = limits.stageBytes() / 2; // Several copies are made at once.
   }
 
   public void add(byte[] run) {
-    database.write(
-        batch -> {
-          for (Writes writes = new Writes(run); writes.next(); ) {
-            batch.put(space, writes.key(), writes.value());
-          }
-        });
+    stage.add(space, run);
+    if (stage.bytes() >= stageBytes) {
+      store();
+    }
   }
 
   /** Puts it on disk, which it must be before {@link Vault#install}. */
   public void finish() {
-    database.flush();
-    accounts = database.accounts(space);
+    store();
+    accounts = database.accounts().getOrDefault(space, List.of());
   }
 
   @Override
   public void close() {
     if (!kept) {
-      database.write(batch -> batch.drop(space));
+      database.commit(List.of(), List.of(space));
     }
   }
 
@@ -44,5 +44,10 @@ public final class IncomingCopy implements AutoCloseable {
 
   List<Integer> accounts() {
     return accounts;
+  }
+
+  private void store() {
+    database.add(stage, () -> {});
+    stage.clear();
   }
 }

@@ -1,11 +1,14 @@
 package org.keelrow.keeper.disk;
 
 /**
- * How much log a keeper retains. A node or keeper that is further behind needs a full copy.
+ * How much a keeper retains and gathers. A node or keeper that is behind by more than the retained
+ * log needs a full copy.
  *
- * @param segmentBytes the size at which a file of the log is closed
+ * @param segmentBytes the size of a file of the log
  * @param segments how many files are retained
+ * @param stageBytes how much is gathered on the heap for the database, up to three times over
  */
-public record Limits(int segmentBytes, int segments) {
-  public static final Limits DEFAULT = new Limits(16 << 20, 64);
+public record Limits(int segmentBytes, int segments, long stageBytes) {
+  public static final Limits DEFAULT =
+      new Limits(16 << 20, 64, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8));
 }

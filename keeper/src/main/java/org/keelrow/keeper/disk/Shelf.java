@@ -1,14 +1,17 @@
 package org.keelrow.keeper.disk;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Blob;
 
 /** One node's part of the {@link Vault}: its replica, and what has changed since a checkpoint. */
 final class Shelf implements Replica.Storage {
@@ -19,13 +22,9 @@ final class Shelf implements Replica.Storage {
 
   private final Vault vault;
   private final long checkpointed;
-  private List<Entry> committed = new ArrayList<>();
-  private List<Integer> dropped = new ArrayList<>();
   private boolean changed;
-
-  /** Where the tail starts, if the last checkpoint left it in the append log. */
-  private long tailAddress = Long.MAX_VALUE;
-
+  private List<Entry> shared = List.of();
+  private volatile Map<Blob, byte[]> sharedValues = Map.of();
   private volatile int space;
 
   Shelf(Vault vault, long incarnation, Checkpoint start) {
@@ -40,9 +39,29 @@ final class Shelf implements Replica.Storage {
     return space;
   }
 
-  /** The saved entries that are not yet on their way to the database. */
-  List<List<Entry>> recent() {
-    return List.of(List.copyOf(committed), replica.shared());
+  /** A key's value in the part of the tail that is known to be saved. From any thread. */
+  byte @Nullable [] sharedValue(byte[] key) {
+    return sharedValues.isEmpty() ? null : sharedValues.get(new Blob(key));
+  }
+
+  /** Brings {@link #sharedValue} up to date, and says whether any of the tail is shared. */
+  boolean publishShared() {
+    List<Entry> now = replica.shared();
+    if (!now.equals(shared)) {
+      Map<Blob, byte[]> values = new HashMap<>();
+      for (Entry entry : now) {
+        for (Writes each = new Writes(entry.writes()); each.next(); ) {
+          byte[] value = each.value();
+          if (value != null) {
+            values.put(new Blob(each.key()), value);
+          }
+        }
+      }
+      shared = now;
+      sharedValues = values;
+      now.forEach(vault::announce);
+    }
+    return !now.isEmpty();
   }
 
   @Override
@@ -60,13 +79,12 @@ final class Shelf implements Replica.Storage {
   @Override
   public void commit(Entry entry) {
     changed = true;
-    committed.add(entry);
-    vault.onCommitted(entry);
+    vault.onCommitted(this, entry);
   }
 
   @Override
   public void share() {
-    vault.onShared();
+    vault.onShared(this);
   }
 
   /** Takes the records in another space as its own. The replica has already agreed. */
@@ -74,9 +92,8 @@ final class Shelf implements Replica.Storage {
     changed = true;
     vault.log(new Change.Installed(node, newSpace, position));
     if (newSpace != space) {
-      dropped.add(space);
+      vault.drop(space);
     }
-    committed.clear();
     space = newSpace;
   }
 
@@ -96,32 +113,10 @@ final class Shelf implements Replica.Storage {
     }
   }
 
-  /**
-   * Hands over what has changed, if anything has.
-   *
-   * @param neededFrom the lowest address of the append log that a checkpoint may rely on
-   */
-  WriteBehind.@Nullable Update takeUpdate(long neededFrom, long logEnd) {
-    if (!changed && tailAddress >= neededFrom) {
-      return null;
-    }
-    // A busy node's tail is read back from the log. Only one that outlasts its file is copied.
-    Replica.Stored state = replica.stored();
-    long first = state.tail().isEmpty() ? -1 : index.address(state.tail().getFirst().position());
-    boolean inLog = first >= neededFrom;
-    tailAddress = inLog ? first : Long.MAX_VALUE;
-    Checkpoint checkpoint =
-        inLog
-            ? new Checkpoint(
-                node,
-                first,
-                space,
-                new Replica.Stored(state.promised(), state.committed(), List.of()))
-            : new Checkpoint(node, logEnd, space, state);
-    var update = new WriteBehind.Update(checkpoint, committed, dropped);
-    committed = new ArrayList<>();
-    dropped = new ArrayList<>();
+  /** The replica as it is now, unless the last checkpoint still describes it. */
+  @Nullable Checkpoint takeCheckpoint(long logEnd) {
+    Checkpoint checkpoint = changed ? new Checkpoint(node, logEnd, space, replica.stored()) : null;
     changed = false;
-    return update;
+    return checkpoint;
   }
 }

@@ -65,12 +65,11 @@ public interface Upload extends AutoCloseable {
         .toList();
   }
 
-  /** All of a node's records as of its last checkpoint. */
+  /** All of a node's records, which the entries after its last checkpoint bring up to date. */
   final class FullCopy implements Upload {
     private final Database database;
     private final Fingerprint node;
-    private Database.@Nullable Cursor cursor;
-    private @Nullable Checkpoint checkpoint;
+    private Database.@Nullable Contents contents;
     private int part;
 
     private FullCopy(Database database, Fingerprint node) {
@@ -80,27 +79,29 @@ public interface Upload extends AutoCloseable {
 
     @Override
     public Message read() {
-      if (cursor == null) {
-        cursor = database.cursor();
-        checkpoint = cursor.seek(node);
+      if (part == 0) {
+        contents = database.read(node);
       }
-      if (checkpoint == null) {
+      if (contents == null) {
         return new Message.Copy(Position.START, part++, true, new byte[0]);
       }
       List<Write> records = new ArrayList<>();
       long bytes = 0;
-      for (Write next; bytes < PART_BYTES && (next = cursor.next()) != null; ) {
+      for (Write next; bytes < PART_BYTES && (next = contents.records().next()) != null; ) {
         records.add(next);
         bytes += Writes.size(List.of(next));
       }
       return new Message.Copy(
-          checkpoint.replica().committed(), part++, bytes < PART_BYTES, Writes.encode(records));
+          contents.checkpoint().replica().committed(),
+          part++,
+          bytes < PART_BYTES,
+          Writes.encode(records));
     }
 
     @Override
     public void close() {
-      if (cursor != null) {
-        cursor.close();
+      if (contents != null) {
+        contents.records().close();
       }
     }
   }

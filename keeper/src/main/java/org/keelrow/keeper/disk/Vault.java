@@ -5,10 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
@@ -25,41 +24,36 @@ import org.keelrow.protocol.store.Records;
  * thread uses it, except where a method says otherwise.
  */
 public final class Vault implements AutoCloseable {
-  /** Rewrites of a key within this time or size reach the database as one. */
-  private static final long CHECKPOINT_NANOS = 2_000_000_000L;
-
-  private static final long CHECKPOINT_BYTES = 24 << 20;
-
   /** Hears of new records, on the vault's thread. */
   public interface Observer {
-    /** An entry is now known to be saved. */
+    /** An entry is now known to be saved, and {@link Vault#values} shows it. */
     void onEntry(Entry entry);
 
-    /** A full copy replaced a node's records, or another keeper has confirmed part of a tail. */
-    void onOtherChange();
+    /** A full copy replaced a node's records. */
+    void onCopy();
   }
 
   private final RandomGenerator random = new SecureRandom();
   private final long incarnation = random.nextLong();
-  private final Map<Fingerprint, Shelf> shelves = new HashMap<>();
+  private final Map<Fingerprint, Shelf> shelves = new ConcurrentHashMap<>();
   private final Map<Integer, Set<Shelf>> byAccount = new ConcurrentHashMap<>();
   private final Set<Integer> spaces = ConcurrentHashMap.newKeySet();
   private final Database database;
   private final AppendLog log;
   private final WriteBehind writeBehind;
   private final List<Observer> observers = new ArrayList<>();
+  private final Set<Shelf> sharing = new HashSet<>();
+  private final List<Integer> dropped = new ArrayList<>();
+  private final Limits limits;
   private boolean replaying = true;
-  private long committedBytes;
-
-  /** The log below this address is released, or soon will be. */
-  private long neededFrom;
-
-  private long nextCheckpointNanos = System.nanoTime();
+  private boolean checkpointWanted;
+  private long checkpointedAt;
 
   public Vault(Path folder, Limits limits) throws IOException {
-    database = new Database(Files.createDirectories(folder.resolve("records")));
+    this.limits = limits;
+    database = new Database(Files.createDirectories(folder.resolve("records")), limits);
     log = new AppendLog(folder.resolve("log"), limits);
-    writeBehind = new WriteBehind(database);
+    writeBehind = new WriteBehind(database, limits);
     recover();
   }
 
@@ -82,17 +76,22 @@ public final class Vault implements AutoCloseable {
     return Upload.plan(shelf, after, log, database);
   }
 
-  /** Puts all changes so far on disk. It must also be called now and then when there are none. */
+  /** Puts all changes so far on disk. */
   public void sync() {
     log.sync();
-    if (committedBytes >= CHECKPOINT_BYTES || System.nanoTime() - nextCheckpointNanos >= 0) {
+    sharing.removeIf(shelf -> !shelf.publishShared());
+    // A full copy starts at a checkpoint, and needs the log from there for as long as it takes.
+    if (checkpointWanted
+        || writeBehind.isFull()
+        || log.filesSince(checkpointedAt) >= Math.max(1, limits.segments() / 4)) {
       checkpoint();
     }
+    log.release(writeBehind.durableBelow());
   }
 
   /** Starts to take in a full copy of some node's records. Any thread may call it. */
   public IncomingCopy beginCopy() {
-    return new IncomingCopy(database, newSpace());
+    return new IncomingCopy(database, newSpace(), limits);
   }
 
   /** Makes a finished copy the node's records, unless its replica has meanwhile come further. */
@@ -102,8 +101,8 @@ public final class Vault implements AutoCloseable {
     if (accepted) {
       shelf.install(copy.keep(), position);
       copy.accounts().forEach(account -> noteAccount(account, shelf));
-      observers.forEach(Observer::onOtherChange);
-      nextCheckpointNanos = System.nanoTime();
+      observers.forEach(Observer::onCopy);
+      checkpointWanted = true;
     }
     return accepted;
   }
@@ -113,22 +112,27 @@ public final class Vault implements AutoCloseable {
     return byAccount.keySet();
   }
 
-  /**
-   * The entries whose writes {@link #values} may not show yet, in runs. A run is of one node, and
-   * either all or none of it is known to be saved.
-   */
-  public List<List<Entry>> recent() {
-    List<List<Entry>> recent = new ArrayList<>(writeBehind.waiting());
-    shelves.values().forEach(shelf -> recent.addAll(shelf.recent()));
-    return recent;
+  /** The saved values of a key, at each node that has it. Any thread may call it. */
+  public List<byte[]> values(byte[] key) {
+    List<byte[]> values = new ArrayList<>(1);
+    for (Shelf shelf : byAccount.getOrDefault(Records.account(key), Set.of())) {
+      // The tail first, since an entry leaves it only after it is committed.
+      byte[] shared = shelf.sharedValue(key);
+      byte[] committed = writeBehind.get(shelf.space(), key);
+      if (shared != null) {
+        values.add(shared);
+      }
+      if (committed != null) {
+        values.add(committed);
+      }
+    }
+    return values;
   }
 
-  /** What the database has under a key, for each node that has it. Any thread may call it. */
-  public List<byte[]> values(byte[] key) {
-    return byAccount.getOrDefault(Records.account(key), Set.of()).stream()
-        .map(shelf -> database.get(shelf.space(), key))
-        .filter(Objects::nonNull)
-        .toList();
+  /** About how much disk a node's records take. Any thread may call it. */
+  public long bytes(Fingerprint node) {
+    Shelf shelf = shelves.get(node);
+    return shelf == null ? 0 : database.bytes(shelf.space());
   }
 
   @Override
@@ -151,13 +155,22 @@ public final class Vault implements AutoCloseable {
     }
   }
 
-  void onCommitted(Entry entry) {
-    committedBytes += entry.writes().length;
+  void onCommitted(Shelf shelf, Entry entry) {
+    writeBehind.add(shelf.space(), entry.writes());
+    announce(entry);
+  }
+
+  void announce(Entry entry) {
     observers.forEach(observer -> observer.onEntry(entry));
   }
 
-  void onShared() {
-    observers.forEach(Observer::onOtherChange);
+  void onShared(Shelf shelf) {
+    sharing.add(shelf);
+  }
+
+  /** Deletes a space's records with the next checkpoint. */
+  void drop(int space) {
+    dropped.add(space);
   }
 
   private void recover() throws IOException {
@@ -171,15 +184,18 @@ public final class Vault implements AutoCloseable {
     checkpoint();
     writeBehind.awaitIdle();
     log.release(writeBehind.durableBelow());
+    Map<Integer, List<Integer>> accounts = database.accounts();
     for (Shelf shelf : shelves.values()) {
       spaces.add(shelf.space());
-      database.accounts(shelf.space()).forEach(account -> noteAccount(account, shelf));
+      accounts
+          .getOrDefault(shelf.space(), List.of())
+          .forEach(account -> noteAccount(account, shelf));
       shelf.replica.stored().tail().forEach(entry -> noteAccounts(entry, shelf));
     }
     // Any other space is a copy that a crash cut short.
-    List<Integer> unfinished = new ArrayList<>(database.spaces());
+    List<Integer> unfinished = new ArrayList<>(accounts.keySet());
     unfinished.removeAll(spaces);
-    database.write(batch -> unfinished.forEach(batch::drop));
+    database.commit(List.of(), unfinished);
   }
 
   private void replay(byte[] record, long address) {
@@ -191,28 +207,24 @@ public final class Vault implements AutoCloseable {
     if (shelf != null) {
       shelf.replay(change, address);
     }
-    if (committedBytes >= CHECKPOINT_BYTES) {
+    if (writeBehind.isFull()) {
       checkpoint();
     }
   }
 
   private void checkpoint() {
-    boolean flush = log.wantsReleased() > neededFrom;
-    if (flush) {
-      neededFrom = log.end();
-    }
-    List<WriteBehind.Update> updates = new ArrayList<>();
+    checkpointWanted = false;
+    checkpointedAt = log.end();
+    List<Checkpoint> checkpoints = new ArrayList<>();
     for (Shelf shelf : shelves.values()) {
       shelf.index.forgetBelow(log.start());
-      WriteBehind.Update update = shelf.takeUpdate(neededFrom, log.end());
-      if (update != null) {
-        updates.add(update);
+      Checkpoint checkpoint = shelf.takeCheckpoint(checkpointedAt);
+      if (checkpoint != null) {
+        checkpoints.add(checkpoint);
       }
     }
-    writeBehind.add(updates, committedBytes, log.end(), flush);
-    log.release(writeBehind.durableBelow());
-    committedBytes = 0;
-    nextCheckpointNanos = System.nanoTime() + CHECKPOINT_NANOS;
+    writeBehind.store(checkpoints, List.copyOf(dropped), checkpointedAt);
+    dropped.clear();
   }
 
   private Shelf shelf(Fingerprint node) {
@@ -242,7 +254,7 @@ public final class Vault implements AutoCloseable {
   private void noteAccounts(Entry entry, Shelf shelf) {
     int last = -1;
     for (Writes writes = new Writes(entry.writes()); writes.next(); ) {
-      if (writes.account() != last && writes.account() >= 0) {
+      if (writes.account() != last) {
         last = writes.account();
         noteAccount(last, shelf);
       }
@@ -250,7 +262,7 @@ public final class Vault implements AutoCloseable {
   }
 
   private void noteAccount(int account, Shelf shelf) {
-    if (shelf.accounts.add(account)) {
+    if (account >= 0 && shelf.accounts.add(account)) { // The ledger gives no negative id.
       byAccount.computeIfAbsent(account, _ -> new CopyOnWriteArraySet<>()).add(shelf);
     }
   }

@@ -1,62 +1,71 @@
 package org.keelrow.keeper.disk;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import org.keelrow.keeper.quorum.Entry;
-import org.keelrow.keeper.wire.Writes;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.store.Write;
 
-/** Moves committed entries into the database on a thread of its own, each key's last write only. */
+/** Gathers committed writes, and moves them into the database on a thread of its own. */
 final class WriteBehind implements AutoCloseable {
-  /** Beyond this the keeper stops taking writes, which bounds its memory. */
-  private static final int MAX_WAITING_MIB = 96;
+  /** With this many stages on their way the keeper stops taking writes, which bounds its memory. */
+  private static final int MAX_WAITING = 2;
 
-  /**
-   * One node's changes since its last checkpoint.
-   *
-   * @param dropped spaces whose records a full copy has replaced
-   */
-  record Update(Checkpoint checkpoint, List<Entry> committed, List<Integer> dropped) {}
+  /** The rest after each megabyte while there is time, so that saves find the disk free. */
+  private static final long REST_NANOS = 12_000_000;
 
   private final Database database;
-  private final Semaphore room = new Semaphore(MAX_WAITING_MIB);
-  private final Queue<List<Update>> jobs = new ArrayDeque<>(); // Guarded by itself.
+  private final Limits limits;
+  private final Semaphore room = new Semaphore(MAX_WAITING);
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("write-behind").factory());
+
+  // Guarded by this. The newest stage comes first.
+  private final Deque<Stage> waiting = new ArrayDeque<>();
+  private final Deque<Stage> spare = new ArrayDeque<>();
+
+  private volatile Stage filling = new Stage();
   private volatile long durableBelow;
 
-  WriteBehind(Database database) {
+  WriteBehind(Database database, Limits limits) {
     this.database = database;
+    this.limits = limits;
+  }
+
+  synchronized void add(int space, byte[] run) {
+    filling.add(space, run);
+  }
+
+  boolean isFull() {
+    return filling.bytes() >= limits.stageBytes();
+  }
+
+  /** The last committed value of a key. Any thread may call it. */
+  byte @Nullable [] get(int space, byte[] key) {
+    Write staged = find(space, key);
+    return staged != null ? staged.value() : database.get(space, key);
   }
 
   /**
-   * Queues all changes below an address of the append log.
+   * Starts to store all that was added, which is every change below an address of the append log.
    *
-   * @param flush whether to put the database on disk, so that the log below the address can go
+   * @param dropped spaces whose records a full copy has replaced
    */
-  void add(List<Update> updates, long bytes, long address, boolean flush) {
-    int mib = (int) Math.min(MAX_WAITING_MIB, 1 + (bytes >> 20));
-    room.acquireUninterruptibly(mib);
-    synchronized (jobs) {
-      jobs.add(updates);
-    }
+  void store(List<Checkpoint> checkpoints, List<Integer> dropped, long address) {
+    room.acquireUninterruptibly();
+    Stage stage = takeFilling();
     thread.execute(
         () -> {
-          updates.forEach(this::apply);
-          synchronized (jobs) {
-            jobs.remove();
-          }
-          if (flush) {
-            database.flush();
-            durableBelow = address;
-          }
-          room.release(mib);
+          database.add(stage, this::restIfThereIsTime);
+          database.commit(checkpoints, dropped);
+          durableBelow = address;
+          recycle();
+          room.release();
         });
   }
 
@@ -65,38 +74,40 @@ final class WriteBehind implements AutoCloseable {
     return durableBelow;
   }
 
-  /** The entries that the database may not show yet. */
-  List<List<Entry>> waiting() {
-    synchronized (jobs) {
-      return jobs.stream().flatMap(List::stream).map(Update::committed).toList();
-    }
-  }
-
   void awaitIdle() {
-    room.acquireUninterruptibly(MAX_WAITING_MIB);
-    room.release(MAX_WAITING_MIB);
+    room.acquireUninterruptibly(MAX_WAITING);
+    room.release(MAX_WAITING);
   }
 
   @Override
   public void close() {
+    awaitIdle();
     thread.close();
   }
 
-  private void apply(Update update) {
-    List<Write> writes = new ArrayList<>();
-    update.committed().forEach(entry -> writes.addAll(Writes.decode(entry.writes())));
-    // The sort is stable, so a key's last write ends its run; and RocksDB inserts faster in order.
-    writes.sort((one, other) -> Arrays.compareUnsigned(one.key(), other.key()));
-    database.write(
-        batch -> {
-          update.dropped().forEach(batch::drop);
-          for (int i = 0; i < writes.size(); i++) {
-            Write write = writes.get(i);
-            if (i + 1 == writes.size() || !Arrays.equals(write.key(), writes.get(i + 1).key())) {
-              batch.put(update.checkpoint().space(), write.key(), write.value());
-            }
-          }
-          batch.put(update.checkpoint());
-        });
+  private synchronized @Nullable Write find(int space, byte[] key) {
+    Write found = filling.find(space, key);
+    for (Iterator<Stage> older = waiting.iterator(); found == null && older.hasNext(); ) {
+      found = older.next().find(space, key);
+    }
+    return found;
+  }
+
+  private synchronized Stage takeFilling() {
+    waiting.addFirst(filling);
+    filling = spare.isEmpty() ? new Stage() : spare.pop();
+    return waiting.getFirst();
+  }
+
+  private synchronized void recycle() {
+    spare.push(waiting.removeLast());
+    spare.element().clear();
+  }
+
+  private void restIfThereIsTime() {
+    boolean pressed = room.availablePermits() == 0 || room.hasQueuedThreads();
+    if (!pressed && filling.bytes() < limits.stageBytes() / 2) {
+      LockSupport.parkNanos(REST_NANOS);
+    }
   }
 }

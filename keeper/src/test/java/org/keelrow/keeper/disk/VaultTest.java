@@ -1,11 +1,13 @@
 package org.keelrow.keeper.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +28,7 @@ import org.keelrow.protocol.store.Write;
 
 class VaultTest {
   private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
-  private static final Limits TINY = new Limits(1 << 10, 3);
+  private static final Limits TINY = new Limits(1 << 10, 3, 1 << 20);
   private static final byte[] KEY = Records.key(8, Records.Kind.NOTE, 1);
 
   @TempDir Path folder;
@@ -37,9 +39,11 @@ class VaultTest {
       append(vault, 1, 0, "first");
       append(vault, 1, 1, "second");
     }
-    try (FileChannel file = FileChannel.open(folder.resolve("log/0000000001.log"), WRITE)) {
-      file.truncate(file.size() - 3);
+    Path log = folder.resolve("log/0000000001.log");
+    try (FileChannel file = FileChannel.open(log, WRITE)) {
+      file.write(ByteBuffer.allocate(3), Files.readString(log, ISO_8859_1).indexOf("second") + 3L);
     }
+
     try (Vault vault = new Vault(folder, TINY)) {
       assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 1));
       append(vault, 1, 2, "again");

@@ -2,12 +2,17 @@ package org.keelrow.protocol.watch;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
@@ -20,10 +25,10 @@ import org.keelrow.protocol.store.Write;
 
 /**
  * Answers every dispute that shows less than a keeper's records hold, and repeats until the ledger
- * shows as much or the window ends. Each method returns the answers to submit now.
+ * shows as much or the window ends.
  *
- * <p>It holds only the status of each open dispute. Records are read when a status changes or a
- * repeat is due, so a block costs time only for those.
+ * <p>It holds only the status of each open dispute. Records are read when a window opens or a
+ * repeat is due, since what is saved in between comes through {@link #onSave}.
  */
 public final class Watchtower {
   /** A keeper's records. */
@@ -31,14 +36,25 @@ public final class Watchtower {
   public interface Holdings {
     /** The values that a key has or may have, since a keeper cannot always tell what is saved. */
     List<byte[]> values(byte[] key);
+
+    /** The values of each key. A keeper reads them side by side. */
+    default List<List<byte[]>> valuesOfEach(List<byte[]> keys) {
+      return keys.stream().map(this::values).toList();
+    }
   }
+
+  /** Few enough that their answers do not wait long for each other. */
+  private static final int DISPUTES_A_REVIEW = 512;
 
   private record Dispute(Status status, Status.Window window) {}
 
   private final int repeatBlocks;
 
   /** By the part of the record key that all parties to a dispute share. */
-  private final Map<Blob, Dispute> open = new LinkedHashMap<>();
+  private final Map<Blob, Dispute> open = new ConcurrentHashMap<>();
+
+  /** The disputes to look at now, by the end of their window. */
+  private final TreeMap<Long, SequencedSet<Blob>> due = new TreeMap<>();
 
   /** The disputes to look at again, by height. Those that have ended by then are skipped. */
   private final TreeMap<Long, Set<Blob>> calendar = new TreeMap<>();
@@ -54,30 +70,68 @@ public final class Watchtower {
     return open.size();
   }
 
-  public List<Answer> onBlock(Block block, Holdings holdings) {
+  /** Whether a record's object is in dispute. Unlike the rest, any thread may call it. */
+  public boolean isDisputed(byte[] key) {
+    return open.containsKey(subject(key));
+  }
+
+  /** Notes what needs a {@link #review}. It reads no record. */
+  public void onBlock(Block block) {
     height = block.height();
-    if (block.snapshot()) {
-      open.clear();
-      calendar.clear();
-    }
-    Set<Blob> due = new LinkedHashSet<>();
+    Set<Blob> shown = new HashSet<>();
     for (Status status : block.statuses()) {
       byte[] key = Records.keyOf(0, status);
       Status.Window window = windowOf(status);
       if (key != null && window != null) {
-        open.put(subject(key), new Dispute(status, window));
-        due.add(subject(key));
+        Blob subject = subject(key);
+        shown.add(subject);
+        Dispute before = open.put(subject, new Dispute(status, window));
+        // What is shown in a window only rises, so a record that did not beat it still does not.
+        if (before == null || !before.window().equals(window)) {
+          makeDue(subject);
+        }
       } else if (key != null) {
         open.remove(subject(key));
       }
     }
-    while (!calendar.isEmpty() && calendar.firstKey() <= height) {
-      due.addAll(calendar.pollFirstEntry().getValue());
+    if (block.snapshot()) {
+      open.keySet().retainAll(shown);
     }
-    return review(due, holdings);
+    while (!calendar.isEmpty() && calendar.firstKey() <= height) {
+      calendar.pollFirstEntry().getValue().forEach(this::makeDue);
+    }
   }
 
-  /** Checks one write. It must be among the holdings from now on. */
+  /** Records have changed without {@link #onSave}, so every dispute needs a {@link #review}. */
+  public void onRecordsReplaced() {
+    open.keySet().forEach(this::makeDue);
+  }
+
+  public boolean isReviewDue() {
+    return !due.isEmpty();
+  }
+
+  /** Looks at some of the disputes that need it, the most urgent first. Returns what to submit. */
+  public List<Answer> review(Holdings holdings) {
+    Map<Blob, Dispute> disputes = takeDue();
+    List<byte[]> keys = new ArrayList<>();
+    for (Dispute dispute : disputes.values()) {
+      for (int account : defenders(dispute)) {
+        keys.add(Objects.requireNonNull(Records.keyOf(account, dispute.status())));
+      }
+    }
+    Iterator<List<byte[]>> found = holdings.valuesOfEach(keys).iterator();
+    List<Answer> answers = new ArrayList<>();
+    disputes.forEach(
+        (subject, dispute) -> {
+          List<byte[]> values = new ArrayList<>();
+          defenders(dispute).forEach(_ -> values.addAll(found.next()));
+          answers.addAll(answer(subject, dispute, values));
+        });
+    return answers;
+  }
+
+  /** Returns what to submit for one write, which must be among the holdings from now on. */
   public List<Answer> onSave(Write write) {
     Blob subject = subject(write.key());
     Dispute dispute = open.get(subject);
@@ -90,25 +144,27 @@ public final class Watchtower {
     return answer(subject, dispute, List.of(value));
   }
 
-  /** Looks at every open dispute, after records have changed without {@link #onSave}. */
-  public List<Answer> reviewAll(Holdings holdings) {
-    return review(open.keySet(), holdings);
+  private void makeDue(Blob subject) {
+    Dispute dispute = open.get(subject);
+    if (dispute != null) {
+      due.computeIfAbsent(dispute.window().end(), _ -> new LinkedHashSet<>()).add(subject);
+    }
   }
 
-  private List<Answer> review(Set<Blob> subjects, Holdings holdings) {
-    List<Answer> answers = new ArrayList<>();
-    for (Blob subject : subjects) {
+  private Map<Blob, Dispute> takeDue() {
+    Map<Blob, Dispute> taken = new LinkedHashMap<>();
+    while (taken.size() < DISPUTES_A_REVIEW && !due.isEmpty()) {
+      SequencedSet<Blob> soonest = due.firstEntry().getValue();
+      Blob subject = soonest.removeFirst();
       Dispute dispute = open.get(subject);
       if (dispute != null) {
-        List<byte[]> values = new ArrayList<>();
-        for (int account : defenders(dispute)) {
-          byte[] key = Records.keyOf(account, dispute.status());
-          values.addAll(key == null ? List.of() : holdings.values(key));
-        }
-        answers.addAll(answer(subject, dispute, values));
+        taken.put(subject, dispute);
+      }
+      if (soonest.isEmpty()) {
+        due.pollFirstEntry();
       }
     }
-    return answers;
+    return taken;
   }
 
   /**

@@ -102,7 +102,8 @@ class WatchtowerTest {
   void aSnapshotReplacesTheOpenDisputes() {
     hold(VICTIM, channel(4, WINDOW), onChannel(9));
     block(100, channel(4, WINDOW));
-    assertThat(tower.onBlock(new Block(200, true, List.of(), List.of()), this::values)).isEmpty();
+    tower.onBlock(new Block(200, true, List.of(), List.of()));
+    assertThat(tower.review(this::values)).isEmpty();
     assertThat(tower.openDisputes()).isZero();
   }
 
@@ -110,7 +111,29 @@ class WatchtowerTest {
   void recordsThatArriveByAFullCopyAreReviewed() {
     block(100, channel(4, WINDOW));
     hold(VICTIM, channel(4, WINDOW), onChannel(9));
-    assertThat(tower.reviewAll(this::values)).hasSize(1);
+    tower.onRecordsReplaced();
+    assertThat(tower.review(this::values)).hasSize(1);
+  }
+
+  @Test
+  void aDisputeThatWasReviewedIsNotReadAgainForANewStatusOrASnapshot() {
+    hold(VICTIM, channel(4, WINDOW), onChannel(4));
+    block(100, channel(4, WINDOW));
+    records.clear();
+    tower.onBlock(new Block(101, true, List.of(), List.of(channel(5, WINDOW))));
+
+    assertThat(tower.isReviewDue()).isFalse();
+    assertThat(tower.openDisputes()).isEqualTo(1);
+  }
+
+  @Test
+  void theWindowThatEndsFirstIsAnsweredFirst() {
+    Status urgent = channel(4, new Status.Window(CLAIMANT, 75, 105));
+    hold(VICTIM, urgent, onChannel(9));
+    hold(HUB, handOff(active(1)), onLease(CLOSED));
+
+    assertThat(block(100, handOff(active(1)), urgent))
+        .containsExactly(encoded(onChannel(9)), encoded(onLease(CLOSED)));
   }
 
   private List<Long> heightsAnswered(long first, long last) {
@@ -125,7 +148,8 @@ class WatchtowerTest {
 
   private List<Blob> block(long height, Status... statuses) {
     Block block = new Block(height, false, List.of(), List.of(statuses));
-    return tower.onBlock(block, this::values).stream().map(WatchtowerTest::encoded).toList();
+    tower.onBlock(block);
+    return tower.review(this::values).stream().map(WatchtowerTest::encoded).toList();
   }
 
   private List<byte[]> values(byte[] key) {

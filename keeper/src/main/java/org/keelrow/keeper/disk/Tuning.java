@@ -1,0 +1,96 @@
+package org.keelrow.keeper.disk;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB's options. journal/keeper-merges.md has the measurements behind them. */
+final class Tuning implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+
+  /** A family's files are merged when there are this many, so that each merge is a wide one. */
+  private static final int FILES_TO_MERGE = 16;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+
+  final DBOptions database =
+      own(new DBOptions())
+          .setCreateIfMissing(true)
+          .setCreateMissingColumnFamilies(true)
+          .setMaxBackgroundJobs(2) // One merge at a time.
+          .setMaxTotalWalSize(16 * MIB)
+          // A backlog of writes would hold up the append log's.
+          .setBytesPerSync(MIB)
+          .setRateLimiter(own(new RateLimiter(128 * MIB, 8_000)))
+          .setAllowFAllocate(false)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setKeepLogFileNum(2);
+
+  /** For the families that hold no records. */
+  final ColumnFamilyOptions small = own(new ColumnFamilyOptions()).setWriteBufferSize(4 * MIB);
+
+  private final ColumnFamilyOptions busy = records(CompressionType.NO_COMPRESSION);
+  private final ColumnFamilyOptions quiet = records(CompressionType.LZ4_COMPRESSION);
+
+  /** For new files, which are not compressed since most of what they hold is soon replaced. */
+  final Options newFile = own(new Options(database, busy));
+
+  final EnvOptions newFileIo = own(new EnvOptions()).setBytesPerSync(MIB).setAllowFallocate(false);
+  final IngestExternalFileOptions ingestion =
+      own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
+  final WriteOptions synced = own(new WriteOptions()).setSync(true);
+  final ReadOptions uncached = own(new ReadOptions()).setFillCache(false);
+
+  ColumnFamilyOptions of(int family) {
+    return Family.isBusy(family) ? busy : quiet;
+  }
+
+  @Override
+  public void close() {
+    owned.forEach(AbstractNativeReference::close);
+  }
+
+  private ColumnFamilyOptions records(CompressionType compression) {
+    return own(new ColumnFamilyOptions())
+        .setCompressionType(compression)
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setCompactionOptionsUniversal(
+            own(new CompactionOptionsUniversal())
+                .setMaxSizeAmplificationPercent(60)
+                .setSizeRatio(30))
+        .setNumLevels(1)
+        .setWriteBufferSize(MIB)
+        .setLevel0FileNumCompactionTrigger(FILES_TO_MERGE)
+        .setLevel0SlowdownWritesTrigger(6 * FILES_TO_MERGE)
+        .setLevel0StopWritesTrigger(8 * FILES_TO_MERGE)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockSize(16 << 10)
+                .setNoBlockCache(true)
+                .setFilterPolicy(own(new BloomFilter(10))));
+  }
+
+  private <T extends AbstractNativeReference> T own(T object) {
+    owned.push(object);
+    return object;
+  }
+}
