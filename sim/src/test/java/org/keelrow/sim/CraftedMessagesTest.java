@@ -87,6 +87,24 @@ class CraftedMessagesTest {
     assertThat(lease(BOB).stage()).isEqualTo(LeaseView.Stage.RECOVERING);
   }
 
+  @Test
+  void aCloseThatSkipsAHubClosesNoChannelBetweenHubs() {
+    Hash contract = scene.open(3 * LEASE);
+    world.wires.gates.add(
+        letter -> {
+          if (letter.from() == ALICE && letter.message() instanceof LeaseMessage.Complete) {
+            world.clock.after(1, () -> deliver(ALICE, NEXT_HUB, letter.message()));
+            return false;
+          }
+          return true;
+        });
+    scene.done(scene.clients.ask(BOB, new Command.Settle(contract, null)));
+    world.run(LEASE);
+    scene.assertEveryChannelIsOpen();
+    assertThat(scene.transactions()).isZero();
+    scene.audit();
+  }
+
   /** Version 3 owes the next hub nothing, so what version 2 owes it must not have been paid. */
   @Test
   void aHubPaysNoInterestThatAHigherSignedVersionTakesBack() {

@@ -8,6 +8,7 @@ import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -37,6 +38,10 @@ final class LeaseProxies {
       if (verdict == null || hop < lease.position || repeat) {
         channel.wishes.add(lease.address);
         c.stirredChannels.add(channel);
+      }
+      // Others may have kept CLOSED from an honest neighbour, which then has to refuse.
+      if (repeat && lease.closed != null) {
+        c.outbox.send(channel.peer(), new LeaseMessage.Complete(lease.terms, lease.closed));
       }
       lease.wakeBy(c.margins.retry(lease.since, c.height));
       if (verdict != null
