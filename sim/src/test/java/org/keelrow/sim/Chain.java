@@ -11,6 +11,7 @@ import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
@@ -32,6 +33,9 @@ final class Chain {
 
   /** The chance in a hundred that a party's submission is lost. A keeper's always arrives. */
   int lossPercent;
+
+  /** The most places that one block gave to answers that could not wait. */
+  int mostLastAnswers;
 
   private final World world;
   private final Dice dice;
@@ -109,6 +113,7 @@ final class Chain {
           fixings.add(fixing);
         }
       }
+      mostLastAnswers = Math.max(mostLastAnswers, block.byLane().get(Lane.LAST_ANSWERS.ordinal()));
       checks.onBlock(block);
       watchers.forEach(watcher -> watcher.accept(block));
     }

@@ -128,10 +128,11 @@ final class Plots {
       after(wait - 1, () -> terms.channels().forEach(claims::claimChannel));
     }
     after(wait, () -> claims.handOff(terms, longest));
-    // The least that the promises assume: only a keeper answers, and late.
-    for (Host victim : world.honest()) {
-      victim.keepers.late = true;
-      victim.answers = false;
+    // The least that the promises assume: only an honest keeper answers, and late.
+    for (Host host : world.hosts) {
+      host.answers = false;
+      host.keepers.late = true;
+      host.keepers.watching = world.plan.isHonest(host.account);
     }
   }
 

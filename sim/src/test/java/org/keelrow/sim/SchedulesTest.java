@@ -4,23 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulesTest {
-  private static final int SEEDS_OF_EACH_KIND = 100;
+  private static final int SEEDS = 1000;
 
-  /** A seed's last digit is its kind; see {@link Plan#of}. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
-  void everyPromiseHolds(int kind) {
-    for (long seed = kind; seed < 10L * SEEDS_OF_EACH_KIND; seed += 10) {
-      assertThatCode(new Schedule(Plan.of(seed), null)::run)
-          .as("sim/run --trace %d", seed)
-          .doesNotThrowAnyException();
+  @Test
+  void everyPromiseHoldsInEverySituation() {
+    Set<Situation> missed = EnumSet.allOf(Situation.class);
+    for (long seed = 0; seed < SEEDS; seed++) {
+      Schedule schedule = new Schedule(Plan.of(seed), null);
+      assertThatCode(schedule::run).as("sim/run --trace %d", seed).doesNotThrowAnyException();
+      missed.removeIf(situation -> situation.cameUpIn(schedule));
     }
+    assertThat(missed).isEmpty();
   }
 
   @Test

@@ -1,0 +1,121 @@
+package org.keelrow.sim;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
+
+/** What the quick seeds must get into, so that passing them means something. */
+enum Situation {
+  CROSSED_PROPOSALS(
+      run ->
+          run.world.archive.contracts.keySet().stream()
+              .anyMatch(
+                  contract ->
+                      mostAlike(
+                              run.world.archive.versionsOfContract(contract).stream()
+                                  .filter(v -> v.number() > 1)
+                                  .map(v -> List.of(v.base(), v.number() % 2))
+                                  .distinct(),
+                              List::getFirst)
+                          > 1)),
+  THIRTY_LEASES_ON_A_CHANNEL(
+      run ->
+          mostAlike(
+                  armed(run).flatMap(lease -> run.world.archive.terms(lease).channels().stream()),
+                  Function.identity())
+              >= 30),
+  A_THIRD_LEASE_OF_A_CONTRACT(
+      run -> mostAlike(armed(run), lease -> run.world.archive.terms(lease).contract()) >= 3),
+  A_SECOND_RENEWAL(run -> armed(run).anyMatch(lease -> terms(run, lease).size() > 2)),
+  A_RENEWAL_AT_ANOTHER_RATE(
+      run ->
+          armed(run)
+              .anyMatch(
+                  lease ->
+                      terms(run, lease).stream()
+                              .map(term -> term.loans().getFirst().ratePpm())
+                              .distinct()
+                              .count()
+                          > 1)),
+  A_RENEWAL_AND_A_RE_ROUTE(
+      run ->
+          run.clients.requests.stream()
+              .anyMatch(
+                  request ->
+                      request.isDone()
+                          && request.command instanceof Command.Reroute reroute
+                          && armed(run)
+                              .anyMatch(
+                                  lease ->
+                                      run.world
+                                              .archive
+                                              .terms(lease)
+                                              .contract()
+                                              .equals(reroute.contract())
+                                          && terms(run, lease).size() > 1))),
+  TWO_UNEXPIRED_RELEASES_OF_A_POT(
+      run ->
+          run.world.archive.releases.stream()
+              .anyMatch(
+                  one ->
+                      run.world.archive.releases.stream()
+                          .anyMatch(
+                              other ->
+                                  other.lease().equals(one.lease())
+                                      && other.expiry() > one.expiry()
+                                      && other.expiry() - one.expiry() < run.world.window()))),
+  A_DEPOSIT(run -> did(run, Command.Deposit.class)),
+  A_WITHDRAWAL(run -> did(run, Command.Withdraw.class)),
+  A_TRANSFER(run -> did(run, Command.Transfer.class)),
+  A_LOST_BOND(
+      run ->
+          run.world.plan.cheats().stream()
+              .anyMatch(cheat -> run.world.chain.balance(cheat).bondsLost() > 0)),
+  A_BLOCK_FULL_OF_LAST_MINUTE_ANSWERS(
+      run -> run.world.chain.mostLastAnswers == run.world.plan.params().blockCap());
+
+  @SuppressWarnings("ImmutableEnumChecker") // Each is a lambda with no state.
+  private final Predicate<Schedule> test;
+
+  Situation(Predicate<Schedule> test) {
+    this.test = test;
+  }
+
+  boolean cameUpIn(Schedule finished) {
+    return test.test(finished);
+  }
+
+  private static Stream<Hash> armed(Schedule run) {
+    return run.world.archive.leases.keySet().stream().filter(lease -> !terms(run, lease).isEmpty());
+  }
+
+  /** Those that the whole path signed. */
+  private static List<LeaseVersion.Active> terms(Schedule run, Hash lease) {
+    Archive archive = run.world.archive;
+    return archive.versionsOfLease(lease).stream()
+        .filter(
+            v ->
+                archive.terms(lease).parties().stream()
+                    .allMatch(party -> archive.hasSigned(party, lease, v)))
+        .filter(LeaseVersion.Active.class::isInstance)
+        .map(LeaseVersion.Active.class::cast)
+        .toList();
+  }
+
+  private static boolean did(Schedule run, Class<? extends Command> kind) {
+    return run.clients.requests.stream()
+        .anyMatch(request -> request.isDone() && kind.isInstance(request.command));
+  }
+
+  /** The size of the largest group with the same key. */
+  private static <T> long mostAlike(Stream<T> values, Function<T, ?> key) {
+    return values.collect(Collectors.groupingBy(key, Collectors.counting())).values().stream()
+        .max(Long::compare)
+        .orElse(0L);
+  }
+}
