@@ -29,10 +29,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--stop-after", description = "Failures; default ${DEFAULT-VALUE}.")
   private long stopAfter = 20;
 
-  @Option(names = "--until-loss", description = "Stop only for a loss, not for other failures.")
-  private boolean untilLoss;
+  @Option(names = "--only", description = "Report only this check, or LOSS for those of a loss.")
+  private String only = "";
 
-  private final AtomicLong losses = new AtomicLong();
   private final AtomicLong next = new AtomicLong();
   private final AtomicLong run = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
@@ -61,7 +60,7 @@ final class Simulate implements Callable<Integer> {
 
   private void work() {
     for (long i = next.getAndIncrement();
-        i < count && (untilLoss ? losses : failed).get() < stopAfter;
+        i < count && failed.get() < stopAfter;
         i = next.getAndIncrement()) {
       long seed = from + i;
       if (kinds.contains(Long.toString(seed % 10))) {
@@ -69,7 +68,7 @@ final class Simulate implements Callable<Integer> {
         try {
           new Schedule(Plan.of(seed), null).run();
         } catch (Check.Violation violation) {
-          losses.addAndGet(violation.check.isLoss() ? 1 : 0);
+
           report(seed, (violation.check.isLoss() ? "LOSS " : "") + violation.getMessage());
         } catch (RuntimeException | AssertionError crash) {
           report(
@@ -80,8 +79,10 @@ final class Simulate implements Callable<Integer> {
     }
   }
 
-  private void report(long seed, @Nullable String what) {
-    failed.incrementAndGet();
-    System.out.println("seed " + seed + " " + what);
+  private void report(long seed, String what) {
+    if (what.startsWith(only)) {
+      failed.incrementAndGet();
+      System.out.println("seed " + seed + " " + what);
+    }
   }
 }

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,6 +69,16 @@ class AuthorisationTest extends ScriptedApiTestBase {
     host.state = Host.State.RESTORING;
     assertThat(http("/ready", "", null).statusCode()).isEqualTo(503);
     assertThat(http("/health", "", null).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aFrozenLedgerFeedRaisesTheAlarm() throws Exception {
+    host.lag = Duration.ofSeconds(90);
+    var ready = http("/ready", "", null);
+    assertThat(ready.statusCode()).isEqualTo(503);
+    assertThat(ready.body()).contains("news from the ledger");
+    assertThat(http("/metrics", token("", Role.MONITOR).getSecret(), null).body())
+        .containsPattern("keelrow_ledger_lag_seconds\\S* 90");
   }
 
   @Test

@@ -53,6 +53,7 @@ final class ScriptedHost implements Host {
 
   final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
   volatile State state = State.SERVING;
+  volatile Duration lag = Duration.ZERO;
   volatile List<Event> events = List.of();
 
   /** Returns null to leave a command unanswered. */
@@ -200,7 +201,7 @@ final class ScriptedHost implements Host {
 
   @Override
   public Health health() {
-    return new Health(state, 1, Duration.ZERO, true, 3);
+    return new Health(state, 1, lag, lag.isZero(), 3);
   }
 
   @Override
