@@ -46,6 +46,7 @@ public final class Acts implements Hooks {
         case STALE_CONTRACTS -> plays.put(act, new StaleContracts(stage, act));
         case STALE_HANDOFFS -> plays.put(act, new StaleHandOffs(stage, act));
         case HALF_SIGNED -> plays.put(act, new HalfSigned(stage, act));
+        case CLAIM_LIVE -> plays.put(act, new ClaimLive(stage, act));
         case SPAM -> plays.put(act, new Spam(stage, act));
         case DISPUTE_ALL, WITHHOLD -> {}
       }

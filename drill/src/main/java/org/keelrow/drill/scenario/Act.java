@@ -22,6 +22,7 @@ public record Act(
     STALE_CONTRACTS,
     STALE_HANDOFFS,
     HALF_SIGNED,
+    CLAIM_LIVE,
     WITHHOLD,
     SPAM;
 
