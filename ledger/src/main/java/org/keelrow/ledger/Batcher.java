@@ -34,7 +34,7 @@ final class Batcher {
 
   private final ReplicatedLog<List<Receipt>> log;
 
-  /** Bounded by the {@link Intake}. */
+  /** Bounded by the {@link WaitingRoom}. */
   private final Queue<Waiting> queue = new ArrayDeque<>();
 
   private CompletableFuture<Void> nextApplied = new CompletableFuture<>();

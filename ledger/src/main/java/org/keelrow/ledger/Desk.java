@@ -18,6 +18,7 @@ import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.feed.Snapshots;
 import org.keelrow.ledger.feed.Subscription;
 import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 import org.keelrow.protocol.chain.Answer;
@@ -54,11 +55,11 @@ final class Desk implements AutoCloseable {
     this.probePace = Duration.ofMillis(Math.min(params.staleAfterMs() / 20, 200));
   }
 
-  CompletableFuture<? extends Writable> answer(Request request) {
+  CompletableFuture<? extends Writable> answer(Client client, Request request) {
     return switch (request) {
       case Request.FromReplica(byte[] call) -> log.serve(call).thenApply(Blob::new);
       case Request.Submit submit ->
-          intake.take(submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
+          intake.take(client, submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
       case Request.Probe _ -> batcher.sync(probePace).thenApply(_ -> state());
       case Request.Survey _ -> read(this::overview);
@@ -132,7 +133,7 @@ final class Desk implements AutoCloseable {
 
   @Override
   public void close() {
-    intake.close();
+
     snapshots.close();
     reader.shutdownNow();
   }

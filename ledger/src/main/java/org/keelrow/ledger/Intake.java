@@ -4,11 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
+import org.keelrow.ledger.WaitingRoom.Job;
 import org.keelrow.ledger.client.Receipt;
+import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
@@ -21,16 +19,16 @@ import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
 /** Checks clients' submissions in parallel and has those that pass replicated. */
-final class Intake implements AutoCloseable {
-  /** Under a second of checking signatures, so clients are refused before they would time out. */
-  private static final int BYTES_PER_THREAD = Frames.MAX_CLIENT_BYTES;
+final class Intake {
+  /** A second or two of checking signatures, so clients are refused before they would time out. */
+  private static final int BYTES_PER_THREAD = 2 * Frames.MAX_CLIENT_BYTES;
 
-  /** Each kind of {@link Traffic} has threads and room of its own. */
-  private record Line(ExecutorService threads, Semaphore room) {}
+  private static final Refused NO_ROOM =
+      Refusal.OVERLOADED.because("too many submissions are waiting");
 
   private final Chain chain;
   private final Batcher batcher;
-  private final List<Line> lines;
+  private final WaitingRoom room;
 
   /** A party and its three keepers send the same answer; it is checked once. */
   private final Map<Blob, CompletableFuture<Receipt>> underWay = new ConcurrentHashMap<>();
@@ -38,33 +36,43 @@ final class Intake implements AutoCloseable {
   Intake(Chain chain, Batcher batcher, int threads) {
     this.chain = chain;
     this.batcher = batcher;
-    var factory = Thread.ofPlatform().daemon().name("intake-", 0).factory();
-    this.lines =
-        Stream.of(Traffic.values())
-            .map(
-                _ ->
-                    new Line(
-                        Executors.newFixedThreadPool(threads, factory),
-                        new Semaphore(threads * BYTES_PER_THREAD)))
-            .toList();
+    this.room = new WaitingRoom((long) threads * BYTES_PER_THREAD);
   }
 
-  CompletableFuture<List<Receipt>> take(Request.Submit request) {
-    Line line = lines.get(request.traffic().ordinal());
-    int bytes = request.submissions().stream().mapToInt(blob -> blob.size() + 1).sum();
-    Refusal.OVERLOADED.unless(line.room().tryAcquire(bytes), "too many submissions are waiting");
+  /** Fails as a whole if any part finds no room, so that the client tries another replica. */
+  CompletableFuture<List<Receipt>> take(Client client, Request.Submit request) {
     // Without the sync, a replica that lags would refuse the answer to a claim it has yet to see.
-    return batcher
-        .sync(Batcher.PROMPTLY)
-        .thenComposeAsync(_ -> admitAll(request), line.threads())
-        .whenComplete((_, _) -> line.room().release(bytes));
+    CompletableFuture<Void> synced = batcher.sync(Batcher.PROMPTLY);
+    List<Job> jobs =
+        request.submissions().stream()
+            .map(blob -> new Job(request.traffic(), blob, synced, new CompletableFuture<>()))
+            .toList();
+    room.add(client, request.traffic(), jobs)
+        .forEach(shed -> shed.receipt().completeExceptionally(NO_ROOM));
+    synced.whenComplete((_, _) -> room.wake());
+    return CompletableFuture.allOf(
+            jobs.stream().map(Job::receipt).toArray(CompletableFuture[]::new))
+        .thenApply(_ -> jobs.stream().map(job -> job.receipt().join()).toList());
   }
 
-  private CompletableFuture<List<Receipt>> admitAll(Request.Submit request) {
-    List<CompletableFuture<Receipt>> receipts =
-        request.submissions().stream().map(blob -> admitOnce(request.traffic(), blob)).toList();
-    return CompletableFuture.allOf(receipts.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> receipts.stream().map(CompletableFuture::join).toList());
+  /** Waits for a submission and checks it. Each of the checking threads repeats this. */
+  void checkNext() throws InterruptedException {
+    Job job = room.take();
+    job.synced()
+        .thenCompose(_ -> admitOnce(job.traffic(), job.encoded()))
+        .whenComplete(
+            (receipt, thrown) -> {
+              room.finished(job);
+              if (thrown == null) {
+                job.receipt().complete(receipt);
+              } else {
+                job.receipt().completeExceptionally(thrown);
+              }
+            });
+  }
+
+  long bytesWaiting(Traffic traffic) {
+    return room.bytesWaiting(traffic);
   }
 
   private CompletableFuture<Receipt> admitOnce(Traffic traffic, Blob encoded) {
@@ -97,10 +105,5 @@ final class Intake implements AutoCloseable {
 
   private static CompletableFuture<Receipt> refused(Refused why) {
     return CompletableFuture.completedFuture(new Receipt(why));
-  }
-
-  @Override
-  public void close() {
-    lines.forEach(line -> line.threads().shutdownNow());
   }
 }

@@ -11,6 +11,7 @@ import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
@@ -39,6 +40,7 @@ public final class LedgerServer implements AutoCloseable {
   private final Ticker ticker;
   private final ReplicatedLog<List<Receipt>> log;
   private final Desk desk;
+  private final Monitor monitor;
   private boolean led;
 
   /** Starts serving at once. Requests are answered when the replica has caught up. */
@@ -63,11 +65,20 @@ public final class LedgerServer implements AutoCloseable {
     var batcher = new Batcher(log);
     var intake = new Intake(chain, batcher, config.threads());
     this.desk = new Desk(genesis.params(), log, batcher, intake, chain, feed);
+    var figures = new Figures(chain, intake);
+    this.monitor =
+        Monitor.start(
+            config.monitor(),
+            () -> log.caughtUp() ? null : "a quorum, to catch up from",
+            scrape -> figures.addTo(scrape, log.leads()));
     transport.listen(
         config.listen(),
         _ -> true,
         new Port(links, from -> new Session(from, network, links, desk)));
     repeat("batches", batcher::appendNext);
+    for (int i = 0; i < config.threads(); i++) {
+      repeat("intake-" + i, intake::checkNext);
+    }
     repeat("blocks", this::tick);
     repeat("health", this::checkHealth);
   }
@@ -120,6 +131,7 @@ public final class LedgerServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     threads.forEach(Thread::interrupt);
+    monitor.close();
     transport.close();
     desk.close();
     log.close();

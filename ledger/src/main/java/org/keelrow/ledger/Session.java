@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.feed.Subscription;
+import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
@@ -66,7 +67,7 @@ final class Session {
   }
 
   private void answer(long id, Request request) {
-    CompletableFuture<? extends Writable> reply = desk.answer(request);
+    CompletableFuture<? extends Writable> reply = desk.answer(Client.on(connection), request);
     openRequests.incrementAndGet();
     reply
         .thenAccept(result -> send(Frames.reply(id, result)))

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.SAME_THREAD;
 
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -228,6 +230,19 @@ class ServingTest {
       In reply = new In(replies.take());
       assertThat(Frames.readId(reply)).isEqualTo(1);
       assertThat(Frames.<Boolean>readResult(reply, In::flag)).isFalse();
+    }
+  }
+
+  @Test
+  void aReplicaServesItsReadinessAndMetrics() throws Exception {
+    assertThat(monitored("ready")).isEqualTo("ready\n");
+    assertThat(monitored("metrics"))
+        .contains("keelrow_ledger_height ", "keelrow_replica_queued{lane=\"hand_offs\"} 0");
+  }
+
+  private String monitored(String path) throws Exception {
+    try (var in = URI.create("http://" + net.monitors.get(0) + "/" + path).toURL().openStream()) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -48,6 +50,7 @@ final class TestNetwork implements AutoCloseable {
   final List<Endpoint> seats = new ArrayList<>();
   final Transport transport = new Transport(Identity.generate(), null, 1);
   final LedgerClient client;
+  final Map<Integer, Address> monitors = new ConcurrentHashMap<>();
   private final Path folder;
 
   TestNetwork(Path folder, int replicas, int accounts, Params params) throws IOException {
@@ -119,7 +122,8 @@ final class TestNetwork implements AutoCloseable {
         seats,
         List.of(),
         List.of(),
-        null);
+        null,
+        monitors.computeIfAbsent(seat, _ -> Address.loopback(freePort())));
   }
 
   /** A client that knows of one replica only. */

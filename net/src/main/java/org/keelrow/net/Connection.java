@@ -2,6 +2,7 @@ package org.keelrow.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,6 +37,13 @@ public final class Connection {
 
   public Fingerprint peer() {
     return peer;
+  }
+
+  /** The other end's IP address. A connection that has closed may have none. */
+  public String host() {
+    return channel.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getHostString()
+        : "";
   }
 
   /**

@@ -1,18 +1,23 @@
 package org.keelrow.ledger.feed;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.share.Client;
+import org.keelrow.ledger.share.FairQueue;
 import org.keelrow.protocol.chain.Block;
 
 /** Takes followers' snapshots one at a time, and bounds how many are held while being sent. */
 public final class Snapshots implements AutoCloseable {
   private static final int MAX_HELD = 16;
+  private static final int MAX_HELD_BY_A_HOST = 4;
   private static final long SENDING_LIMIT_S = 60;
 
   /** The state at this moment, for a follower of some accounts or, with null, of all. */
@@ -21,8 +26,14 @@ public final class Snapshots implements AutoCloseable {
     Block snapshot(@Nullable IntSet accounts);
   }
 
+  private record Wanted(Client client, Runnable take, CompletableFuture<Void> done) {}
+
   private final Source source;
-  private final Semaphore room = new Semaphore(MAX_HELD);
+
+  // Guarded by this.
+  private final FairQueue<Wanted> waiting = new FairQueue<>(_ -> 1);
+  private final List<Object> hostsHolding = new ArrayList<>();
+
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("snapshots").factory());
 
@@ -35,19 +46,52 @@ public final class Snapshots implements AutoCloseable {
    *
    * @param done to be completed once it is sent or unwanted; fails if sending takes too long
    */
-  void take(@Nullable IntSet accounts, CompletableFuture<Void> done, Consumer<Block> taken) {
+  synchronized void take(
+      Client client,
+      @Nullable IntSet accounts,
+      CompletableFuture<Void> done,
+      Consumer<Block> taken) {
+    waiting.add(client, new Wanted(client, () -> taken.accept(source.snapshot(accounts)), done));
+    startNext();
+  }
+
+  private synchronized void startNext() {
+    Wanted next;
+    while ((next = waiting.poll(this::mayGo)) != null) {
+      if (!next.done.isDone()) {
+        start(next);
+      }
+    }
+  }
+
+  private boolean mayGo(Wanted wanted) {
+    return wanted.done.isDone()
+        || (!thread.isShutdown()
+            && hostsHolding.size() < MAX_HELD
+            && Collections.frequency(hostsHolding, wanted.client.host()) < MAX_HELD_BY_A_HOST);
+  }
+
+  private void start(Wanted wanted) {
+    hostsHolding.add(wanted.client.host());
     thread.execute(
         () -> {
-          room.acquireUninterruptibly();
-          done.orTimeout(SENDING_LIMIT_S, TimeUnit.SECONDS).whenComplete((_, _) -> room.release());
-          if (!done.isDone()) {
-            taken.accept(source.snapshot(accounts));
+          wanted
+              .done
+              .orTimeout(SENDING_LIMIT_S, TimeUnit.SECONDS)
+              .whenComplete((_, _) -> release(wanted.client));
+          if (!wanted.done.isDone()) {
+            wanted.take.run();
           }
         });
   }
 
+  private synchronized void release(Client client) {
+    hostsHolding.remove(client.host());
+    startNext();
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
     thread.shutdownNow();
   }
 }

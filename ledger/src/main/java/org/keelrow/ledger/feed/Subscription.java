@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
@@ -77,7 +78,11 @@ public final class Subscription implements AutoCloseable {
     }
     snapshotSent = new CompletableFuture<>();
     snapshotSent.exceptionally(this::giveUp);
-    snapshots.take(accounts, snapshotSent, taken -> connection.execute(() -> send(taken)));
+    snapshots.take(
+        Client.on(connection),
+        accounts,
+        snapshotSent,
+        taken -> connection.execute(() -> send(taken)));
     return null;
   }
 
