@@ -37,6 +37,7 @@ final class LedgerFeed implements Follower {
   private final Fingerprint self;
   private final Directory directory;
   private final List<Shard> shards;
+  private final Sentry sentry;
   private final BiFunction<Integer, Signer, Setup> setups;
   private final Map<Integer, Shard> hosted = new ConcurrentHashMap<>();
   private final Set<Fingerprint> listedNodes = ConcurrentHashMap.newKeySet();
@@ -54,11 +55,13 @@ final class LedgerFeed implements Follower {
       Fingerprint self,
       Directory directory,
       List<Shard> shards,
+      Sentry sentry,
       Map<Blob, Signer> signers,
       BiFunction<Integer, Signer, Setup> setups) {
     this.self = self;
     this.directory = directory;
     this.shards = shards;
+    this.sentry = sentry;
     this.unhosted = new HashMap<>(signers);
     this.setups = setups;
   }
@@ -94,6 +97,7 @@ final class LedgerFeed implements Follower {
 
   @Override
   public void onBlock(Block block) {
+    sentry.onBlock(block, followed::contains);
     directory.apply(block);
     Map<Shard, List<Setup>> starting = new HashMap<>();
     List<Integer> toFollow = new ArrayList<>();

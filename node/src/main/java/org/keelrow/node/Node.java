@@ -94,6 +94,7 @@ public final class Node implements Host, AutoCloseable {
             identity.fingerprint(),
             directory,
             shards,
+            new Sentry(store, this::toLedger),
             signers,
             (account, signer) ->
                 new Setup(account, signer, network, directory, StandardRules.BOOK, store, policy));

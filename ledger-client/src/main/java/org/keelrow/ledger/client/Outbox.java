@@ -2,6 +2,7 @@ package org.keelrow.ledger.client;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,21 @@ final class Outbox {
   private static final int BATCH_BYTES = 64 << 10;
   private static final int MAX_BATCHES = 8;
 
+  /** A block can open windows for 4 MB of answers, and a busy ledger takes a second to reply. */
+  private static final int MAX_BATCHES_OF_ANSWERS = 32;
+
+  /** About the answers to one full block. */
+  private static final int SHUFFLED = 8192;
+
   private final Replicas replicas;
   private final Traffic traffic;
   private final Queue<Blob> unsent = new ArrayDeque<>();
 
   /** Unsent and unanswered ones. Parties repeat themselves, and a repeat waits with the first. */
   private final Map<Blob, CompletableFuture<Receipt>> held = new HashMap<>();
+
+  /** The next of the unsent answers, in the order in which they will go. */
+  private final List<Blob> shuffled = new ArrayList<>();
 
   private long heldBytes;
   private long unsentBytes;
@@ -60,11 +70,12 @@ final class Outbox {
    * Sends what it may. Small batches leave two at a time, so that a burst gathers in large ones.
    */
   synchronized void flush() {
-    while (!unsent.isEmpty() && batches < (unsentBytes >= BATCH_BYTES ? MAX_BATCHES : 2)) {
+    int most = traffic == Traffic.TRANSACTIONS ? MAX_BATCHES : MAX_BATCHES_OF_ANSWERS;
+    while (unsentBytes > 0 && batches < (unsentBytes >= BATCH_BYTES ? most : 2)) {
       List<Blob> batch = new ArrayList<>();
-      long rest = unsentBytes - BATCH_BYTES;
-      while (!unsent.isEmpty() && unsentBytes > rest && batch.size() < Request.Submit.MAX_COUNT) {
-        batch.add(unsent.remove());
+      long rest = Math.max(0, unsentBytes - BATCH_BYTES);
+      while (unsentBytes > rest && batch.size() < Request.Submit.MAX_COUNT) {
+        batch.add(next());
         unsentBytes -= batch.getLast().size();
       }
       batches++;
@@ -72,6 +83,23 @@ final class Outbox {
           .call(new Request.Submit(traffic, batch), in -> in.list(batch.size(), Receipt::read))
           .whenCompleteAsync((receipts, thrown) -> answered(batch, receipts, thrown));
     }
+  }
+
+  /**
+   * Everyone on a path and all their keepers have the same answers. In the same order they would
+   * race each other for each one; in different orders they share the work.
+   */
+  private Blob next() {
+    if (traffic == Traffic.TRANSACTIONS) {
+      return unsent.remove();
+    }
+    if (shuffled.isEmpty()) {
+      while (!unsent.isEmpty() && shuffled.size() < SHUFFLED) {
+        shuffled.add(unsent.remove());
+      }
+      Collections.shuffle(shuffled);
+    }
+    return shuffled.removeLast();
   }
 
   private void answered(

@@ -144,6 +144,18 @@ public final class Watchtower {
     return answer(subject, dispute, List.of(value));
   }
 
+  /** What the holdings have against one status, for a caller that keeps its own calendar. */
+  public static List<Answer> against(Status status, Holdings holdings) {
+    Status.Window window = windowOf(status);
+    List<byte[]> values = new ArrayList<>();
+    if (window != null) {
+      for (int account : defenders(new Dispute(status, window))) {
+        values.addAll(holdings.values(Objects.requireNonNull(Records.keyOf(account, status))));
+      }
+    }
+    return beating(status, values);
+  }
+
   private void makeDue(Blob subject) {
     Dispute dispute = open.get(subject);
     if (dispute != null) {
@@ -167,18 +179,25 @@ public final class Watchtower {
     return taken;
   }
 
+  private List<Answer> answer(Blob subject, Dispute dispute, List<byte[]> values) {
+    List<Answer> answers = beating(dispute.status(), values);
+    if (!answers.isEmpty()) {
+      boolean endIsNear = dispute.window().end() - height <= 2L * repeatBlocks;
+      remind(subject, height + (endIsNear ? 1 : repeatBlocks));
+    }
+    return answers;
+  }
+
   /**
    * Gives every different answer that beats the dispute, not only the highest: a keeper checks no
    * signatures, so one party's forged record must not hide another's true one.
    */
-  private List<Answer> answer(Blob subject, Dispute dispute, List<byte[]> values) {
+  private static List<Answer> beating(Status status, List<byte[]> values) {
     Map<Blob, Answer> answers = new LinkedHashMap<>();
     for (byte[] value : values) {
       Answer answer = answerIn(value);
-      if (answer != null && answer.beats(dispute.status())) {
+      if (answer != null && answer.beats(status)) {
         answers.put(new Blob(answer.encode()), answer);
-        boolean endIsNear = dispute.window().end() - height <= 2L * repeatBlocks;
-        remind(subject, height + (endIsNear ? 1 : repeatBlocks));
       }
     }
     return List.copyOf(answers.values());
