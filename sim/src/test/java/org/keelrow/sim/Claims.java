@@ -74,7 +74,7 @@ final class Claims {
                     List.of(terms.first(), terms.second()), new Item.ClaimContract(terms, signed)));
   }
 
-  /** From any hop of a cheat; bare, with any version, and if the channel is closed with a proof. */
+  /** From any hop of a cheat; with any version or none, brief or with a closed channel's proof. */
   void handOff(LeaseTerms terms) {
     handOff(terms, anyOrNone(loot.ofLease(terms)));
   }
@@ -95,9 +95,18 @@ final class Claims {
                       .orElse(null);
               // An honest ledger looks only at the channel that the terms name for the hop.
               int named = dice.percent(5) ? dice.below(terms.hubs() + 1) : hop;
-              submit(
-                  terms.parties().subList(hop, hop + 2),
-                  new Item.HandOff(terms, named, version, proxy));
+              if (version != null
+                  && version.signatures().size() == terms.parties().size()
+                  && dice.percent(50)) {
+                int sender = dice.pick(cheatsAmong(terms.parties().subList(hop, hop + 2)));
+                submit(
+                    List.of(sender),
+                    Item.HandOff.brief(terms, named, version, terms.parties().indexOf(sender)));
+              } else {
+                submit(
+                    terms.parties().subList(hop, hop + 2),
+                    new Item.HandOff(terms, named, version, proxy));
+              }
             });
   }
 

@@ -38,7 +38,7 @@ final class MoneyReport {
         lock(Lock.Kind.BONDS, totals.getLedger().getBonded())
             .setWhy("bonds posted with claims and hand-offs")
             .setWaitingFor("their dispute windows to end"),
-        clock.height() + params.window());
+        clock.height() + (long) Params.LONGEST_WINDOWS * params.window());
     views.channels(0, this::addChannel);
     return this;
   }
@@ -73,7 +73,7 @@ final class MoneyReport {
             .setId(id)
             .setWhy(why)
             .setWaitingFor("the verdict on a hand-off that was drawn from it"),
-        clock.height() + params.window());
+        clock.height() + (long) Params.LONGEST_WINDOWS * params.window());
     return true;
   }
 
@@ -110,7 +110,7 @@ final class MoneyReport {
                 backs
                     ? "the contract's maturity, an agreed settlement or a re-route"
                     : "both ends' release of the pot, or else a claim"),
-        from + 2L * params.window());
+        from + (Params.LONGEST_WINDOWS + 1L) * params.window());
   }
 
   /** Until the verdict is known, the stake is counted in the lease's own proxies. */

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.chain;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Domain;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.MerkleTree;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Release;
@@ -37,12 +39,11 @@ public sealed interface Item extends Writable {
       case 10 ->
           new ClaimContract(
               ContractTerms.read(in), in.maybe(i -> Cosigned.read(i, ContractVersion::read)));
-      case 11 ->
-          new HandOff(
-              LeaseTerms.read(in), in.id(), in.maybe(SignedLease::read), in.maybe(Proven::read));
+      case HandOff.TAG -> HandOff.readFull(in);
       case 12 -> new PayProxy(in.id(), Proven.read(in));
       case 13 -> new ReleasePot(Cosigned.read(in, Release::read));
       case 14 -> new CollectPot(Hash.read(in));
+      case HandOff.BRIEF_TAG -> HandOff.readBrief(in);
       default -> throw new Malformed("unknown item");
     };
   }
@@ -151,14 +152,67 @@ public sealed interface Item extends Writable {
   /**
    * Moves a lease's total from a hop's channel into its pot.
    *
+   * <p>The <i>brief</i> form leaves out the sender's signature on the version, for which its
+   * signature on the transaction stands: it could have made the one as well as the other. It needs
+   * no proxy, even from a closed channel.
+   *
    * @param version absent to rely on the version that the ledger already holds
-   * @param proxy present if and only if the channel is closed
+   * @param proxy from a closed channel, in every other form; it lifts the deadline
    */
   record HandOff(LeaseTerms terms, int hop, @Nullable SignedLease version, @Nullable Proven proxy)
       implements Item {
+    static final int TAG = 11;
+    static final int BRIEF_TAG = 15;
+
+    /** The brief form of a complete version, for the party at this position of the path. */
+    public static HandOff brief(LeaseTerms terms, int hop, SignedLease complete, int position) {
+      List<Signature> others = new ArrayList<>(complete.signatures());
+      others.remove(position);
+      return new HandOff(terms, hop, new SignedLease(complete.version(), others), null);
+    }
+
+    static HandOff readFull(In in) {
+      HandOff item =
+          new HandOff(
+              LeaseTerms.read(in), in.id(), in.maybe(SignedLease::read), in.maybe(Proven::read));
+      Malformed.unless(!item.isBrief(), "a brief hand-off has a layout of its own");
+      return item;
+    }
+
+    static HandOff readBrief(In in) {
+      LeaseTerms terms = LeaseTerms.read(in);
+      int hop = in.id();
+      LeaseVersion version = LeaseVersion.read(in);
+      List<Signature> others = new ArrayList<>();
+      while (others.size() < terms.parties().size() - 1) {
+        others.add(new Signature(in.raw(Signature.BYTES - 1)));
+      }
+      return new HandOff(terms, hop, new SignedLease(version, others), null);
+    }
+
+    public boolean isBrief() {
+      return proxy == null
+          && version != null
+          && version.signatures().size() == terms.parties().size() - 1;
+    }
+
+    /** What it shows for a position of the path, in a transaction of this sender. */
+    public @Nullable Signature signatureAt(int position, int sender) {
+      int omitted = isBrief() ? terms.parties().indexOf(sender) : Integer.MAX_VALUE;
+      int index = position > omitted ? position - 1 : position;
+      return version == null || position == omitted || index >= version.signatures().size()
+          ? null
+          : version.signatures().get(index);
+    }
+
     @Override
     public void write(Out out) {
-      out.u8(11).put(terms).count(hop).maybe(version).maybe(proxy);
+      if (version != null && isBrief()) {
+        out.u8(BRIEF_TAG).put(terms).count(hop).put(version.version());
+        version.signatures().forEach(signature -> out.raw(signature.bytes()));
+      } else {
+        out.u8(TAG).put(terms).count(hop).maybe(version).maybe(proxy);
+      }
     }
   }
 

@@ -22,6 +22,9 @@ public record Params(
   /** The value of {@code itemsPerTx} that leaves only the size limit. */
   public static final int AS_MANY_AS_FIT = MAX_TX_BYTES;
 
+  /** In a rush, a hand-off's window may end up to this many windows after it opens. */
+  public static final int LONGEST_WINDOWS = 2;
+
   public static final Params DEFAULT = new Params(2000, 300, 30, 86_400, AS_MANY_AS_FIT, 1, 500);
 
   public Params {

@@ -73,7 +73,9 @@ final class Admission {
         "not signed by its sender");
     return keep(
         wanted,
-        item -> Refusal.BAD_SIGNATURE.unless(isSigned(item), "a signature is missing or bad"));
+        item ->
+            Refusal.BAD_SIGNATURE.unless(
+                isSigned(tx.sender(), item), "a signature is missing or bad"));
   }
 
   private Checked check(Answer answer) {
@@ -122,7 +124,7 @@ final class Admission {
     };
   }
 
-  private boolean isSigned(Item item) {
+  private boolean isSigned(int sender, Item item) {
     return switch (item) {
       case Item.Register register -> hasConsent(register);
       case Item.Withdraw(var withdrawal) -> isByChannel(withdrawal, withdrawal.body().channel());
@@ -132,10 +134,7 @@ final class Admission {
           claim.version() == null || isByEnds(claim.version(), claim.terms());
       case Item.ClaimLease claim ->
           claim.version() == null || isByPath(claim.version(), claim.terms());
-      case Item.HandOff handOff ->
-          handOff.version() == null
-              || queue.hasShown(handOff.terms().address(), handOff.version())
-              || isByPath(handOff.version(), handOff.terms());
+      case Item.HandOff handOff -> isSigned(sender, handOff);
       case Item.ReleasePot(var release) -> {
         List<Integer> path = state.leases.get(release.body().lease()).terms().parties();
         yield release.isValid(network.id(), keys, path.getFirst(), path.getLast());
@@ -143,6 +142,36 @@ final class Admission {
       case Item.Publish _, Item.Transfer _, Item.OpenChannel _, Item.Deposit _ -> true;
       case Item.PostFixing _, Item.PayProxy _, Item.CollectPot _ -> true;
     };
+  }
+
+  /**
+   * In a long exit both sides of the trouble hand off, so what one has shown is not checked again.
+   */
+  private boolean isSigned(int sender, Item.HandOff handOff) {
+    SignedLease signed = handOff.version();
+    if (signed == null) {
+      return true;
+    }
+    List<Integer> path = handOff.terms().parties();
+    if (!signed.version().fits(handOff.terms())
+        || !(handOff.isBrief() || signed.signatures().size() == path.size())) {
+      return false;
+    }
+    Hash lease = handOff.terms().address();
+    Hash digest = signed.version().digest(network.id(), lease);
+    TxQueue.Shown earlier = queue.shown(lease, signed.version());
+    for (int position = 0; position < path.size(); position++) {
+      Signature signature = handOff.signatureAt(position, sender);
+      boolean good =
+          signature == null
+              ? path.get(position) == sender
+              : (earlier != null && signature.equals(earlier.signatureAt(position)))
+                  || signature.isBy(keys.keyOf(path.get(position)), digest);
+      if (!good) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean hasConsent(Item.Register item) {

@@ -125,14 +125,15 @@ final class BlockMaker {
       if (plan == null) {
         continue;
       }
+      long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
+      if (end == WindowBudget.NO_ROOM) {
+        break;
+      }
       if (plan.opensWindow()) {
-        if (!state.budget.hasRoom(height + params.window(), plan.answerBytes())) {
-          break;
-        }
         booked += state.budget.cost(plan.answerBytes());
       }
       state.accounts.burnFee(tx.sender(), fee);
-      plan.effect().run();
+      plan.effect().accept(end);
       placed = true;
     }
     queue.forget(tx.sender(), entries.subList(0, done));

@@ -5,6 +5,7 @@ import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
@@ -13,10 +14,13 @@ import org.keelrow.protocol.codec.Writable;
  * must be read only from their own log, never from a client.
  */
 public sealed interface Checked extends Writable {
-  int FORMAT = 1;
+  /** Format 1 is laid out alike. It is raised so that a replica of that release stops at once. */
+  int FORMAT = 2;
 
   static Checked read(In in) {
-    return in.format(FORMAT).flag()
+    int format = in.u8();
+    Malformed.unless(format == 1 || format == FORMAT, "a log entry of a newer release");
+    return in.flag()
         ? new Defence(Answer.read(in), in.id())
         : new Items(in.id(), in.count(), in.list(Params.MAX_TX_BYTES, Item::read));
   }

@@ -56,12 +56,13 @@ final class Disputes {
     return new Plan(
         params.bond(),
         claim.answerBytes,
-        () -> {
+        false,
+        end -> {
           Dispute replaced = find(claim.key);
           if (replaced != null) {
             end(claim.key);
           }
-          Status.Window window = new Status.Window(sender, height, height + params.window());
+          Status.Window window = new Status.Window(sender, height, end);
           accounts.postBond(sender, params.bond());
           restore(
               new Dispute(

@@ -21,7 +21,8 @@ final class Leases {
   /**
    * A lease that someone has brought to the ledger.
    *
-   * @param proof the highest version shown, signed; encoded, because that halves its memory
+   * @param proof the highest version shown, signed; encoded, because that halves its memory. Empty
+   *     if a brief hand-off showed it
    */
   record Held(LeaseTerms terms, Status.Lease status, Blob proof) implements Writable {
     static Held read(In in) {
@@ -95,7 +96,7 @@ final class Leases {
         height,
         window -> {
           Edit edit = new Edit(held);
-          edit.raiseTo(signed);
+          edit.raiseTo(signed, true);
           edit.window = window;
           edit.save();
         });
@@ -113,18 +114,20 @@ final class Leases {
     requireGrounds(item, held.status.address(), versionFor(item), channel, height);
     Refusal.INSUFFICIENT_FUNDS.unless(
         channel.status().holds() >= terms.total(), "the channel holds less than the lease's total");
-    return disputes.opening(
-        claimOn(held, Dispute.Kind.HAND_OFF),
-        sender,
-        height,
-        window -> {
-          channels.drawPot(channel.status().id(), terms.total());
-          Edit edit = new Edit(held);
-          edit.raiseTo(item.version());
-          edit.pot = new Status.Pot(hop, height);
-          edit.window = window;
-          edit.save();
-        });
+    return disputes
+        .opening(
+            claimOn(held, Dispute.Kind.HAND_OFF),
+            sender,
+            height,
+            window -> {
+              channels.drawPot(channel.status().id(), terms.total());
+              Edit edit = new Edit(held);
+              edit.raiseTo(item.version(), !item.isBrief());
+              edit.pot = new Status.Pot(hop, height);
+              edit.window = window;
+              edit.save();
+            })
+        .endingLateIf(item.isBrief());
   }
 
   /**
@@ -147,7 +150,7 @@ final class Leases {
   /** Takes a higher version. CLOSED gives the verdict at once. */
   void show(Held held, SignedLease signed) {
     Edit edit = new Edit(held);
-    edit.raiseTo(signed);
+    edit.raiseTo(signed, true);
     if (signed.version() instanceof LeaseVersion.Closed closed) {
       edit.verdict = closed.verdict();
       edit.returnPot();
@@ -187,7 +190,11 @@ final class Leases {
     table.put(held.status.address(), held);
   }
 
-  /** From a closed channel a hand-off needs its proxy, and from an open one it must be in time. */
+  /**
+   * A hand-off is in time, or proves its proxy in a closed channel. Until the deadline the
+   * channel's other party keeps what answers a stale one, whether the channel is open or not.
+   * Stored logs need the full form to stay refused there.
+   */
   private static void requireGrounds(
       Item.HandOff item,
       Hash lease,
@@ -204,7 +211,8 @@ final class Leases {
 
       return;
     }
-    Refusal.WRONG_STATE.unless(!channel.status().closed(), "the channel is closed: show the proxy");
+    Refusal.WRONG_STATE.unless(
+        item.isBrief() || !channel.status().closed(), "the channel is closed: show the proxy");
     Refusal.EXPIRED.unless(height <= active.deadline(), "the deadline has passed");
   }
 
@@ -251,10 +259,10 @@ final class Leases {
       paidHops = held.status.paidHops();
     }
 
-    void raiseTo(@Nullable SignedLease signed) {
+    void raiseTo(@Nullable SignedLease signed, boolean complete) {
       if (signed != null && (shown == null || signed.version().rank() > shown.rank())) {
         shown = signed.version();
-        proof = new Blob(signed.encode());
+        proof = complete ? new Blob(signed.encode()) : Blob.EMPTY;
       }
     }
 

@@ -183,7 +183,9 @@ public final class Ledger {
     return held == null ? null : held.signed();
   }
 
-  /** The highest version shown, with its signatures; null if none was shown. */
+  /**
+   * The highest version shown, with its signatures; null if none, or if a brief hand-off showed it.
+   */
   public @Nullable SignedLease signedLease(Hash address) {
     Leases.Held held = state.leases.find(address);
     return held == null ? null : held.signed();

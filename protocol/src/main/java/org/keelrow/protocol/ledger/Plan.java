@@ -1,19 +1,27 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.function.LongConsumer;
+
 /**
  * What an acceptable item would do. Making a plan changes nothing and may run on any thread, so the
  * same rules screen a submission and later judge it in a block.
  *
  * @param cents what the sender must have in its account, on top of the fee
  * @param answerBytes the largest possible answer in the window that it opens; 0 if it opens none
+ * @param mayEndLate whether that window may be longer, if its own last block is booked
+ * @param effect takes the height at which that window ends
  */
-record Plan(long cents, int answerBytes, Runnable effect) {
+record Plan(long cents, int answerBytes, boolean mayEndLate, LongConsumer effect) {
   static Plan of(Runnable effect) {
     return spending(0, effect);
   }
 
   static Plan spending(long cents, Runnable effect) {
-    return new Plan(cents, 0, effect);
+    return new Plan(cents, 0, false, _ -> effect.run());
+  }
+
+  Plan endingLateIf(boolean allowed) {
+    return new Plan(cents, answerBytes, allowed, effect);
   }
 
   boolean opensWindow() {

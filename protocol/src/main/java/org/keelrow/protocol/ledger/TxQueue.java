@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
@@ -20,8 +21,8 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 
 /** The bounded queue of signed transactions, which holds each sender's item once. */
@@ -72,6 +73,13 @@ final class TxQueue {
     }
   }
 
+  /** A queued hand-off that shows a version. */
+  record Shown(int sender, Item.HandOff item) {
+    @Nullable Signature signatureAt(int position) {
+      return item.signatureAt(position, sender);
+    }
+  }
+
   private final long totalLimit;
   private final long senderLimit;
   private final IntToLongFunction weights;
@@ -82,7 +90,7 @@ final class TxQueue {
       new TreeSet<>(Comparator.comparingDouble(Backlog::load).thenComparingInt(Backlog::sender));
 
   /** By lease, a version in a queued hand-off. It only saves checking its signatures again. */
-  private final Map<Hash, SignedLease> shown = new ConcurrentHashMap<>();
+  private final Map<Hash, Shown> shown = new ConcurrentHashMap<>();
 
   private long bytes;
   private long arrivals;
@@ -110,9 +118,12 @@ final class TxQueue {
     return expiries.getOrDefault(entry.key(), -1L);
   }
 
-  /** Whether a queued hand-off shows exactly these signatures. Any thread may ask. */
-  boolean hasShown(Hash lease, SignedLease version) {
-    return version.equals(shown.get(lease));
+  /** A queued hand-off that shows exactly this version, if one is known. Any thread may ask. */
+  @Nullable Shown shown(Hash lease, LeaseVersion version) {
+    Shown earlier = shown.get(lease);
+    return earlier != null && requireNonNull(earlier.item.version()).version().equals(version)
+        ? earlier
+        : null;
   }
 
   /** Queues the new items as one transaction, and extends the expiry of those already here. */
@@ -139,7 +150,7 @@ final class TxQueue {
     makeRoom(more, grown);
     arrivals++;
     restore(grown);
-    waiting.entries().forEach(entry -> remember(entry, tx.expiry()));
+    waiting.entries().forEach(entry -> remember(tx.sender(), entry, tx.expiry()));
     lane(waiting.lane()).add(waiting);
   }
 
@@ -198,7 +209,7 @@ final class TxQueue {
     List<Waiting.Entry> entries =
         tx.items.stream().map(item -> Waiting.Entry.of(tx.sender, item)).toList();
     for (int i = 0; i < entries.size(); i++) {
-      remember(entries.get(i), tx.expiries.get(i));
+      remember(tx.sender, entries.get(i), tx.expiries.get(i));
     }
     Waiting waiting = new Waiting(tx.arrival, tx.sender, tx.due, entries);
     lane(waiting.lane()).add(waiting);
@@ -220,10 +231,10 @@ final class TxQueue {
     }
   }
 
-  private void remember(Waiting.Entry entry, long expiry) {
+  private void remember(int sender, Waiting.Entry entry, long expiry) {
     expiries.put(entry.key(), expiry);
     if (entry.item() instanceof Item.HandOff handOff && handOff.version() != null) {
-      shown.put(handOff.terms().address(), handOff.version());
+      shown.put(handOff.terms().address(), new Shown(sender, handOff));
     }
   }
 

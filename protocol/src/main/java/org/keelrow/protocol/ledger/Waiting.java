@@ -42,12 +42,12 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
 
   /**
    * Whether it waits apart from its sender's others, which may be held up by the budget for
-   * windows. CLOSED opens no window. A hand-off of a held version does, but stored logs replay in
-   * this order.
+   * windows. CLOSED opens no window, and a brief hand-off may take a later end. One of a held
+   * version may not, but stored logs replay in this order.
    */
   boolean waitsApart() {
     return switch (entries.getFirst().item) {
-      case Item.HandOff handOff -> handOff.version() == null;
+      case Item.HandOff handOff -> handOff.version() == null || handOff.isBrief();
       case Item.ClaimLease claim ->
           claim.version() != null && claim.version().version() instanceof LeaseVersion.Closed;
       default -> false;

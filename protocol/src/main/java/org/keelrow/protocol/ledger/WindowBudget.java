@@ -18,6 +18,8 @@ final class WindowBudget {
   /** The budget that one place in a block provides. */
   static final int PLACE = ANSWER_ROOM - AnswerSizes.LARGEST;
 
+  static final long NO_ROOM = -1;
+
   private final Params params;
   private final long whole;
 
@@ -32,9 +34,22 @@ final class WindowBudget {
     return Math.max(answerBytes, Math.ceilDiv(PLACE, params.itemsPerTx()));
   }
 
-  /** Whether one more window may end in that block. */
-  boolean hasRoom(long end, int answerBytes) {
-    return bookedByEnd.get(end) + cost(answerBytes) <= whole;
+  /** Where the window of a plan made at this height would end, or {@link #NO_ROOM}. */
+  long endFor(Plan plan, long height) {
+    long first = height + params.window();
+    int cost = cost(plan.answerBytes());
+    if (bookedByEnd.get(first) + cost <= whole) {
+      return first;
+    }
+    // Booking ahead leaves a quarter of each block to the windows that cannot.
+    long last =
+        plan.mayEndLate() ? height + (long) Params.LONGEST_WINDOWS * params.window() : first;
+    for (long end = first + 1; end <= last; end++) {
+      if (bookedByEnd.get(end) + cost <= whole * 3 / 4) {
+        return end;
+      }
+    }
+    return NO_ROOM;
   }
 
   void book(long end, int answerBytes) {

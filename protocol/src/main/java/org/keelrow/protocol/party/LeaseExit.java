@@ -3,6 +3,7 @@ package org.keelrow.protocol.party;
 import java.util.Arrays;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -136,11 +137,23 @@ final class LeaseExit {
       }
       c.leases.changed(lease);
     }
+    c.outbox.submit(itemFor(c, lease, channel, hop), expiry);
+  }
+
+  /**
+   * A proxy's proof doubles the size, so it is shown only where the deadline could pass in the
+   * queue.
+   */
+  private static Item.HandOff itemFor(Context c, LeaseState lease, ChannelState channel, int hop) {
+    SignedLease best = lease.best();
     boolean closed = channel.status.closed();
-    Item.HandOff item =
-        new Item.HandOff(
-            lease.terms, hop, lease.best(), closed ? LeaseClaims.prove(channel, lease, hop) : null);
-    c.outbox.submit(item, expiry);
+    if (best != null
+        && best.version() instanceof LeaseVersion.Active term
+        && (!closed || c.height + c.margins.window() < term.deadline())) {
+      return Item.HandOff.brief(lease.terms, hop, best, lease.position);
+    }
+    return new Item.HandOff(
+        lease.terms, hop, best, closed ? LeaseClaims.prove(channel, lease, hop) : null);
   }
 
   private static int troubleOn(Context c, LeaseState lease, int hop) {

@@ -86,7 +86,7 @@ class LeasesTest {
   void refusesAnIncompleteVersion() {
     SignedLease partial = new SignedLease(first.version(), first.signatures().subList(1, 4));
     assertThat(m.send(A, new Item.ClaimLease(lease, partial))).isEqualTo(Refusal.BAD_SIGNATURE);
-    assertThat(m.send(A, handOff(lease, 0, partial))).isEqualTo(Refusal.BAD_SIGNATURE);
+    assertThat(m.send(H1, handOff(lease, 0, partial))).isEqualTo(Refusal.BAD_SIGNATURE);
     m.run(A, handOff(lease, 0, first));
     assertThat(m.submit(m.answer(lease, m.closed(lease(1), 0)))).isEqualTo(Refusal.BAD_SIGNATURE);
   }
@@ -223,6 +223,39 @@ class LeasesTest {
     m.run(A, new Item.ClaimLease(lease, first));
     m.run(m.answer(lease, m.closed(lease, 0), A));
     assertThat(m.gain(A)).isZero();
+  }
+
+  @Test
+  void aBriefHandOffNeedsEverySignatureButItsSenders() {
+    for (int omitted : List.of(H1, H2, B)) {
+      assertThat(m.send(A, Item.HandOff.brief(lease, 0, first, omitted)))
+          .isEqualTo(Refusal.BAD_SIGNATURE);
+    }
+    m.queue(A, Item.HandOff.brief(lease, 0, first, A));
+    assertThat(m.send(H1, Item.HandOff.brief(lease, 0, first, A)))
+        .as("a copy of another's")
+        .isEqualTo(Refusal.BAD_SIGNATURE);
+    long checks = m.scheme.checks;
+    m.queue(H2, Item.HandOff.brief(lease, 2, first, H2));
+    assertThat(m.scheme.checks - checks).as("the transaction's, and A's").isEqualTo(2);
+    m.block();
+    m.endWindows();
+    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
+  }
+
+  @Test
+  void aClosedChannelTakesABriefHandOffUntilItsDeadline() {
+    m.run(A, m.claimWithProxy(lease, 0));
+    m.endWindows();
+    LeaseTerms stale = lease(1);
+    m.run(A, Item.HandOff.brief(stale, 0, m.active(stale, 1, 20), A));
+    m.run(m.answer(stale, m.closed(stale, 0), A));
+    assertThat(m.balance(A).bondsLost()).isEqualTo(BOND);
+    m.until(20);
+    assertThat(m.send(A, Item.HandOff.brief(lease, 0, first, A))).isEqualTo(Refusal.EXPIRED);
+    m.run(A, Item.HandOff.brief(lease, 0, m.active(lease, 2, 99), A));
+    m.endWindows();
+    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
   }
 
   @Test

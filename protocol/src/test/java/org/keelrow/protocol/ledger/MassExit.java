@@ -123,6 +123,6 @@ final class MassExit {
 
   private Item handOff(int lease) {
     LeaseTerms terms = terms(lease);
-    return Market.handOff(terms, 1, version(terms));
+    return Item.HandOff.brief(terms, 1, version(terms), 1);
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.WINDOW;
 import static org.keelrow.protocol.ledger.Market.count;
@@ -71,6 +72,35 @@ class WindowBudgetTest {
   }
 
   @Test
+  void briefHandOffsFillEveryPlaceAndLeaveRoomForOtherWindows() {
+    Market m = chain(4, Params.AS_MANY_AS_FIT);
+    for (int from = 0; from < 6000; from += 400) {
+      queue(
+          m,
+          IntStream.range(from, from + 400)
+              .mapToObj(i -> path(6, i))
+              .<Item>map(terms -> Item.HandOff.brief(terms, 0, m.active(terms, 1, 9999), 0))
+              .toList());
+      while (m.ledger.waiting(Lane.HAND_OFFS) > 4) {
+        int used = count(m.block(), Lane.HAND_OFFS);
+        assertThat(used == 4 || m.ledger.height() > WINDOW)
+            .as("full, until later ends run out")
+            .isTrue();
+      }
+    }
+    assertThat(m.ledger.endingFirst(8000))
+        .map(status -> requireNonNull(((Status.Lease) status).window()))
+        .map(window -> window.end() - window.opened())
+        .contains(2L * WINDOW)
+        .allMatch(length -> length >= WINDOW && length <= 2 * WINDOW);
+
+    m.queue(0, new Item.ClaimChannel(PARTIES, null));
+    m.until(m.ledger.height() + WINDOW);
+    Status.Window claim = requireNonNull(m.channel(PARTIES).window());
+    assertThat(claim.end() - claim.opened()).isEqualTo(WINDOW);
+  }
+
+  @Test
   void placesThatTheBudgetDeniesGoToOthersAndClaimsKeepAFloorOfIt() {
     Market m = chain(30, Params.AS_MANY_AS_FIT);
     queue(
@@ -124,7 +154,7 @@ class WindowBudgetTest {
           .get(kind)
           .add(
               switch (kind) {
-                case 0 -> new Item.ClaimLease(terms, m.active(terms, 1, 9999));
+                case 0 -> Item.HandOff.brief(terms, 0, m.active(terms, 1, 9999), 0);
                 case 1 -> handOff(terms, 0, m.active(terms, 1, 9999));
                 case 2 -> new Item.ClaimLease(terms, null);
                 case 3 ->
