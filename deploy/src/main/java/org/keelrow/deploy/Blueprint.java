@@ -32,8 +32,23 @@ public record Blueprint(
    *
    * @param name also the name of its folder
    * @param proxy a SOCKS5 proxy for all its outgoing connections
+   * @param monitor where a keeper or replica serves its health and metrics
    */
-  public record Server(String name, Address address, @Nullable Address proxy, Resources resources) {
+  public record Server(
+      String name,
+      Address address,
+      @Nullable Address proxy,
+      Resources resources,
+      @Nullable Address monitor) {
+    public Server(String name, Address address, @Nullable Address proxy, Resources resources) {
+      this(name, address, proxy, resources, null);
+    }
+
+    /** The same with a monitor on its own machine's loopback, one port above it. */
+    public Server monitored() {
+      return new Server(name, address, proxy, resources, Address.loopback(address.port() + 1));
+    }
+
     public Server {
       require(name.matches("[A-Za-z][A-Za-z0-9-]*"), "'" + name + "' is not a process's name");
     }

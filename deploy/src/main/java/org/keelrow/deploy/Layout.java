@@ -210,7 +210,8 @@ public final class Layout {
             ledger,
             keepers,
             serves,
-            node)
+            node,
+            server.monitor())
         .write(home.configFile());
   }
 

@@ -82,11 +82,11 @@ public final class Placement {
   }
 
   public List<Server> replicas() {
-    return replicas.stream().map(this::server).toList();
+    return replicas.stream().map(this::server).map(Server::monitored).toList();
   }
 
   public List<Server> keepers() {
-    return keepers.stream().map(this::server).toList();
+    return keepers.stream().map(this::server).map(Server::monitored).toList();
   }
 
   /** Each node's API listens on its own machine's loopback, one port above the node. */

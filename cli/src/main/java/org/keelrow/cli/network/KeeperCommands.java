@@ -65,9 +65,6 @@ public final class KeeperCommands {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
           screen.say("  " + serveCommand(node));
         }
-        if (RunCommands.restartIfRunning(site, home)) {
-          screen.say("Restarted " + home.name() + ".");
-        }
       }
     }
   }

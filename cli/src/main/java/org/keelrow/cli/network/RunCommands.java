@@ -61,7 +61,7 @@ public final class RunCommands {
   }
 
   /** Returns whether it was running, once its successor serves. */
-  static boolean restartIfRunning(Site site, Home home) {
+  private static boolean restartIfRunning(Site site, Home home) {
     Optional<ProcessHandle> old = RunLock.process(site, home);
     if (old.isEmpty()) {
       return false;
