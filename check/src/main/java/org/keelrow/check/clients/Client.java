@@ -4,12 +4,16 @@ import com.google.protobuf.Message;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.Channel;
@@ -51,6 +55,7 @@ public final class Client {
   private final RecordFile record;
   private final AtomicLong requests = new AtomicLong();
   private final Tasks slow = new Tasks();
+  private final Map<Request.CommandCase, Set<Request>> ended = new ConcurrentHashMap<>();
   private volatile boolean givenUp;
 
   public Client(String name, KeelrowClient node, RecordFile record) {
@@ -79,7 +84,7 @@ public final class Client {
 
   /** Repeats a request until it is no longer pending. Some tries wait too briefly to hear. */
   Result resolve(Request request, Random random) {
-    if (isRemembered(request) && random.nextInt(4) == 0) {
+    if (random.nextInt(4) == 0) {
       sendSlowly(request, random.nextInt(3000));
     }
     while (true) {
@@ -94,10 +99,17 @@ public final class Client {
                   KeelrowGrpc.KeelrowBlockingStub::execute)
               .orElse(Result.newBuilder().setOutcome(Result.Outcome.PENDING).build());
       if (result.getOutcome() != Result.Outcome.PENDING || givenUp) {
+        ended.compute(request.getCommandCase(), (_, known) -> with(known, request));
         return result;
       }
       Tasks.sleep(random.nextInt(300));
     }
+  }
+
+  private static Set<Request> with(@Nullable Set<Request> known, Request request) {
+    Set<Request> all = known == null ? ConcurrentHashMap.newKeySet() : known;
+    all.add(request);
+    return all;
   }
 
   /** A first try that is held up on its way, so that it arrives after those that repeat it. */
@@ -119,14 +131,12 @@ public final class Client {
     slow.join();
   }
 
-  /** The API runs the other commands again when they are repeated. */
-  private static boolean isRemembered(Request request) {
-    return switch (request.getCommandCase()) {
-      case OPEN, DECIDE, SETTLE, REROUTE, OPEN_CHANNEL, DEPOSIT, WITHDRAW, TRANSFER, POST_FIXINGS ->
-          true;
-      case UPDATE -> !request.getUpdate().getOperation().hasMark();
-      default -> false;
-    };
+  /** Sends a request again that ended at any time before. Each command is as likely as another. */
+  void repeatAny(Random random) {
+    List<Set<Request>> kinds = List.copyOf(ended.values());
+    if (!kinds.isEmpty()) {
+      resolve(Tasks.pick(random, List.copyOf(Tasks.pick(random, kinds))), random);
+    }
   }
 
   Optional<Contract> contract(String id) {

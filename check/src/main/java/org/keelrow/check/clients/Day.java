@@ -1,6 +1,7 @@
 package org.keelrow.check.clients;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -25,6 +26,9 @@ import org.keelrow.check.record.RecordFile;
 public final class Day {
   private static final int DEALERS = 12;
 
+  /** By each party, once its contracts and channels are gone. */
+  private static final int LAST_REPEATS = 60;
+
   /** For each step of the ending. It only tells slow from never, so it is generous. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -48,6 +52,7 @@ public final class Day {
       start(watching, office::followEvents);
       start(watching, office::readBalances);
       start(trading, office::moveMoney);
+      start(trading, office::repeatOldRequests);
       if (floor.hubs.contains(party)) {
         start(trading, office::runHub);
       } else {
@@ -85,6 +90,10 @@ public final class Day {
                             .allMatch(channel -> channel.getStage() == Channel.Stage.CLOSED))
                 .isPresent());
     await("money stayed locked", this::holdsNoLock);
+    everyone(
+        "old requests stayed pending",
+        party -> Tasks.forEach(Collections.nCopies(LAST_REPEATS, random), party::repeatAny));
+    floor.everyone().forEach(Client::awaitSlowTries);
     long height = floor.height.get() + 10;
     await(
         "the ledger stood still",

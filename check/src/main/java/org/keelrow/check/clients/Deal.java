@@ -112,10 +112,8 @@ final class Deal {
       } else if (dice == 1) {
         misuse(end, done, own);
       } else {
-        Operation operation = operation(own);
-        Request request = end.request("r", updating(operation));
-        // Only a contract's last eight marks are remembered.
-        if (end.resolve(request, own).getOutcome() == Result.Outcome.DONE && !operation.hasMark()) {
+        Request request = end.request("r", updating(operation(own)));
+        if (end.resolve(request, own).getOutcome() == Result.Outcome.DONE) {
           done.add(request);
         }
       }
@@ -148,8 +146,11 @@ final class Deal {
 
   /** Sends something that must be refused. */
   private void misuse(Client end, List<Request> done, Random own) {
-    if (!done.isEmpty() && own.nextBoolean()) {
-      Request.Builder other = Tasks.pick(own, done).toBuilder();
+    // The API need not notice that the id of one of a contract's first marks is used again.
+    List<Request> known =
+        done.stream().filter(one -> !one.getUpdate().getOperation().hasMark()).toList();
+    if (!known.isEmpty() && own.nextBoolean()) {
+      Request.Builder other = Tasks.pick(own, known).toBuilder();
       Operation.Builder operation = other.getUpdateBuilder().getOperationBuilder();
       if (forward) {
         operation.getUnwindBuilder().setLots(201).setPrice(PRICE);
@@ -196,10 +197,8 @@ final class Deal {
         default -> command.getRerouteBuilder().setContract(id).setRoute(route(own));
       }
       Request request = end.request("r", command);
-      if (end.resolve(request, own).getOutcome() == Result.Outcome.DONE
-          && (request.hasReroute() || request.hasSettle())) {
-        end.resolve(request, own);
-      }
+      end.resolve(request, own);
+      end.resolve(request, own);
     }
   }
 }

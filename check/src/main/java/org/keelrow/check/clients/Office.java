@@ -1,6 +1,5 @@
 package org.keelrow.check.clients;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.keelrow.api.v1.Channel;
@@ -14,7 +13,6 @@ import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeaseQuery;
 import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
-import org.keelrow.api.v1.Result;
 
 /** What a party does apart from trading: it decides, moves money and reads its books. */
 final class Office {
@@ -32,7 +30,7 @@ final class Office {
    * Approves most asks, rejects some and ignores a few. An ask's id decides, so it never wavers.
    */
   void decide(Random random) {
-    List<Request> decided = new ArrayList<>();
+
     while (floor.watching) {
       for (Contract contract :
           party.contracts(ContractQuery.newBuilder().setNeedsDecision(true)).orElse(List.of())) {
@@ -40,22 +38,22 @@ final class Office {
           int lot = Math.floorMod(ask.getId(), 16);
           if (ask.getNeedsDecision() && (lot > 0 || !floor.trading)) {
             var decision = DecideAsk.newBuilder().setContract(contract.getId()).setAsk(ask.getId());
-            Request request =
-                party.request("r", Request.newBuilder().setDecide(decision.setApprove(lot > 3)));
-            party.resolve(request, random);
-            decided.add(request);
+            party.run(Request.newBuilder().setDecide(decision.setApprove(lot > 3)), random);
           }
         }
       }
-      if (!decided.isEmpty() && random.nextInt(10) == 0) {
-        party.resolve(Tasks.pick(random, decided), random);
-      }
+
       Tasks.sleep(150);
     }
   }
 
+  void repeatOldRequests(Random random) {
+    while (floor.pause(random, 400)) {
+      party.repeatAny(random);
+    }
+  }
+
   void moveMoney(Random random) {
-    List<Request> done = new ArrayList<>();
     while (floor.pause(random, 2500)) {
       List<Channel> channels = party.channels().orElse(List.of());
       if (channels.isEmpty()) {
@@ -81,21 +79,16 @@ final class Office {
         }
         default -> command.getTransferBuilder().setTo(other).setAmount(amount);
       }
-      Request request = party.request(label, command);
-      if (party.resolve(request, random).getOutcome() == Result.Outcome.DONE) {
-        done.add(request);
-      }
-      if (!done.isEmpty() && random.nextBoolean()) {
-        party.resolve(Tasks.pick(random, done), random);
-      }
+      party.resolve(party.request(label, command), random);
     }
   }
 
   /**
-   * A hub declines renewals, reprices, raises a limit that binds nothing, and may close a channel.
+   * A hub declines renewals, reprices, raises limits that bind nothing, and may close a channel.
    */
   void runHub(Random random) {
     int limit = 1_000_000;
+    long most = 1L << 40;
     while (floor.pause(random, 5000)) {
       Request.Builder command = Request.newBuilder();
       int dice = random.nextInt(30);
@@ -115,7 +108,11 @@ final class Office {
                         .getDeclineRenewalBuilder()
                         .setLease(Tasks.pick(random, leases).getId()));
       } else if (dice < 16) {
-        command.getPublishBuilder().getOfferBuilder().setRatePpm(random.nextInt(100_000, 200_000));
+        command
+            .getPublishBuilder()
+            .getOfferBuilder()
+            .setRatePpm(random.nextInt(100_000, 200_000))
+            .setMost(++most);
       } else {
         // For a while it may take no new lease at all.
         command.getSetPolicyBuilder().setMaxRatePpm(++limit).setUnarmedCap(dice < 19 ? 0 : 1000);

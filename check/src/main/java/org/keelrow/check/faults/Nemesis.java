@@ -35,11 +35,15 @@ public final class Nemesis {
     MUTE,
     /** For a node: it works on without its keepers, and is then killed with all that unsaved. */
     STRAND,
+    /** For a node: a second copy starts and works, and is then lost. */
+    TWIN,
     WIPE,
-    ROLL_BACK;
+    ROLL_BACK,
+    /** For a keeper: one with another key and address takes its place. */
+    REPLACE;
 
     boolean spoilsDisk() {
-      return this == WIPE || this == ROLL_BACK;
+      return this == WIPE || this == ROLL_BACK || this == REPLACE;
     }
   }
 
@@ -64,10 +68,14 @@ public final class Nemesis {
   public void run(Duration length) {
     long began = System.nanoTime();
     Tasks.sleep(2000);
-    Tasks.forEach(network.fleet.children(), Nemesis::keepDisk);
+    Tasks.forEach(network.children(), Nemesis::keepDisk);
     int everything = random.nextInt(1, 4);
     for (int round = 0; System.nanoTime() - began < length.toNanos(); round++) {
       Map<String, Fault> faults = round % 5 == everything ? everything() : some();
+      if (round % 5 == (everything + 3) % 5) {
+        faults.keySet().removeAll(Testbed.KEEPERS);
+        faults.put(Tasks.pick(random, Testbed.KEEPERS), Fault.REPLACE);
+      }
       boolean spoils =
           faults.entrySet().stream()
               .anyMatch(
@@ -84,7 +92,7 @@ public final class Nemesis {
         if (!awaitWhole()) {
           return;
         }
-        keepDisk(Tasks.pick(random, network.fleet.children()));
+        keepDisk(Tasks.pick(random, network.children()));
       }
     }
     awaitWhole();
@@ -92,7 +100,7 @@ public final class Nemesis {
 
   /** Notes each process that has stopped by itself, and starts it again. */
   public void noteCrashes() {
-    for (Child child : network.fleet.children()) {
+    for (Child child : network.children()) {
       if (!child.isAlive()) {
         record.note(Entry.TROUBLE, child.name() + " stopped by itself");
         child.start();
@@ -116,7 +124,7 @@ public final class Nemesis {
     Map<String, Fault> faults = new TreeMap<>();
     Fault fault =
         Tasks.pick(random, List.of(Fault.KILL, Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.CUT));
-    network.fleet.children().forEach(child -> faults.put(child.name(), fault));
+    network.names().forEach(name -> faults.put(name, fault));
     for (List<String> group : List.of(Testbed.NODES, Testbed.KEEPERS, Testbed.REPLICAS)) {
       faults.put(Tasks.pick(random, group), random.nextBoolean() ? Fault.WIPE : Fault.ROLL_BACK);
     }
@@ -127,6 +135,7 @@ public final class Nemesis {
   private Fault draw() {
     if (deck.isEmpty()) {
       List<Fault> shuffled = new ArrayList<>(List.of(Fault.values()));
+      shuffled.remove(Fault.REPLACE);
       Collections.shuffle(shuffled, random);
       deck.addAll(shuffled);
     }
@@ -142,38 +151,61 @@ public final class Nemesis {
     Tasks.forEach(
         faults.entrySet(),
         fault -> {
-          Child child = network.fleet.child(fault.getKey());
-          begin(child, fault.getValue());
-          Tasks.sleep(millis);
-          end(child, fault.getValue());
+          if (fault.getValue() == Fault.TWIN) {
+            runTwice(network.child(fault.getKey()), millis);
+          } else {
+            begin(fault.getKey(), fault.getValue());
+            Tasks.sleep(millis);
+            end(fault.getKey(), fault.getValue());
+          }
         });
   }
 
-  private void begin(Child child, Fault fault) {
+  /** Whichever copy reaches the keepers first must be fenced by the other. */
+  private void runTwice(Child node, int millis) {
+    Child twin = network.twinOf(node);
+    twin.start();
+    Tasks.await(Testbed.PATIENCE, () -> !node.isAlive() || !twin.isAlive());
+    if (!node.wasFenced() && !twin.wasFenced()) {
+      record.note(Entry.TROUBLE, node.name() + " ran twice, and neither copy was fenced");
+    }
+    Tasks.sleep(millis);
+    twin.wipe();
+    node.kill();
+    node.start();
+  }
+
+  private void begin(String place, Fault fault) {
+    Child child = network.child(place);
     switch (fault) {
       case KILL -> child.kill();
       case PAUSE -> child.pause();
-      case CUT -> network.wires.setIsolated(child.name(), true);
-      case MUTE -> network.wires.mute(child.name(), Set.copyOf(Testbed.NODES));
-      case STRAND -> network.wires.mute(child.name(), Set.copyOf(Testbed.KEEPERS));
+      case CUT -> network.wires.setIsolated(place, true);
+      case MUTE -> network.wires.mute(place, Set.copyOf(Testbed.NODES));
+      case STRAND -> network.wires.mute(place, Set.copyOf(Testbed.KEEPERS));
       case WIPE -> child.wipe();
       case ROLL_BACK -> {
         child.wipe();
-        copy(oldDisk(child), child.home().data());
+        if (Files.exists(oldDisk(child))) {
+          copy(oldDisk(child), child.home().data());
+        }
       }
+      case REPLACE -> network.replaceKeeper(place);
+      case TWIN -> {}
     }
   }
 
-  private void end(Child child, Fault fault) {
+  private void end(String place, Fault fault) {
+    Child child = network.child(place);
     if (fault == Fault.STRAND) {
       child.kill();
     }
-    network.wires.setIsolated(child.name(), false);
-    network.wires.mute(child.name(), Set.of());
+    network.wires.setIsolated(place, false);
+    network.wires.mute(place, Set.of());
     switch (fault) {
       case PAUSE -> child.resume();
-      case KILL, STRAND, WIPE, ROLL_BACK -> child.start();
-      case CUT, MUTE -> {}
+      case KILL, STRAND, WIPE, ROLL_BACK, REPLACE -> child.start();
+      case CUT, MUTE, TWIN -> {}
     }
   }
 

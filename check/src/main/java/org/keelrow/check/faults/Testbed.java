@@ -9,18 +9,28 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Fleet;
 import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Invitation;
 import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.Newcomers;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
 import org.keelrow.drill.local.Wires;
 import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.NodeSettings;
+import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -42,12 +52,19 @@ public final class Testbed implements AutoCloseable {
   private final Ports ports = Ports.reserve();
   private final Map<String, KeelrowClient> apis = new HashMap<>();
   final Wires wires = new Wires(Duration.ofMillis(4), true);
-  final Fleet fleet;
+  private final Site site;
+  private final Fleet fleet;
+
+  /** By the name of the first process in each place. A keeper's successor takes its place. */
+  private final Map<String, Child> places = new ConcurrentSkipListMap<>();
+
+  private int newcomers;
 
   /** Lays the network out in a folder and starts it, without waiting for it. */
   public Testbed(Path folder) {
-    Site site = Layout.write(blueprint(), folder);
+    site = Layout.write(blueprint(), folder);
     fleet = Fleet.start(site);
+    fleet.children().forEach(child -> places.put(child.name(), child));
     NODES.forEach(
         node ->
             apis.put(
@@ -63,9 +80,62 @@ public final class Testbed implements AutoCloseable {
     return requireNonNull(apis.get(nodeOf(party)));
   }
 
+  List<String> names() {
+    return List.copyOf(places.keySet());
+  }
+
+  List<Child> children() {
+    return List.copyOf(places.values());
+  }
+
+  Child child(String place) {
+    return requireNonNull(places.get(place));
+  }
+
+  /** Takes an operator's steps to put a new keeper, not yet started, in an old one's place. */
+  synchronized void replaceKeeper(String place) {
+    Child old = child(place);
+    discard(old);
+    String name = place + "-new" + ++newcomers;
+    Endpoint next = new Newcomers(site, Invitation.of(site)).addKeeper(server(name, place));
+    Rewiring rewiring = new Rewiring(site);
+    Endpoint gone = old.home().endpoint();
+    rewiring.retire(gone);
+    for (Home home : rewiring.replace(gone, next)) {
+      if (home.isNode()) {
+        rewiring.serve(new Served(home.endpoint().fingerprint(), home.config().keepers()));
+      }
+    }
+    places.put(place, new Child(site.home(name)));
+  }
+
+  /** A second copy of a node, not yet started, with its keys, other ports and an empty disk. */
+  synchronized Child twinOf(Child node) {
+    Home home = new Home(site.folder().resolve("twins").resolve(node.name()));
+    ProcessConfig config = node.home().config();
+    NodeSettings api = config.nodeSettings();
+    TomlFiles.write(home.resourcesFile(), Resources.LIGHT);
+    new ProcessConfig(
+            config.role(),
+            config.name(),
+            ports.next(),
+            config.identity(),
+            config.genesis(),
+            home.data(),
+            config.proxy(),
+            config.threads(),
+            config.ledger(),
+            config.keepers(),
+            config.serves(),
+            new NodeSettings(ports.next(), api.tokens(), api.keys(), api.policy(), null),
+            null)
+        .write(home.configFile());
+    return new Child(home);
+  }
+
   /** Whether every process serves and every keeper has caught up. */
   boolean isWhole() {
-    return fleet.children().stream().allMatch(fleet::isReady)
+    return children().stream().allMatch(fleet::isReady)
         && apis.values().stream().allMatch(Testbed::hasAllKeepers);
   }
 
@@ -112,17 +182,23 @@ public final class Testbed implements AutoCloseable {
   }
 
   private Blueprint.Server server(String name) {
+    return server(name, name);
+  }
+
+  private Blueprint.Server server(String name, String place) {
     Address address = ports.next();
-    return new Blueprint.Server(name, address, wires.proxyFor(name, address), Resources.LIGHT);
+    return new Blueprint.Server(name, address, wires.proxyFor(place, address), Resources.LIGHT);
+  }
+
+  private static void discard(Child child) {
+    child.wipe();
+    Folders.delete(Nemesis.oldDisk(child));
   }
 
   @Override
   public void close() {
     fleet.close();
-    for (Child child : fleet.children()) {
-      child.wipe();
-      Folders.delete(Nemesis.oldDisk(child));
-    }
+    children().forEach(Testbed::discard);
     wires.close();
     ports.close();
   }

@@ -71,6 +71,7 @@ final class Answers {
           && again.getOutcome() != Result.Outcome.PENDING) {
         boolean same =
             again.getOutcome() == first.getOutcome()
+                && again.getCode() == first.getCode()
                 && again.getNumber() == first.getNumber()
                 && again.getId().equals(first.getId());
         verdict.that(Promise.REPEATS, same, order, "got", first, "and then", again);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 
@@ -18,17 +19,13 @@ final class Consent {
 
   private Consent() {}
 
-  static void check(History history, Verdict verdict) {
+  static void check(History history, Events events, Verdict verdict) {
     Map<Long, ContractAsk> asks = new HashMap<>();
     for (History.Seen<Contract> seen : history.contracts) {
       for (ContractAsk ask : seen.value().getAsksList()) {
         if (ask.getNeedsDecision()) {
           ContractAsk earlier = asks.put(ask.getId(), ask);
-          // A mark's id is not remembered until it is done.
-          boolean anew =
-              earlier != null
-                  && earlier.getExpiry() != ask.getExpiry()
-                  && !ask.getOperation().hasMark();
+          boolean anew = earlier != null && earlier.getExpiry() != ask.getExpiry();
           verdict.that(
               Promise.RESOLVES,
               !anew,
@@ -54,7 +51,8 @@ final class Consent {
     Map<String, String> firstEnds = new HashMap<>();
     history.done(Request::hasOpen).forEach(open -> firstEnds.put(open.contract(), open.party()));
     for (Order order : history.done(_ -> true)) {
-      if (!needsApproval(order, order.party().equals(firstEnds.get(order.contract())), published)) {
+      if (!needsApproval(order, order.party().equals(firstEnds.get(order.contract())), published)
+          || isPaidAnyway(order, history, events)) {
         continue;
       }
       boolean approved =
@@ -81,6 +79,33 @@ final class Consent {
               : !operation.hasPay();
       default -> false;
     };
+  }
+
+  /** A frozen contract that matured and paid by its rules has also met a request for that gain. */
+  private static boolean isPaidAnyway(Order order, History history, Events events) {
+    String id = order.contract();
+    if (!order.request().hasSettle() || !Contracts.frozenAt(history).containsKey(id)) {
+      return false;
+    }
+    Contract last =
+        history.contracts.stream()
+            .map(History.Seen::value)
+            .filter(contract -> contract.getId().equals(id))
+            .toList()
+            .getLast();
+    boolean matured =
+        events.of(order.party()).values().stream()
+            .filter(event -> event.getKind() == PartyEvent.Kind.POT_PAID)
+            .anyMatch(
+                event ->
+                    event.getSubject().equals(last.getState().getLease())
+                        && event.getHeight() >= last.getMaturity());
+    long byRules =
+        new Model(last.getTerms(), last.getFirst().getName())
+            .outcome(last.getState(), Funds.fixings(history));
+    return matured
+        && !last.getState().getSettled()
+        && byRules == order.request().getSettle().getGain();
   }
 
   private static boolean isFor(@Nullable ContractAsk ask, Request request) {

@@ -38,6 +38,8 @@ final class Reads {
         confirm(order, "version of " + order.contract(), order.result().getNumber());
       } else if (order.request().hasSetPolicy()) {
         confirm(order, "limit", order.request().getSetPolicy().getMaxRatePpm());
+      } else if (order.request().hasPublish()) {
+        confirm(order, "offer", order.request().getPublish().getOffer().getMost());
       }
     }
     Map<String, Long> stood = Contracts.frozenAt(history);
@@ -72,6 +74,7 @@ final class Reads {
     }
     for (History.Seen<PartySummary> seen : history.summaries) {
       read(seen, "limit", seen.value().getPolicy().getMaxRatePpm());
+      read(seen, "offer", seen.value().getOffer().getMost());
       read(seen, "last event", seen.value().getLastEvent());
       read(seen, "fees", seen.value().getLedger().getFeesPaid());
       read(seen, "height", seen.value().getHeight());

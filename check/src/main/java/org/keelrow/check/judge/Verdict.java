@@ -20,8 +20,8 @@ public final class Verdict {
     Verdict verdict = new Verdict();
     Answers.check(history, verdict);
     Reads.check(history, verdict);
-    Consent.check(history, verdict);
     Events events = new Events(history, verdict);
+    Consent.check(history, events, verdict);
     Statements.check(history, events, verdict);
     Funds.check(history, verdict);
     Moves.check(history, events, verdict);

@@ -159,6 +159,29 @@ class VerdictTest {
   }
 
   @Test
+  void aSettlementThatWasNotApproved() {
+    List<Entry> undecided =
+        honest.stream()
+            .filter(entry -> !(entry.query() instanceof Request request && request.hasDecide()))
+            .toList();
+    assertThat(Verdict.of(new History(undecided)).broken(Promise.CONSENT))
+        .anyMatch(words -> words.contains("(SETTLE)"));
+  }
+
+  @Test
+  void aRepeatThatFailsAnotherWay() {
+    Order failed =
+        new History(honest)
+            .orders.stream()
+                .filter(order -> order.result().getCode() == ErrorCode.INSUFFICIENT_FUNDS)
+                .findFirst()
+                .orElseThrow();
+    Result again = failed.result().toBuilder().setCode(ErrorCode.CONTRACT_ENDED).build();
+    long later = failed.endedAt() + 1;
+    breaks(Promise.REPEATS, plus(new Entry("Execute", later, later, failed.request(), again, "")));
+  }
+
+  @Test
   void anEventThatIsMissingOrChanged() {
     breaks(
         Promise.EVENTS,
