@@ -169,6 +169,38 @@ class OutcomesTest {
   }
 
   @Test
+  void anotherPolicyUnderAUsedIdIsRefused() {
+    String id = scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT))).id;
+    assertThat(send(BOB, id, new Command.SetPolicy(world.host(BOB).policy)))
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED));
+  }
+
+  @Test
+  void aHostsRefusalIsFinalAndHidesNoEarlierSuccess() {
+    Reply.Failed unknown = new Reply.Failed(Refusal.NOT_FOUND, "no such party");
+    Command.SetPolicy set = new Command.SetPolicy(Policy.DEFAULT);
+    Command refuse = new Command.Refuse(unknown, set.asked());
+    assertThat(send(BOB, "first", refuse)).isEqualTo(unknown);
+    assertThat(send(BOB, "first", set)).isEqualTo(unknown);
+    assertThat(send(BOB, "first", new Command.Transfer(ALICE, 1))).isInstanceOf(Reply.Failed.class);
+    Reply done = send(BOB, "second", set);
+    assertThat(send(BOB, "second", refuse)).isInstanceOf(Reply.Done.class).isEqualTo(done);
+  }
+
+  @Test
+  void aRepeatedFreezeNamesTheSameVersionAfterAnAnswer() {
+    Hash contract = scene.open(3 * LEASE);
+    ContractVersion old = scene.view(ALICE, contract).version();
+    scene.done(scene.pay(ALICE, contract, 100));
+    claim(old);
+    Clients.Request freeze = scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    world.run(WINDOW + 1);
+    assertThat(repeat(freeze)).isEqualTo(freeze.outcome);
+  }
+
+  @Test
   void ofTwoChannelsWithACheatOnlyTheOneThatItDrewOnIsClosed() {
     scene.open(LEASE);
     int older = scene.channel(ALICE, HUB).id();

@@ -11,6 +11,7 @@ import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
 
@@ -118,9 +119,17 @@ final class Office {
         command.getSetPolicyBuilder().setMaxRatePpm(++limit).setUnarmedCap(dice < 19 ? 0 : 1000);
       }
       if (command.getCommandCase() != Request.CommandCase.COMMAND_NOT_SET) {
-        party.run(command, random);
+        Request request = party.request("r", command);
+        party.resolve(request, random);
+        if (random.nextInt(4) == 0) {
+          party.resolve(withAnotherLimit(request, ++limit), random);
+        }
       }
     }
+  }
+
+  private static Request withAnotherLimit(Request used, int limit) {
+    return used.toBuilder().setSetPolicy(PartyPolicy.newBuilder().setMaxRatePpm(limit)).build();
   }
 
   void postFixings(Random random) {

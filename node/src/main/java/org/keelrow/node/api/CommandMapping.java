@@ -1,5 +1,8 @@
 package org.keelrow.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -86,11 +89,20 @@ final class CommandMapping {
           new Command.Publish(
               PolicyMapping.change(
                   Objects.requireNonNull(names.directory().listing(account)).profile(),
-                  request.getPublish()));
+                  request.getPublish()),
+              asked(request));
       case POST_FIXINGS -> fixings(request.getPostFixings());
       case SET_POLICY -> new Command.Summarise(false);
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
+  }
+
+  /** A request's command alone, as the same bytes in each repeat. */
+  static Blob asked(Request request) {
+    var field = Request.getDescriptor().findFieldByNumber(request.getCommandCase().getNumber());
+    Request command = Request.newBuilder().setField(field, request.getField(field)).build();
+    // Unlike the binary form, the text has a map's entries in order.
+    return new Blob(TextFormat.printer().printToString(command).getBytes(UTF_8));
   }
 
   static Route route(RouteChoice route, int account, Names names) {

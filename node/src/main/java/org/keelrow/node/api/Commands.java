@@ -65,12 +65,31 @@ final class Commands {
     String requestId = Inputs.text("request_id", request.getRequestId(), MAX_REQUEST_ID);
     Inputs.require(!requestId.isEmpty(), "request_id is required, so that a retry is safe");
     Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
-    Command command = CommandMapping.read(request, account, names);
+    Command command = read(request, account);
     String id =
         command instanceof Command.Open open
             ? open.terms(account, requestId).address().toString()
             : "";
     return new Accepted(request, account, command, id);
+  }
+
+  /** A refusal that depends on the directory goes to the party, which makes it final. */
+  private Command read(Request request, int account) {
+    try {
+      return CommandMapping.read(request, account, names);
+    } catch (ApiError | Malformed refused) {
+      if (request.hasPublish() || ApiError.of(refused).code() == ErrorCode.NOT_FOUND) {
+        return refuse(request, refused);
+      }
+      throw refused;
+    }
+  }
+
+  private static Command refuse(Request request, RuntimeException refused) {
+    ApiError error = ApiError.of(refused);
+    return new Command.Refuse(
+        new Reply.Failed(Refusal.valueOf(error.code().name()), error.detail()),
+        CommandMapping.asked(request));
   }
 
   /** The callback gets one reply, on any thread. */
@@ -209,18 +228,16 @@ final class Commands {
   }
 
   private void changePolicy(Accepted accepted, Policy policy, Consumer<Reply> callback) {
-    Policy next;
+    Request request = accepted.request();
+    Command command;
     try {
-      next = PolicyMapping.change(policy, accepted.request().getSetPolicy(), names);
+      command =
+          new Command.SetPolicy(
+              PolicyMapping.change(policy, request.getSetPolicy(), names),
+              CommandMapping.asked(request));
     } catch (ApiError | Malformed refused) {
-      ApiError error = ApiError.of(refused);
-      callback.accept(new Reply.Failed(Refusal.valueOf(error.code().name()), error.detail()));
-      return;
+      command = refuse(request, refused);
     }
-    host.submit(
-        accepted.account(),
-        accepted.request().getRequestId(),
-        new Command.SetPolicy(next),
-        callback);
+    host.submit(accepted.account(), request.getRequestId(), command, callback);
   }
 }

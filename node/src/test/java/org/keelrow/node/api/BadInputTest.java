@@ -73,7 +73,7 @@ class BadInputTest extends ScriptedApiTestBase {
       """;
 
   @Test
-  void aBadRequestFailsWithItsReasonAndReachesNoParty() throws Exception {
+  void aBadRequestFailsWithItsReasonAndDoesNothing() throws Exception {
     for (String line : BAD_REQUESTS.lines().toList()) {
       String[] parts =
           line.replace("LONG", "x".repeat(300))
@@ -89,7 +89,9 @@ class BadInputTest extends ScriptedApiTestBase {
         List.of(open().clearRequestId(), open().clearCommand(), open().clearParty())) {
       assertThat(operator.calls().execute(bad.build()).getCode()).isEqualTo(ErrorCode.INVALID);
     }
-    assertThat(host.submitted).allMatch(one -> one.command() instanceof Command.Summarise);
+    assertThat(host.submitted)
+        .extracting(ScriptedHost.Submitted::command)
+        .hasOnlyElementsOfTypes(Command.Summarise.class, Command.Refuse.class);
     assertThat(operator.calls().execute(open().build()).getOutcome())
         .isEqualTo(Result.Outcome.DONE);
   }

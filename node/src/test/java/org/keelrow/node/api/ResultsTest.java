@@ -111,14 +111,24 @@ class ResultsTest extends ScriptedApiTestBase {
     PartyPolicy change = PartyPolicy.newBuilder().setRenew(false).setBudget(0).build();
     operator.calls().execute(mark("bob").setSetPolicy(change).build());
     Policy.Lending was = Policy.DEFAULT.lending();
-    assertThat(List.copyOf(host.submitted).getLast().command())
+    assertThat(((Command.SetPolicy) List.copyOf(host.submitted).getLast().command()).policy())
         .isEqualTo(
-            new Command.SetPolicy(
-                new Policy(
-                    Policy.DEFAULT.trading(),
-                    new Policy.Lending(
-                        false, false, 0, was.neighbourCap(), was.caps(), was.unarmedCap()),
-                    Policy.DEFAULT.rebalancing())));
+            new Policy(
+                Policy.DEFAULT.trading(),
+                new Policy.Lending(
+                    false, false, 0, was.neighbourCap(), was.caps(), was.unarmedCap()),
+                Policy.DEFAULT.rebalancing()));
+  }
+
+  @Test
+  void aRequestThatNamesAnUnknownPartyFailsAtItsOwnSoThatItStaysFailed() {
+    Request.Builder request = mark("bob");
+    request.getTransferBuilder().setTo("nobody").setAmount(1);
+    assertThat(operator.calls().execute(request.build()).getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+    operator.calls().execute(request.setWaitMs(9000).setTag(1).build());
+    assertThat(host.submitted.remove().command())
+        .isInstanceOf(Command.Refuse.class)
+        .isEqualTo(host.submitted.remove().command());
   }
 
   @Test

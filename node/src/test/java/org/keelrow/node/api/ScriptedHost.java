@@ -135,7 +135,7 @@ final class ScriptedHost implements Host {
       return;
     }
     submitted.add(new Submitted(account, requestId, command, callback));
-    Reply reply = script.apply(command);
+    Reply reply = command instanceof Command.Refuse refuse ? refuse.why() : script.apply(command);
     if (reply != null) {
       callback.accept(reply);
     }

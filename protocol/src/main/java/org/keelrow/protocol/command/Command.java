@@ -17,6 +17,16 @@ public sealed interface Command {
   /** A command that takes effect once for its request id. The others are safe to repeat anyway. */
   sealed interface Once extends Command, Writable {}
 
+  /** Worked out from a request and the present state, so a repeat is known by what was asked. */
+  sealed interface Derived extends Once {
+    Blob asked();
+
+    @Override
+    default void write(Out out) {
+      out.u8(15).put(asked());
+    }
+  }
+
   /**
    * Opens a contract as its first end. Done when version 1 counts.
    *
@@ -135,7 +145,12 @@ public sealed interface Command {
   }
 
   /** Claims a channel and hands off all that it carries. Done when a claim is in a block. */
-  record CloseChannel(int channel, String reason) implements Command {}
+  record CloseChannel(int channel, String reason) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(16).signed(channel);
+    }
+  }
 
   /** Pays another ledger account. Done when it is in a block. */
   record Transfer(int to, long amount) implements Once {
@@ -154,11 +169,9 @@ public sealed interface Command {
   }
 
   /** Publishes a new address, node or offer. Done when it is in a block. */
-  record Publish(Profile profile) implements Once {
-    /** A client sends only what changes, so the whole may differ in a repeat. */
-    @Override
-    public void write(Out out) {
-      out.u8(15);
+  record Publish(Profile profile, Blob asked) implements Derived {
+    public Publish(Profile profile) {
+      this(profile, new Blob(profile.encode()));
     }
   }
 
@@ -181,13 +194,16 @@ public sealed interface Command {
   }
 
   /** Done when saved. */
-  record SetPolicy(Policy policy) implements Once {
-    /** A client sends only what changes, so the whole may differ in a repeat. */
-    @Override
-    public void write(Out out) {
-      out.u8(16);
+  record SetPolicy(Policy policy, Blob asked) implements Derived {
+    public SetPolicy(Policy policy) {
+      this(policy, new Blob(policy.encode()));
     }
   }
+
+  /**
+   * A request that its host could make nothing of. It fails for good, unless it was done before.
+   */
+  record Refuse(Reply.Failed why, Blob asked) implements Derived {}
 
   /**
    * Saves the host's own data, such as a blotter, as records of kind NOTE. Done when saved.

@@ -44,7 +44,7 @@ final class ChannelClaims {
           c,
           channel,
           who + " claimed it" + (stale ? " with the stale version " + status.shown() : ""));
-      c.requests.resolve(waitId(channel.id()), Reply.Done.with(channel.id()));
+      c.requests.succeedAll(waitId(channel.id()), Reply.Done.with(channel.id()));
       answer(c, channel);
     }
     if (status.closed() && !before.closed()) {

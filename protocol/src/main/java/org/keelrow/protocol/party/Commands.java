@@ -38,19 +38,10 @@ final class Commands {
       reply = failed;
     }
     if (reply == null) {
-      c.requests.await(waitId(id, command), ticket);
+      c.requests.await(id, ticket);
     } else {
       c.outbox.reply(ticket, reply, false);
     }
-  }
-
-  /** The id under which the outcome will be announced. */
-  private static long waitId(long id, Command command) {
-    return switch (command) {
-      case Command.Freeze freeze -> ContractClaims.waitId(freeze.contract());
-      case Command.CloseChannel close -> ChannelClaims.waitId(Math.max(0, close.channel()));
-      default -> id;
-    };
   }
 
   private static @Nullable Reply start(Context c, long id, String requestId, Command command) {
@@ -64,7 +55,7 @@ final class Commands {
       case Command.HandOff handOff -> handOff(c, id, handOff);
       case Command.DeclineRenewal decline ->
           atOnce(c, id, decline, () -> declineRenewal(c, lease(c, decline.lease())));
-      case Command.CloseChannel close -> closeChannel(c, close);
+      case Command.CloseChannel close -> closeChannel(c, id, close);
       case Command.OpenChannel open ->
           errand(c, id, open, () -> Errands.openChannel(c, id, open.peer(), open.deposit()));
       case Command.Deposit deposit ->
@@ -96,6 +87,14 @@ final class Commands {
       case Command.Publish publish ->
           errand(c, id, publish, () -> Errands.publish(c, id, publish.profile()));
       case Command.SetPolicy set -> atOnce(c, id, set, () -> setPolicy(c, set.policy()));
+      case Command.Refuse refuse ->
+          atOnce(
+              c,
+              id,
+              refuse,
+              () -> {
+                throw refuse.why().code().because(refuse.why().detail());
+              });
       case Command.PutNotes put -> putNotes(c, put.notes());
       case Command.Summarise _ -> c.tally.summary(c);
     };
@@ -130,14 +129,20 @@ final class Commands {
   }
 
   private static @Nullable Reply freeze(Context c, long id, Command.Freeze freeze) {
+    Reply.Done done = c.requests.begin(id, freeze);
+    if (done != null) {
+      return done;
+    }
     ContractState contract = ContractCommands.find(c, freeze.contract());
-    c.requests.begin(id, freeze);
     if (contract.status != null) {
-      return new Reply.Done(contract.address, contract.status.shown().number(), null);
+      done = new Reply.Done(contract.address, contract.status.shown().number(), null);
+      c.requests.succeed(id, done);
+      return done;
     }
     Refusal.WRONG_STATE.unless(
         contract.claimed || !contract.leases.isEmpty(), "the contract holds no money");
     ContractClaims.claim(c, contract, "this end chose to settle alone");
+    c.requests.follow(ContractClaims.waitId(contract.address), id);
     return null;
   }
 
@@ -168,14 +173,19 @@ final class Commands {
     return new Reply.Done(lease.address, c.height, null);
   }
 
-  private static @Nullable Reply closeChannel(Context c, Command.CloseChannel close) {
+  private static @Nullable Reply closeChannel(Context c, long id, Command.CloseChannel close) {
+    c.requests.begin(id, close);
     Refusal.INVALID.unless(
         close.reason().getBytes(StandardCharsets.UTF_8).length <= 200,
         "a reason is at most 200 bytes");
     ChannelState channel = channel(c, close.channel());
     ChannelClaims.claim(
         c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
-    return channel.status.isUsable() ? null : Reply.Done.with(channel.id());
+    if (!channel.status.isUsable()) {
+      return Reply.Done.with(channel.id());
+    }
+    c.requests.follow(ChannelClaims.waitId(channel.id()), id);
+    return null;
   }
 
   private static Reply.Done setPolicy(Context c, Policy policy) {

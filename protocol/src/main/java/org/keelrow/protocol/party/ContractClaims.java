@@ -43,7 +43,7 @@ final class ContractClaims {
     contract.since = c.height;
     contract.leasesBehind = true;
     c.changed(contract);
-    c.requests.resolve(
+    c.requests.succeedAll(
         waitId(contract.address), new Reply.Done(contract.address, status.shown().number(), null));
     answer(c, contract);
     if (contract.isFrozen()) {

@@ -1,9 +1,13 @@
 package org.keelrow.protocol.party;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Command;
@@ -19,6 +23,9 @@ final class Requests {
   private final Context c;
   final Table<Long, RequestState> table;
   private final Map<Long, List<Long>> waiters = new HashMap<>();
+
+  /** The requests that wait for one thing, such as a claim. A repeat after a restart joins anew. */
+  private final Map<Long, Set<Long>> followers = new HashMap<>();
 
   Requests(Context c) {
     this.c = c;
@@ -149,6 +156,15 @@ final class Requests {
   void succeed(long id, Reply.Done done) {
     remember(id, done);
     resolve(id, done);
+  }
+
+  void follow(long awaited, long id) {
+    followers.computeIfAbsent(awaited, _ -> new LinkedHashSet<>()).add(id);
+  }
+
+  /** Ends the requests that {@link #follow} this. */
+  void succeedAll(long awaited, Reply.Done done) {
+    requireNonNullElse(followers.remove(awaited), Set.<Long>of()).forEach(id -> succeed(id, done));
   }
 
   private RequestState add(long id, long command) {
