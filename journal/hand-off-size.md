@@ -1,6 +1,6 @@
 # What a hand-off shows
 
-The choice below was later reversed: see `bare-hand-offs.md`.
+The choice below was later reversed: see `bare-hand-offs.md`, and `brief-hand-offs.md` for what followed.
 
 **Problem.** When the busiest hub dies, about 400,000 leases must be handed off, and a block holds
 300 transactions of 16 KiB. Bytes a hand-off therefore set the time until hubs are repaid.

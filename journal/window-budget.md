@@ -13,6 +13,8 @@ parties dispute with themselves and withhold every answer until then.
 **Choice.** The second. Bare hand-offs stop at three quarters of each future block, or one exit
 would leave no budget for channel claims over the next 60 blocks.
 
+Bare hand-offs are gone. Brief ones book ahead in the same way, but only when their own end is full: see `brief-hand-offs.md`.
+
 **Packing.** Answers differ in size, and a transaction has a limit on both bytes and items. So a
 place is budgeted as 16 KiB less the largest answer, and a window as at least its share of
 `itemsPerTx`. Packing in any order then fits, at a cost of 4% of the bytes. The ledger also keeps

@@ -26,6 +26,10 @@ import org.keelrow.api.v1.Result;
  */
 final class Pipe {
   private static final int MOST_IN_A_BATCH = 2_000;
+
+  /** Beyond this, calls wait here and can perish, or an overload would never be worked off. */
+  private static final int MOST_OUTSTANDING = 100_000;
+
   private static final long PROBE_GAP = Duration.ofMillis(100).toNanos();
   private static final long FIRST_PAUSE = Duration.ofMillis(20).toNanos();
   private static final int MOST_DOUBLINGS = 6;
@@ -66,6 +70,9 @@ final class Pipe {
   private void send(CommandStream open, long now) {
     List<Request> batch = new ArrayList<>();
     while (!waiting.isEmpty() && batch.size() < MOST_IN_A_BATCH) {
+      if (outstanding.size() >= MOST_OUTSTANDING && !waiting.element().hasPerished(now)) {
+        break;
+      }
       Ticket ticket = waiting.remove();
       if (ticket.hasPerished(now)) {
         driver.finish(ticket, ticket.unsent(), now);

@@ -20,10 +20,9 @@ import org.keelrow.protocol.rules.Refused;
 final class Outbox {
   private static final int MAX_HELD_BYTES = 64 << 20;
   private static final int BATCH_BYTES = 64 << 10;
-  private static final int MAX_BATCHES = 8;
 
-  /** A block can open windows for 4 MB of answers, and a busy ledger takes a second to reply. */
-  private static final int MAX_BATCHES_OF_ANSWERS = 32;
+  /** A block holds over 4 MB, and a busy ledger takes a second to reply. */
+  private static final int MAX_BATCHES = 32;
 
   /** About the answers to one full block. */
   private static final int SHUFFLED = 8192;
@@ -70,8 +69,8 @@ final class Outbox {
    * Sends what it may. Small batches leave two at a time, so that a burst gathers in large ones.
    */
   synchronized void flush() {
-    int most = traffic == Traffic.TRANSACTIONS ? MAX_BATCHES : MAX_BATCHES_OF_ANSWERS;
-    while (unsentBytes > 0 && batches < (unsentBytes >= BATCH_BYTES ? most : 2)) {
+
+    while (unsentBytes > 0 && batches < (unsentBytes >= BATCH_BYTES ? MAX_BATCHES : 2)) {
       List<Blob> batch = new ArrayList<>();
       long rest = Math.max(0, unsentBytes - BATCH_BYTES);
       while (unsentBytes > rest && batch.size() < Request.Submit.MAX_COUNT) {

@@ -5,7 +5,6 @@ import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
@@ -14,13 +13,10 @@ import org.keelrow.protocol.codec.Writable;
  * must be read only from their own log, never from a client.
  */
 public sealed interface Checked extends Writable {
-  /** Format 1 is laid out alike. It is raised so that a replica of that release stops at once. */
-  int FORMAT = 2;
+  int FORMAT = 1;
 
   static Checked read(In in) {
-    int format = in.u8();
-    Malformed.unless(format == 1 || format == FORMAT, "a log entry of a newer release");
-    return in.flag()
+    return in.format(FORMAT).flag()
         ? new Defence(Answer.read(in), in.id())
         : new Items(in.id(), in.count(), in.list(Params.MAX_TX_BYTES, Item::read));
   }

@@ -8,11 +8,13 @@ import static org.keelrow.protocol.ledger.Market.params;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
@@ -52,13 +54,11 @@ final class MassExit {
     MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
     long bytes = IntStream.range(0, 3000).mapToLong(i -> exit.handOff(i).encode().length).sum();
     long slowest = 0;
-    int offered = 0;
+    Iterator<Tx> unsent = exit.transactions(0, leases).iterator();
     int taken = 0;
     while (taken < leases) {
-      int upTo = Math.min(leases, taken + 100_000);
-      if (upTo - offered >= Math.min(50_000, leases - offered)) {
-        exit.handOff(offered, upTo);
-        offered = upTo;
+      while (unsent.hasNext() && exit.m.ledger.waiting(Lane.HAND_OFFS) < 2000) {
+        assertThat(exit.m.ledger.submit(unsent.next())).isNull();
       }
       long start = System.nanoTime();
       Block block = exit.m.ledger.nextBlock();
@@ -110,15 +110,19 @@ final class MassExit {
 
   /** Queues the hand-offs of a range of leases. */
   void handOff(int from, int upTo) {
+    transactions(from, upTo).forEach(tx -> assertThat(m.ledger.submit(tx)).isNull());
+  }
+
+  private List<Tx> transactions(int from, int upTo) {
+    List<Tx> all = new ArrayList<>();
     for (int hub = 0; hub < SENDERS; hub++) {
       List<Item> items = new ArrayList<>();
       for (int i = from + Math.floorMod(hub - from, SENDERS); i < upTo; i += SENDERS) {
         items.add(handOff(i));
       }
-      for (Tx tx : Tx.pack(m.ledger.network(), hub, m.key(hub), DEADLINE, items)) {
-        assertThat(m.ledger.submit(tx)).isNull();
-      }
+      all.addAll(Tx.pack(m.ledger.network(), hub, m.key(hub), DEADLINE, items));
     }
+    return all;
   }
 
   private Item handOff(int lease) {
