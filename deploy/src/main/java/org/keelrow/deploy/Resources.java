@@ -67,12 +67,10 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   }
 
   private List<String> collector(int cores) {
-    if (cores == 1) {
-      // Nothing can run beside the program, so only a small young generation keeps pauses short.
-      return List.of("-XX:+UseSerialGC", "-Xmn" + Math.min(64, heapMb / 4) + "m");
-    }
-    return heapMb <= LARGEST_SERIAL_HEAP_MB
-        ? List.of("-XX:+UseSerialGC")
+    // Nothing runs beside the serial collector, so only a small young generation keeps pauses
+    // short.
+    return cores == 1 || heapMb <= LARGEST_SERIAL_HEAP_MB
+        ? List.of("-XX:+UseSerialGC", "-Xmn" + Math.min(64, heapMb / 4) + "m")
         : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
   }
 }
