@@ -3,11 +3,13 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ConfigWatch;
+import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.net.Transport;
@@ -19,6 +21,7 @@ public final class KeeperMain implements AutoCloseable {
   private final LedgerClient ledger;
   private final Watch watch;
   private final ConfigWatch reloader;
+  private final Monitor monitor;
 
   /** Starts a keeper with the config that was read from this file. */
   public KeeperMain(Path configFile, ProcessConfig config) throws IOException {
@@ -37,6 +40,14 @@ public final class KeeperMain implements AutoCloseable {
     watch.start(ledger.follow(List.of(), watch::onBlock)::add);
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.
     reloader = new ConfigWatch(configFile, edited -> server.serve(edited.serves()));
+    monitor =
+        Monitor.start(
+            config.monitor(),
+            this::waitingFor,
+            scrape -> {
+              server.report(scrape);
+              watch.report(scrape);
+            });
   }
 
   public static void main(String[] args) throws Exception {
@@ -46,9 +57,18 @@ public final class KeeperMain implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    monitor.close();
     reloader.close();
     watch.close();
     ledger.close();
     server.close();
+  }
+
+  private @Nullable String waitingFor() {
+    long behind = server.nodesBehind();
+    if (behind > 0) {
+      return "the other keepers of " + behind + " of its nodes";
+    }
+    return watch.hasSeenABlock() ? null : "the ledger";
   }
 }

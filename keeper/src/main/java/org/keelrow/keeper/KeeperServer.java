@@ -3,12 +3,15 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
 
 /** A keeper's backup service: holds the logs of the nodes that it serves. */
@@ -17,6 +20,7 @@ public final class KeeperServer implements AutoCloseable {
   private final Vault vault;
   private final SyncLoop loop;
   private final Peers peers;
+  private final Quotas quotas;
   private final Uploads uploads = new Uploads();
   private final Transport.Listener listener;
 
@@ -35,12 +39,13 @@ public final class KeeperServer implements AutoCloseable {
     loop = new SyncLoop(vault, transport.identity());
     peers = new Peers(transport, vault, loop);
     peers.use(roster);
+    quotas = new Quotas(vault, loop, peers::roster, data);
     listener =
         loop.transport()
             .listen(
                 listen,
                 peer -> peers.roster().admitted().contains(peer),
-                new Requests(vault, loop, peers, uploads));
+                new Requests(vault, loop, peers, uploads, quotas));
     loop.start(peers::tick);
   }
 
@@ -62,11 +67,57 @@ public final class KeeperServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    quotas.close();
     peers.close();
     loop.close();
     transport.close();
     uploads.close();
     vault.close();
+  }
+
+  /** How many of its nodes it cannot save for yet. */
+  long nodesBehind() {
+    return loop.call(
+        () ->
+            peers.roster().peersByNode().keySet().stream()
+                .filter(node -> !vault.replica(node).counts())
+                .count());
+  }
+
+  void report(Scrape scrape) {
+    Set<Fingerprint> nodes = peers.roster().peersByNode().keySet();
+    scrape.gauge("keeper.disk.free.bytes", "Free on the data folder's disk", quotas.freeBytes());
+    for (Fingerprint node : nodes) {
+      scrape.gauge(
+          "keeper.node.bytes",
+          "Disk that a node's records take",
+          vault.bytes(node),
+          "node",
+          node.brief());
+    }
+    loop.call(
+        () -> {
+          loop.report(scrape);
+          nodes.forEach(node -> report(scrape, node));
+          return true;
+        });
+  }
+
+  private void report(Scrape scrape, Fingerprint node) {
+    String[] label = {"node", node.brief()};
+    Replica replica = vault.replica(node);
+    scrape.gauge(
+        "keeper.node.caught.up",
+        "1 once it has caught up for a node",
+        replica.counts() ? 1 : 0,
+        label);
+    scrape.gauge(
+        "keeper.node.refused",
+        "1 while a node has stored too much",
+        quotas.refusal(node) == null ? 0 : 1,
+        label);
+    scrape.gauge(
+        "keeper.node.entry", "The last entry of a node's log", replica.head().seq(), label);
   }
 
   Vault vault() {

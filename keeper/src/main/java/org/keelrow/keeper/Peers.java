@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares each replica that its node is not feeding with the node's other keepers, and catches it
- * up. Runs on the {@link SyncLoop}.
+ * Compares each replica with its node's other keepers, and catches it up if the node is not feeding
+ * it. Runs on the {@link SyncLoop}.
  */
 final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
@@ -47,7 +47,7 @@ final class Peers implements AutoCloseable {
   private final Set<Fingerprint> catchingUp = new HashSet<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("catch-up-", 0).factory());
-  private volatile Roster roster = new Roster(Map.of(), Set.of());
+  private volatile Roster roster = new Roster(Map.of(), Set.of(), Map.of());
   private boolean closed;
 
   Peers(Transport transport, Vault vault, SyncLoop loop) {
@@ -70,7 +70,12 @@ final class Peers implements AutoCloseable {
               wanted.addAll(peers);
               nodes.putIfAbsent(node, new Node());
               if (!peers.equals(roster.peers(node))) {
-                vault.replica(node).onPeersChanged();
+                vault
+                    .replica(node)
+                    .onPeersChanged(
+                        peers.stream()
+                            .map(peer -> roster.peerIndex(node, peer.fingerprint()))
+                            .toList());
               }
             });
     for (Link link : List.copyOf(links.values())) {
@@ -113,36 +118,33 @@ final class Peers implements AutoCloseable {
 
   private void tick(Fingerprint node, Node known) {
     Replica replica = vault.replica(node);
-    if (++known.age == TICKS_A_SECOND) {
-      replica.onWaitedForPeers();
-    }
+    known.age++;
     if (replica.counts() && !known.counted) {
       known.counted = true;
       LOG.info("Caught up for node {}, at entry {}", node.brief(), replica.head().seq());
     }
     boolean fed = known.age - known.writerHeardAt <= TICKS_A_SECOND;
-    if (fed && replica.isInStep()) {
-      return;
-    }
+    boolean inStep = fed && replica.isInStep();
     if (!fed) {
       replica.onWriterSilent();
     }
-    if (!closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
+    if (!inStep && !closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
       replica.source().ifPresent(peer -> catchUp(node, known, roster.peers(node).get(peer)));
     }
-    boolean settled = replica.counts() && replica.shared().size() == replica.stored().tail().size();
-    if (fed || !settled || known.age % TICKS_A_SECOND == 0) {
-      probe(node, replica);
+    boolean settled =
+        fed
+            ? inStep
+            : replica.counts() && replica.shared().size() == replica.stored().tail().size();
+    if (!settled || replica.isUnsureOfPeers() || known.age % TICKS_A_SECOND == 0) {
+      probe(node, replica.probes());
     }
   }
 
-  private void probe(Fingerprint node, Replica replica) {
-    byte[] probe =
-        new Packet(node, new Message.Probe(vault.incarnation(), replica.head())).encode();
-    replica.onProbing();
-    for (Endpoint peer : roster.peers(node)) {
-      Link link = links.get(peer);
+  private void probe(Fingerprint node, List<Message.Probe> probes) {
+    for (int peer = 0; peer < Replica.PEERS; peer++) {
+      Link link = links.get(roster.peers(node).get(peer));
       Connection connection = link == null ? null : link.connection();
+      byte[] probe = new Packet(node, probes.get(peer)).encode();
       if (connection != null) {
         loop.afterSync(() -> connection.send(probe));
       }

@@ -22,15 +22,17 @@ final class Requests implements FrameHandler {
   private final SyncLoop loop;
   private final Peers peers;
   private final Uploads uploads;
+  private final Quotas quotas;
 
   /** A later state says all that an earlier one did, so one a sync is enough. */
   private final Map<Connection, Message.State> states = new HashMap<>();
 
-  Requests(Vault vault, SyncLoop loop, Peers peers, Uploads uploads) {
+  Requests(Vault vault, SyncLoop loop, Peers peers, Uploads uploads, Quotas quotas) {
     this.vault = vault;
     this.loop = loop;
     this.peers = peers;
     this.uploads = uploads;
+    this.quotas = quotas;
   }
 
   @Override
@@ -56,6 +58,7 @@ final class Requests implements FrameHandler {
         peers.onWriterHeard(node);
         reply(from, vault.replica(node).onAppend(append));
       }
+      case Message.Sent sent when isNode -> vault.replica(node).onSent(sent);
       case Message.Probe probe when isPeer -> {
         Packet summary = new Packet(node, vault.replica(node).onProbe(peer, probe));
         loop.afterSync(() -> from.send(summary.encode()));
@@ -88,6 +91,10 @@ final class Requests implements FrameHandler {
     Message.State latest = states.remove(to);
     if (latest != null) {
       to.send(new Packet(to.peer(), latest).encode());
+    }
+    String refusal = quotas.refusal(to.peer());
+    if (refusal != null) {
+      to.send(new Packet(to.peer(), new Message.Refusal(refusal)).encode());
     }
   }
 }

@@ -11,13 +11,17 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig.Served;
 
 /** The nodes that a keeper serves, each with its two other keepers. Nobody else may connect. */
-record Roster(Map<Fingerprint, List<Endpoint>> peersByNode, Set<Fingerprint> admitted) {
+record Roster(
+    Map<Fingerprint, List<Endpoint>> peersByNode,
+    Set<Fingerprint> admitted,
+    Map<Fingerprint, Integer> quotasMb) {
   static final int NOT_A_PEER = -1;
 
   /** Throws {@link IllegalArgumentException} unless each node has two other keepers. */
   static Roster of(List<Served> nodes, Fingerprint self) {
     Map<Fingerprint, List<Endpoint>> peersByNode = new HashMap<>();
     Set<Fingerprint> admitted = new HashSet<>();
+    Map<Fingerprint, Integer> quotasMb = new HashMap<>();
     for (Served node : nodes) {
       List<Endpoint> peers =
           node.keepers().stream().filter(keeper -> !keeper.fingerprint().equals(self)).toList();
@@ -28,9 +32,12 @@ record Roster(Map<Fingerprint, List<Endpoint>> peersByNode, Set<Fingerprint> adm
       }
       peersByNode.put(node.fingerprint(), peers);
       admitted.add(node.fingerprint());
+      if (node.quotaMb() != null) {
+        quotasMb.put(node.fingerprint(), node.quotaMb());
+      }
       peers.forEach(peer -> admitted.add(peer.fingerprint()));
     }
-    return new Roster(Map.copyOf(peersByNode), Set.copyOf(admitted));
+    return new Roster(Map.copyOf(peersByNode), Set.copyOf(admitted), Map.copyOf(quotasMb));
   }
 
   boolean serves(Fingerprint node) {

@@ -60,10 +60,10 @@ public final class KeeperBench {
       measure("fill at 500,000 writes/s", () -> load.fill(500_000));
       measure("settle", () -> load.update(20_000, SECONDS));
       measure("20,000 updates/s", () -> load.update(20_000, SECONDS));
-      measure("100,000 updates/s", () -> load.update(100_000, SECONDS));
       if (FAULTS) {
         faults(load);
       }
+      measure("100,000 updates/s", () -> load.update(100_000, SECONDS / 2));
     }
   }
 
@@ -149,6 +149,12 @@ public final class KeeperBench {
 
   /** One keeper, with no ledger. Takes the folder, its number, the node count and the addresses. */
   public static final class Server {
+    private static final Limits LIMITS =
+        new Limits(
+            Limits.DEFAULT.segmentBytes(),
+            Integer.getInteger("logFiles", Limits.DEFAULT.segments()),
+            Limits.DEFAULT.stageBytes());
+
     private Server() {}
 
     public static void main(String[] args) throws IOException {
@@ -165,7 +171,7 @@ public final class KeeperBench {
       }
       Transport transport = new Transport(identity(folder, "keeper" + self), null, 2);
       Path data = folder.resolve("data" + self);
-      var _ = new KeeperServer(transport, keepers.get(self).address(), data, nodes, Limits.DEFAULT);
+      var _ = new KeeperServer(transport, keepers.get(self).address(), data, nodes, LIMITS);
     }
 
     private static Identity identity(Path folder, String name) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.wire.Download;
+import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -81,6 +83,8 @@ class KeeperServerTest {
     try (TestNode node = node(new MapCache())) {
       keepers.stop(0);
       node.save(10);
+      keepers.awaitPledged(1);
+
       keepers.stop(1);
       node.write(1);
       Keepers.await("one keeper is left", () -> node.log.keepersInStep() == 1);
@@ -106,7 +110,7 @@ class KeeperServerTest {
     keepers.stop(0, 1);
     keepers.rollBack(0, backup);
     keepers.start(0, 2);
-    Thread.sleep(1500); // Longer than a keeper waits for its peers.
+    Thread.sleep(1000); // Time for many probes.
     assertThat(keepers.counts(0) || keepers.counts(2)).isFalse();
 
     keepers.start(1);
@@ -120,7 +124,9 @@ class KeeperServerTest {
     MapCache latest = new MapCache();
     try (TestNode node = node(latest)) {
       node.save(500);
-      keepers.stop(0, 2);
+      keepers.stop(2);
+      keepers.awaitPledged(0);
+      keepers.stop(0);
       keepers.wipe(0);
       node.write(50);
       keepers.start(0);
@@ -130,6 +136,51 @@ class KeeperServerTest {
     keepers.awaitCounting(2);
     keepers.stop(1);
     assertRestores(latest);
+  }
+
+  @Test
+  void aNodeRestartsWhileAKeeperIsDown() throws Exception {
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      node.save(10);
+      keepers.stop(2);
+      keepers.awaitPledged(0, 1);
+    }
+    assertRestores(latest);
+  }
+
+  @Test
+  void aNodeOverItsQuotaIsRefusedUntilItIsRaisedAndOthersGoOn() throws Exception {
+    byte[] large = new byte[2_000_000];
+    new Random(1).nextBytes(large);
+    try (TestNode node = node(new MapCache());
+        TestNode other = new TestNode(keepers.otherNode, keepers.endpoints(), new MapCache())) {
+      for (int note = 0; note < 2; note++) {
+        node.append(List.of(new Write(Records.key(1, Records.Kind.NOTE, note), large)));
+        node.awaitSaved();
+      }
+      keepers.setQuotaMb(1);
+      Keepers.await("all refuse", () -> node.log.keepersInStep() == 0);
+      node.write(1);
+      other.save(5);
+      assertThat(node.unsaved()).isEqualTo(1);
+      Scrape scrape = new Scrape();
+      keepers.get(0).report(scrape);
+      assertThat(scrape.text())
+          .contains(
+              "keelrow_keeper_node_refused{node=\"%s\"} 1.0"
+                  .formatted(keepers.node.fingerprint().brief()));
+
+      keepers.setQuotaMb(100);
+      node.awaitSaved();
+      assertRestores(node.cache);
+    }
+  }
+
+  @Test
+  void withNoQuotaANodeMustLeaveAFifthOfTheDisk() {
+    assertThat(Quotas.judge(79_000_000, null, 21_000_000)).isNull();
+    assertThat(Quotas.judge(81_000_000, null, 19_000_000)).contains("only 19 MB are free");
   }
 
   @Test

@@ -37,6 +37,7 @@ final class Keepers implements AutoCloseable {
   private final List<Identity> identities = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Map<Integer, KeeperServer> running = new HashMap<>();
+  private int quotaMb = 1000;
 
   Keepers(Path folder) throws IOException {
     this.folder = folder;
@@ -102,6 +103,22 @@ final class Keepers implements AutoCloseable {
     }
   }
 
+  /** Waits until these keepers could restart with only one other running. */
+  void awaitPledged(int... keepers) throws InterruptedException {
+    for (int keeper : keepers) {
+      KeeperServer server = get(keeper);
+      await(
+          "keeper " + keeper + " has pledged",
+          () ->
+              server.loop().call(() -> server.vault().replica(node.fingerprint()).isVouchedFor()));
+    }
+  }
+
+  void setQuotaMb(int quotaMb) {
+    this.quotaMb = quotaMb;
+    running.values().forEach(server -> server.serve(served()));
+  }
+
   void wipe(int keeper) throws IOException {
     Files.move(data(keeper), Files.createTempDirectory(folder, "lost").resolve("data"));
   }
@@ -144,7 +161,7 @@ final class Keepers implements AutoCloseable {
 
   private List<Served> served() {
     return Stream.of(node, otherNode)
-        .map(each -> new Served(each.fingerprint(), endpoints()))
+        .map(each -> new Served(each.fingerprint(), endpoints(), quotaMb))
         .toList();
   }
 }

@@ -89,7 +89,7 @@ class WatchTest {
       }
       watch.onBlock(BLOCK);
       assertThat(shown).doesNotContain(4L);
-      keepers.start(2);
+      keepers.start(1, 2);
       Keepers.await("the version is shown", () -> shown.contains(4L));
     }
   }

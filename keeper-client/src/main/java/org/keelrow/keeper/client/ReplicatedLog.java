@@ -27,6 +27,7 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
+import org.keelrow.net.Warnings;
 import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link Writer} on real connections, and gathers batches into paced group commits. */
 final class ReplicatedLog implements KeeperLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final Warnings WARNINGS = new Warnings(LOG);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private static final long TICK_MILLIS = 100;
@@ -44,7 +46,13 @@ final class ReplicatedLog implements KeeperLog {
   /** A group this large gains nothing by waiting. */
   private static final int GROUP_BYTES = 512 << 10;
 
-  private record Unsaved(long seq, long lastTicket) {}
+  /** The longest that the third keeper's copy of an entry is held back. */
+  private static final long HOLD_NANOS = 20_000_000;
+
+  /** Nothing is held back once an entry has waited this long to be saved. */
+  private static final long LATE_NANOS = 4_000_000;
+
+  private record Unsaved(long seq, long lastTicket, long sinceNanos) {}
 
   private final Transport transport;
   private final Listener listener;
@@ -55,11 +63,13 @@ final class ReplicatedLog implements KeeperLog {
   private final List<KeeperLink> keepers = new ArrayList<>();
   private final List<byte[]> group = new ArrayList<>();
   private final Queue<Unsaved> unsaved = new ArrayDeque<>();
+
   private @Nullable Future<?> ticker;
   private int groupBytes;
   private long lastTicket;
   private long nextCommitNanos = System.nanoTime();
   private boolean commitScheduled;
+  private boolean releaseScheduled;
   private boolean closed;
   private volatile boolean full;
 
@@ -216,9 +226,24 @@ final class ReplicatedLog implements KeeperLog {
     group.forEach(writes::put);
     group.clear();
     groupBytes = 0;
-    nextCommitNanos = System.nanoTime() + paceNanos;
-    unsaved.add(new Unsaved(writer.append(writes.array()), lastTicket));
+    long now = System.nanoTime();
+    // Two keepers save an entry, and a frame costs far more than its bytes, so the third gets many
+    // at a time. Only the next entry notices that this one is late, so they must come often.
+    boolean busy = now - nextCommitNanos < LATE_NANOS - paceNanos;
+    boolean thrifty =
+        busy && (unsaved.isEmpty() || now - unsaved.element().sinceNanos() < LATE_NANOS);
+    nextCommitNanos = now + paceNanos;
+    unsaved.add(new Unsaved(writer.append(writes.array(), thrifty), lastTicket, now));
     full = writer.unsavedBytes() > FULL_BYTES;
+    if (thrifty && !releaseScheduled) {
+      releaseScheduled = true;
+      var _ = transport.scheduler().schedule(this::sendHeld, HOLD_NANOS, NANOSECONDS);
+    }
+  }
+
+  private synchronized void sendHeld() {
+    releaseScheduled = false;
+    writer.sendHeld();
   }
 
   private synchronized void tick() {
@@ -278,6 +303,10 @@ final class ReplicatedLog implements KeeperLog {
     @Override
     public void onFrame(Connection from, byte[] frame) {
       Message message = Packet.decode(frame).message();
+      if (message instanceof Message.Refusal refusal) {
+        WARNINGS.warn(
+            "Keeper {} saves nothing more for this node: {}", link.endpoint(), refusal.reason());
+      }
       synchronized (ReplicatedLog.this) {
         if (isInUse() && from.equals(connection) && message instanceof Message.State state) {
           onState(index, state);

@@ -34,16 +34,43 @@ public sealed interface Message {
     public static final long NO_MATCH = -1;
   }
 
-  /** Keeper to keeper: asks for a {@link Summary}. The incarnation is new at each start. */
-  record Probe(long incarnation, Position head) implements Message {}
+  /** What a probe does to its sender's pledge, which {@link Peer} explains. */
+  enum Pledge {
+    KEEP,
+    GIVE,
+    TAKE_BACK
+  }
+
+  /**
+   * Keeper to keeper: asks for a {@link Summary}. The incarnation is new at each start.
+   *
+   * @param view a pledge is given only if this is still the receiver's view
+   */
+  record Probe(long incarnation, Position head, Pledge pledge, long view) implements Message {}
 
   /**
    * Keeper to keeper: how far its copy has come.
    *
    * @param confirmed the head in the probe, if this keeper holds it and has promised no later
    *     epoch; else the start
+   * @param holdsPledge whether this keeper holds a pledge of the one that asked
+   * @param pledgedToThird whether this keeper still has a pledge out to the third
+   * @param view this keeper's view, or 0 if no pledge is in question
    */
-  record Summary(long promised, Position head, Position confirmed) implements Message {}
+  record Summary(
+      long promised,
+      Position head,
+      Position confirmed,
+      boolean holdsPledge,
+      boolean pledgedToThird,
+      long view)
+      implements Message {}
+
+  /** Node to a keeper that does not count, when it needs it: the last entry sent to any keeper. */
+  record Sent(Position last) implements Message {}
+
+  /** Keeper to node: why it takes no entries for now. */
+  record Refusal(String reason) implements Message {}
 
   /**
    * Node or keeper to keeper: asks for the {@link Entries} after the first of these positions that

@@ -1,14 +1,16 @@
 package org.keelrow.keeper.quorum;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Message.Fence;
+import org.keelrow.keeper.quorum.Message.Pledge;
 import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Sent;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
 
@@ -17,7 +19,8 @@ import org.keelrow.keeper.quorum.Message.Summary;
  * later epoch may replace.
  *
  * <p>A replica cannot tell whether its disk is old, so after every start it does not <em>count</em>
- * until it has merged with both other keepers or holds all that its running node has saved.
+ * until it has merged with both other keepers, or one of them holds its pledge (see {@link Peer})
+ * and it has all that its running node has sent.
  */
 public final class Replica {
   /** The other keepers of the node, numbered 0 and 1. */
@@ -48,16 +51,17 @@ public final class Replica {
   private Position committed;
 
   private Position sharedUpTo = Position.START;
+  private Position sent = Position.START;
   private long view;
   private boolean counts;
-  private boolean waitedForPeers;
+  private boolean refusing;
   private boolean inStep;
-  private final long[] peerIncarnations = new long[PEERS];
-  private final @Nullable Position[] peerHeads = new Position[PEERS];
-  private final @Nullable Position[] lowestPeerHeads = new Position[PEERS];
+  private final long incarnation;
+  private List<Peer> peers = List.of(new Peer(), new Peer());
 
   /** Starts a replica; {@code incarnation} is a random number that is new at each start. */
   public Replica(long incarnation, Stored stored, Storage storage) {
+    this.incarnation = incarnation;
     this.view = incarnation;
     this.storage = storage;
     this.promised = stored.promised();
@@ -93,7 +97,12 @@ public final class Replica {
 
   /** Whether it counts and its node, when last heard, could send it all that it lacks. */
   public boolean isInStep() {
-    return counts && inStep;
+    return votes() && inStep;
+  }
+
+  /** Whether a peer holds its pledge, so that it can restart without the third keeper. */
+  public boolean isVouchedFor() {
+    return peers.get(0).holdsOurPledge() || peers.get(1).holdsOurPledge();
   }
 
   /** Whether this is the committed position or one in the tail. */
@@ -111,7 +120,8 @@ public final class Replica {
 
   public State onAppend(Append append) {
     promise(append.epoch());
-    if (append.epoch() < promised) {
+    if (append.epoch() < promised || !takesEntries()) {
+      inStep &= takesEntries();
       return state(append.round(), State.NO_MATCH);
     }
     append.entries().forEach(this::accept);
@@ -120,56 +130,82 @@ public final class Replica {
     // Until an entry of its own epoch is saved, what the node adopted may still be replaced.
     if (append.saved() > append.adopted().seq()) {
       commitUpTo(Math.min(append.saved(), matched));
-      counts |= waitedForPeers && matched >= append.saved();
+      counts |= isVouchedFor() && sent.epoch() == append.epoch() && matched >= sent.seq();
     }
     return state(append.round(), matched);
   }
 
-  /**
-   * The peers have had time to answer. Only now is the node's word taken for being caught up, so
-   * that a peer can first tell of a newer copy of the node that this disk has forgotten.
-   */
-  public void onWaitedForPeers() {
-    waitedForPeers = true;
+  /** This covers all that it may have forgotten, even what it only confirmed to a peer. */
+  public void onSent(Sent told) {
+    if (told.last().epoch() > sent.epoch()) {
+      sent = told.last();
+    }
+  }
+
+  /** While it refuses, it keeps and serves what it has, and takes no more. */
+  public void setRefusing(boolean refusing) {
+    this.refusing = refusing;
   }
 
   public Summary onProbe(int peer, Probe probe) {
     // The peer may have forgotten an answer that it gave the node. If ours completed that quorum
     // only after this summary, the peer would never get it back, so the node has to ask again.
-    if (peerIncarnations[peer] != probe.incarnation()) {
-      peerIncarnations[peer] = probe.incarnation();
+    Peer sender = peers.get(peer);
+    if (sender.incarnation != probe.incarnation()) {
+      sender.incarnation = probe.incarnation();
       view++;
     }
-    return new Summary(promised, head(), confirms(probe.head()) ? probe.head() : Position.START);
+    switch (probe.pledge()) {
+      case KEEP -> {}
+      case GIVE -> sender.hasPledged |= counts && probe.view() == view;
+      case TAKE_BACK -> {
+        sender.hasPledged = false;
+        view++; // So that a pledge which this overtook is void.
+      }
+    }
+    return new Summary(
+        promised,
+        head(),
+        confirms(probe.head()) ? probe.head() : Position.START,
+        sender.hasPledged,
+        peers.get(1 - peer).mayHoldOurPledge(),
+        probe.pledge() == Pledge.KEEP ? 0 : view);
   }
 
   public void onSummary(int peer, Summary summary) {
     promise(summary.promised());
-    peerHeads[peer] = summary.head();
+    peers.get(peer).onSummary(summary);
     Position common = summary.confirmed();
     if (confirms(common) && common.isAfter(committed) && common.isAfter(sharedUpTo)) {
       sharedUpTo = common;
       storage.share();
     }
-    // Any answer since our start covers what we may have lost. The lowest is a target that stands
-    // still under load, and that drops if the peer loses a tail that was never saved.
-    Position lowest = lowestPeerHeads[peer];
-    if (lowest == null || lowest.isAfter(summary.head())) {
-      lowestPeerHeads[peer] = summary.head();
-    }
     checkMerged();
   }
 
-  /** The peers are being probed again. One that no longer answers is no source. */
-  public void onProbing() {
-    Arrays.fill(peerHeads, null);
+  /** What to send to each peer, to hear from it again. */
+  public List<Probe> probes() {
+    List<Pledge> pledges = List.of(pledgeDue(0), pledgeDue(1));
+    return IntStream.range(0, PEERS)
+        .mapToObj(peer -> peers.get(peer).probe(incarnation, head(), pledges.get(peer)))
+        .toList();
   }
 
-  /** One of the other keepers was replaced, so what they said no longer adds up to a merge. */
-  public void onPeersChanged() {
-    Arrays.fill(peerHeads, null);
-    Arrays.fill(lowestPeerHeads, null);
-    Arrays.fill(peerIncarnations, 0);
+  /** Whether a peer may have gone or come back, so that probes should not wait. */
+  public boolean isUnsureOfPeers() {
+    return IntStream.range(0, PEERS)
+        .anyMatch(peer -> peers.get(peer).isInDoubt() || pledgeDue(peer) != Pledge.KEEP);
+  }
+
+  /**
+   * The node has other keepers now.
+   *
+   * @param formerly the number that each peer had until now, or a negative one if it is new
+   */
+  public void onPeersChanged(List<Integer> formerly) {
+    peers = formerly.stream().map(peer -> peer < 0 ? new Peer() : peers.get(peer)).toList();
+    // What one said before the change does not add up to a merge with what another says after it.
+    peers.forEach(peer -> peer.lowestHead = null);
   }
 
   /** The node has not been heard for a while, so only peers can bring this replica further. */
@@ -181,8 +217,8 @@ public final class Replica {
   public OptionalInt source() {
     OptionalInt source = OptionalInt.empty();
     Position best = head();
-    for (int peer = 0; peer < PEERS; peer++) {
-      Position theirs = peerHeads[peer];
+    for (int peer = 0; peer < PEERS && takesEntries(); peer++) {
+      Position theirs = peers.get(peer).head;
       if (theirs != null && theirs.isAfter(best)) {
         best = theirs;
         source = OptionalInt.of(peer);
@@ -203,7 +239,7 @@ public final class Replica {
   /** Takes entries fetched from a peer, and says whether that peer is still ahead. */
   public boolean onEntries(Entries fetched) {
     // Only a later log may replace our tail, and we may have overtaken it since we asked.
-    if (!fetched.head().isAfter(head()) || fetched.entries().isEmpty()) {
+    if (!fetched.head().isAfter(head()) || fetched.entries().isEmpty() || !takesEntries()) {
       return false;
     }
     promise(fetched.head().epoch());
@@ -284,12 +320,36 @@ public final class Replica {
     }
   }
 
+  /** It also waits for pledges to be taken back, so that once it counts any other may go. */
   private void checkMerged() {
     counts |=
-        Arrays.stream(lowestPeerHeads).allMatch(peer -> peer != null && !peer.isAfter(head()));
+        peers.stream()
+            .allMatch(
+                peer ->
+                    !peer.pledgedToThird
+                        && peer.lowestHead != null
+                        && !peer.lowestHead.isAfter(head()));
+  }
+
+  /**
+   * It takes no entry until it has found again every promise that it may have lost. Otherwise it
+   * could confirm one that a later epoch has passed by.
+   */
+  private boolean takesEntries() {
+    return !refusing
+        && (counts || isVouchedFor() || peers.stream().allMatch(peer -> peer.lowestHead != null));
+  }
+
+  private boolean votes() {
+    return counts && peers.get(0).allows(promised) && peers.get(1).allows(promised);
+  }
+
+  private Pledge pledgeDue(int peer) {
+    Pledge due = peers.get(peer).pledgeDue(peers.get(1 - peer), promised);
+    return due == Pledge.GIVE && !counts ? Pledge.KEEP : due;
   }
 
   private State state(long round, long matched) {
-    return new State(round, view, counts, promised, head(), matched);
+    return new State(round, view, votes(), promised, head(), matched);
   }
 }

@@ -62,6 +62,8 @@ public final class Writer {
   private Position adopted = Position.START;
   private Backlog backlog = new Backlog(0, Position.START);
   private long saved;
+  private long furthestSent;
+  private boolean holding;
 
   /**
    * Starts fencing.
@@ -100,14 +102,27 @@ public final class Writer {
     return keepers[index].silentTicks < SILENT_TICKS && keepers[index].state.matched() >= saved;
   }
 
-  /** Adds an entry and returns its number. */
-  public long append(byte[] writes) {
+  /**
+   * Adds an entry and returns its number.
+   *
+   * @param thrifty whether, if all is well, the last keeper's copy may wait for {@link #sendHeld}
+   */
+  public long append(byte[] writes, boolean thrifty) {
     if (phase != Phase.WRITING) {
       throw new IllegalStateException("cannot append while " + phase);
     }
     backlog.add(writes);
+    holding = thrifty;
     streamToAll();
     return backlog.head().seq();
+  }
+
+  /** Sends the last keeper the entries that were held back. */
+  public void sendHeld() {
+    holding = false;
+    if (phase == Phase.WRITING) {
+      streamToAll();
+    }
   }
 
   public void onConnected(int index) {
@@ -118,6 +133,7 @@ public final class Writer {
 
   public void onDisconnected(int index) {
     keepers[index] = new Keeper();
+    sendHeld();
   }
 
   public void onState(int index, State state) {
@@ -192,6 +208,7 @@ public final class Writer {
       phase = Phase.ADOPTING;
       adopted = heads.stream().max(Position::compareTo).orElseThrow();
       saved = adopted.seq();
+      furthestSent = saved;
       backlog = new Backlog(epoch, adopted);
       backlog.add(new byte[0]);
       newRound();
@@ -231,8 +248,13 @@ public final class Writer {
         && (keeper.sent >= adopted.seq() || keeper.state.head().equals(adopted));
   }
 
+  private boolean keepsUp(int index) {
+    return isInStep(index) && holdsSaved(index);
+  }
+
   private void streamToAll() {
-    for (int index = 0; index < KEEPERS; index++) {
+    boolean twoSuffice = holding && keepsUp(0) && keepsUp(1);
+    for (int index = 0; index < (twoSuffice ? QUORUM : KEEPERS); index++) {
       stream(index);
     }
   }
@@ -247,6 +269,7 @@ public final class Writer {
     while (keeper.sent < backlog.head().seq()
         && unanswered - backlog.bytesAfter(keeper.sent) < windowBytes) {
       send(index, List.of(backlog.get(++keeper.sent)));
+      furthestSent = Math.max(furthestSent, keeper.sent);
     }
   }
 
@@ -256,9 +279,13 @@ public final class Writer {
     }
     if (phase == Phase.FENCING) {
       network.send(index, new Fence(round, epoch));
-    } else {
-      send(index, List.of());
+      return;
     }
+    boolean isNeeded = !isInStep((index + 1) % KEEPERS) || !isInStep((index + 2) % KEEPERS);
+    if (phase == Phase.WRITING && isNeeded && !keepers[index].state.counts()) {
+      network.send(index, new Message.Sent(new Position(epoch, furthestSent)));
+    }
+    send(index, List.of());
   }
 
   private void send(int index, List<Entry> entries) {

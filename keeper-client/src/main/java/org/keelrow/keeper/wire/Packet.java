@@ -9,7 +9,10 @@ import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Fetch;
 import org.keelrow.keeper.quorum.Message.NextPart;
+import org.keelrow.keeper.quorum.Message.Pledge;
 import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Refusal;
+import org.keelrow.keeper.quorum.Message.Sent;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
@@ -24,6 +27,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   private static final int FORMAT = 1;
   private static final int MAX_RUN_BYTES = 16 << 20;
   private static final int MAX_FETCH_POSITIONS = 2;
+  private static final int MAX_REASON = 400;
 
   /** Reads a frame, or throws {@link Malformed}. */
   public static Packet decode(byte[] frame) {
@@ -75,9 +79,25 @@ public record Packet(Fingerprint node, Message message) implements Writable {
         out.u8(3).count(state.round()).i64(state.view()).flag(state.counts());
         put(out.count(state.promised()), state.head()).signed(state.matched());
       }
-      case Probe probe -> put(out.u8(4).i64(probe.incarnation()), probe.head());
-      case Summary summary ->
-          put(put(out.u8(5).count(summary.promised()), summary.head()), summary.confirmed());
+      // The short forms let keepers that know no pledges merge with these during an upgrade.
+      case Probe probe -> {
+        boolean plain = isPlain(probe);
+        put(out.u8(plain ? 4 : 10).i64(probe.incarnation()), probe.head());
+        if (!plain) {
+          out.choice(probe.pledge()).i64(probe.view());
+        }
+      }
+      case Summary summary -> {
+        boolean plain = isPlain(summary);
+        put(
+            put(out.u8(plain ? 5 : 11).count(summary.promised()), summary.head()),
+            summary.confirmed());
+        if (!plain) {
+          out.flag(summary.holdsPledge()).flag(summary.pledgedToThird()).i64(summary.view());
+        }
+      }
+      case Refusal refusal -> out.u8(12).text(refusal.reason());
+      case Sent sent -> put(out.u8(13), sent.last());
       case Fetch fetch -> {
         out.u8(6).count(fetch.after().size());
         fetch.after().forEach(position -> put(out, position));
@@ -97,14 +117,39 @@ public record Packet(Fingerprint node, Message message) implements Writable {
               in.count(), in.count(), readPosition(in), in.count(), in.count(), readEntries(in));
       case 3 ->
           new State(in.count(), in.i64(), in.flag(), in.count(), readPosition(in), in.signed());
-      case 4 -> new Probe(in.i64(), readPosition(in));
-      case 5 -> new Summary(in.count(), readPosition(in), readPosition(in));
+      case 4 -> new Probe(in.i64(), readPosition(in), Pledge.KEEP, 0);
+      case 5 -> new Summary(in.count(), readPosition(in), readPosition(in), false, false, 0);
       case 6 -> new Fetch(in.list(MAX_FETCH_POSITIONS, Packet::readPosition));
       case 7 -> new Entries(readPosition(in), in.count(), readEntries(in));
       case 8 -> new Copy(readPosition(in), in.id(), in.flag(), readRun(in));
       case 9 -> new NextPart();
+      case 10 -> readLongProbe(in);
+      case 11 -> readLongSummary(in);
+      case 12 -> new Refusal(in.text(MAX_REASON));
+      case 13 -> new Sent(readPosition(in));
       default -> throw new Malformed("unknown message");
     };
+  }
+
+  private static boolean isPlain(Probe probe) {
+    return probe.pledge() == Pledge.KEEP && probe.view() == 0;
+  }
+
+  private static boolean isPlain(Summary summary) {
+    return !summary.holdsPledge() && !summary.pledgedToThird() && summary.view() == 0;
+  }
+
+  private static Probe readLongProbe(In in) {
+    Probe probe = new Probe(in.i64(), readPosition(in), in.choice(Pledge.values()), in.i64());
+    Malformed.unless(!isPlain(probe), "a probe is too long");
+    return probe;
+  }
+
+  private static Summary readLongSummary(In in) {
+    Summary summary =
+        new Summary(in.count(), readPosition(in), readPosition(in), in.flag(), in.flag(), in.i64());
+    Malformed.unless(!isPlain(summary), "a summary is too long");
+    return summary;
   }
 
   private static byte[] readRun(In in) {

@@ -24,7 +24,6 @@ final class SimKeeper implements Replica.Storage {
   private final @Nullable Position[] fetched = new Position[Replica.PEERS];
   final List<Pipe> toPeers = new ArrayList<>();
   Replica replica;
-  private long incarnation;
 
   /** From the loss of its disk until it has caught up. */
   boolean damaged;
@@ -49,23 +48,28 @@ final class SimKeeper implements Replica.Storage {
       disks.add(replica.stored());
     }
     damaged &= !replica.counts();
+    replica.shared().forEach(entry -> referee.onShown(entry.position()));
     afterSync.forEach(Runnable::run);
     afterSync.clear();
   }
 
   void tick() {
-    if (!replica.isInStep() || random.nextInt(10) == 0) {
+    if (!replica.isInStep() || replica.isUnsureOfPeers() || random.nextInt(10) == 0) {
       replica
           .source()
           .ifPresent(peer -> toPeers.get(peer).send(new Fetch(replica.fetchAfter(fetched[peer]))));
-      replica.onProbing();
+      List<Probe> probes = replica.probes();
       for (int peer = 0; peer < Replica.PEERS; peer++) {
-        sendAfterSync(peer, new Probe(incarnation, replica.head()));
+        sendAfterSync(peer, probes.get(peer));
       }
     }
   }
 
   void fromNode(Message message, Consumer<Message> reply) {
+    if (message instanceof Message.Sent sent) {
+      replica.onSent(sent);
+      return;
+    }
     Message state =
         message instanceof Fence fence
             ? replica.onFence(fence)
@@ -100,8 +104,7 @@ final class SimKeeper implements Replica.Storage {
   }
 
   private Replica restarted() {
-    incarnation = random.nextLong();
-    return new Replica(incarnation, disks.getLast(), this);
+    return new Replica(random.nextLong(), disks.getLast(), this);
   }
 
   private void sendAfterSync(int peer, Message message) {

@@ -51,9 +51,9 @@ final class SimNode {
     writer.onConnected(index);
   }
 
-  void append() {
+  void append(boolean thrifty) {
     if (writer.phase() == Phase.WRITING) {
-      appended = writer.append(new byte[8]);
+      appended = writer.append(new byte[8], thrifty);
     }
   }
 

@@ -23,10 +23,7 @@ final class Simulation {
   /** The pipe from keeper k to its peer p is at 2k + p. */
   private final List<Pipe> peerPipes = new ArrayList<>();
 
-  /**
-   * Either copies of the node overlap, or keepers take their node's word for being caught up. Both
-   * at once, with a lost disk, is the limit that docs/keepers.md states.
-   */
+  /** Whether older copies of the node run on. */
   private final boolean rivals;
 
   private final int faultPercent;
@@ -60,6 +57,7 @@ final class Simulation {
     }
     long saved = referee.end().seq();
     demandProgress();
+    referee.requireAllShown();
     return saved;
   }
 
@@ -75,7 +73,7 @@ final class Simulation {
       if (!nodes.getLast().alive) {
         startNode();
       } else if (nodes.getLast().appended <= before) {
-        nodes.getLast().append();
+        nodes.getLast().append(false);
       }
       work(false);
     }
@@ -100,16 +98,14 @@ final class Simulation {
       if (random.nextBoolean()) {
         keeper.sync();
       }
-      if (!rivals && random.nextInt(20) == 0) {
-        keeper.replica.onWaitedForPeers();
-      }
     }
     for (SimNode node : nodes) {
       if (node.alive && random.nextInt(6) == 0) {
         node.writer.tick();
+        node.writer.sendHeld();
       }
       if (node.alive && appending && random.nextInt(6) == 0) {
-        node.append();
+        node.append(random.nextBoolean());
       }
     }
   }

@@ -1,10 +1,8 @@
 package org.keelrow.keeper.disk;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
@@ -18,7 +16,6 @@ final class Shelf implements Replica.Storage {
   final Fingerprint node;
   final Replica replica;
   final EntryIndex index = new EntryIndex();
-  final Set<Integer> accounts = new HashSet<>();
 
   private final Vault vault;
   private final long checkpointed;
@@ -59,7 +56,7 @@ final class Shelf implements Replica.Storage {
       }
       shared = now;
       sharedValues = values;
-      now.forEach(vault::announce);
+      now.forEach(entry -> vault.announce(this, entry));
     }
     return !now.isEmpty();
   }

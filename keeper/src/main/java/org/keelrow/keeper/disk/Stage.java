@@ -8,9 +8,9 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.store.Write;
@@ -35,6 +35,9 @@ final class Stage {
   private static final int CHUNK_BITS = 20;
 
   private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
+
+  private static final int INDEX_BITS = 28;
+  private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
 
   // A record is three lengths, its space, its key and room for its value.
   private static final int ROOM = 0;
@@ -83,16 +86,19 @@ final class Stage {
 
   /** Visits the records of one {@link Family} in the order of their spaces and keys. */
   void visitSorted(int family, Visitor visitor) {
-    List<Sorted> sorted = new ArrayList<>();
-    for (long slot : slots) {
-      if (slot != 0 && ((slot >>> 60) & (Family.COUNT - 1)) == family) {
-        sorted.add(new Sorted(chunk(slot), offset(slot)));
-      }
-    }
-    Collections.sort(sorted);
-    for (Sorted each : sorted) {
-      int valueLength = (int) INT.get(each.chunk, each.at + VALUE_LENGTH);
-      visitor.visit(each.chunk, each.at + SPACE, each.keyEnd() - each.at - SPACE, valueLength);
+    int[] addresses =
+        Arrays.stream(slots)
+            .filter(slot -> slot != 0 && ((slot >>> 60) & (Family.COUNT - 1)) == family)
+            .mapToInt(slot -> (int) slot)
+            .toArray();
+    long[] order = LongStream.range(0, addresses.length).toArray();
+    sort(order, 0, order.length, addresses, 0);
+    for (long each : order) {
+      int address = addresses[(int) each & INDEX_MASK];
+      byte[] chunk = chunk(address);
+      int at = offset(address);
+      int keyLength = Integer.BYTES + (int) INT.get(chunk, at + KEY_LENGTH);
+      visitor.visit(chunk, at + SPACE, keyLength, (int) INT.get(chunk, at + VALUE_LENGTH));
     }
   }
 
@@ -203,37 +209,36 @@ final class Stage {
     return (int) slot & (CHUNK_BYTES - 1);
   }
 
-  /** A record with the start of its key at hand, so that sorting seldom has to fetch the rest. */
-  private static final class Sorted implements Comparable<Sorted> {
-    final byte[] chunk;
-    final int at;
-    private final long spaceAndAccount;
-    private final long next;
-
-    Sorted(byte[] chunk, int at) {
-      this.chunk = chunk;
-      this.at = at;
-      spaceAndAccount = (long) LONG.get(chunk, at + SPACE);
-      long word = 0;
-      for (int i = at + SPACE + Long.BYTES; i < at + SPACE + 2 * Long.BYTES; i++) {
-        word = word << 8 | (i < keyEnd() ? chunk[i] & 0xFF : 0);
+  /**
+   * Sorts records whose first {@code depth} bytes are equal, by the next four and then the rest.
+   * Each number in {@code order} has those bytes above an index of {@code addresses}.
+   */
+  private void sort(long[] order, int from, int to, int[] addresses, int depth) {
+    for (int i = from; i < to; i++) {
+      int index = (int) order[i] & INDEX_MASK;
+      order[i] = digit(addresses[index], depth) << INDEX_BITS | index;
+    }
+    Arrays.sort(order, from, to);
+    for (int first = from, end; first < to; first = end) {
+      end = first + 1;
+      while (end < to && order[end] >>> INDEX_BITS == order[first] >>> INDEX_BITS) {
+        end++;
       }
-      next = word;
-    }
-
-    int keyEnd() {
-      return at + KEY + (int) INT.get(chunk, at + KEY_LENGTH);
-    }
-
-    @Override
-    public int compareTo(Sorted other) {
-      if (spaceAndAccount != other.spaceAndAccount) {
-        return Long.compareUnsigned(spaceAndAccount, other.spaceAndAccount);
+      if (end - first > 1) {
+        sort(order, first, end, addresses, depth + Integer.BYTES);
       }
-      return next != other.next
-          ? Long.compareUnsigned(next, other.next)
-          : Arrays.compareUnsigned(
-              chunk, at + KEY, keyEnd(), other.chunk, other.at + KEY, other.keyEnd());
     }
+  }
+
+  /** Four bytes of a space and key, and then how many of them it has, so a shorter one is first. */
+  private long digit(int address, int depth) {
+    byte[] chunk = chunk(address);
+    int at = offset(address);
+    int left = Integer.BYTES + (int) INT.get(chunk, at + KEY_LENGTH) - depth;
+    long digit = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      digit = digit << 8 | (i < left ? chunk[at + SPACE + depth + i] & 0xFF : 0);
+    }
+    return digit << 3 | Math.min(left, Integer.BYTES);
   }
 }

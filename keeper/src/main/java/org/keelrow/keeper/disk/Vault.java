@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
-import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Records;
 
@@ -24,7 +24,7 @@ import org.keelrow.protocol.store.Records;
  * thread uses it, except where a method says otherwise.
  */
 public final class Vault implements AutoCloseable {
-  /** Hears of new records, on the vault's thread. */
+  /** Hears of new records, on any thread. */
   public interface Observer {
     /** An entry is now known to be saved, and {@link Vault#values} shows it. */
     void onEntry(Entry entry);
@@ -36,12 +36,14 @@ public final class Vault implements AutoCloseable {
   private final RandomGenerator random = new SecureRandom();
   private final long incarnation = random.nextLong();
   private final Map<Fingerprint, Shelf> shelves = new ConcurrentHashMap<>();
-  private final Map<Integer, Set<Shelf>> byAccount = new ConcurrentHashMap<>();
+  private final Accounts accounts = new Accounts();
   private final Set<Integer> spaces = ConcurrentHashMap.newKeySet();
   private final Database database;
   private final AppendLog log;
   private final WriteBehind writeBehind;
-  private final List<Observer> observers = new ArrayList<>();
+  private final List<Observer> observers = new CopyOnWriteArrayList<>();
+  private final Intake intake = new Intake();
+  private final AtomicInteger checkpointsInIntake = new AtomicInteger();
   private final Set<Shelf> sharing = new HashSet<>();
   private final List<Integer> dropped = new ArrayList<>();
   private final Limits limits;
@@ -55,11 +57,6 @@ public final class Vault implements AutoCloseable {
     log = new AppendLog(folder.resolve("log"), limits);
     writeBehind = new WriteBehind(database, limits);
     recover();
-  }
-
-  /** A number that is new at each start. */
-  public long incarnation() {
-    return incarnation;
   }
 
   public void observe(Observer observer) {
@@ -82,10 +79,11 @@ public final class Vault implements AutoCloseable {
     sharing.removeIf(shelf -> !shelf.publishShared());
     // A full copy starts at a checkpoint, and needs the log from there for as long as it takes.
     if (checkpointWanted
-        || writeBehind.isFull()
+        || isStageFull()
         || log.filesSince(checkpointedAt) >= Math.max(1, limits.segments() / 4)) {
       checkpoint();
     }
+    intake.handOverIfDue();
     log.release(writeBehind.durableBelow());
   }
 
@@ -100,7 +98,7 @@ public final class Vault implements AutoCloseable {
     boolean accepted = shelf.replica.onCopy(position);
     if (accepted) {
       shelf.install(copy.keep(), position);
-      copy.accounts().forEach(account -> noteAccount(account, shelf));
+      copy.accounts().forEach(account -> accounts.note(shelf, account));
       observers.forEach(Observer::onCopy);
       checkpointWanted = true;
     }
@@ -109,14 +107,17 @@ public final class Vault implements AutoCloseable {
 
   /** The accounts that it has held records of: a live view that only grows, for any thread. */
   public Set<Integer> accounts() {
-    return byAccount.keySet();
+    return accounts.all();
   }
 
-  /** The saved values of a key, at each node that has it. Any thread may call it. */
+  /**
+   * The saved values of a key, at each node that has it. One that is missing comes with the next
+   * {@link Observer#onEntry}. Any thread may call it.
+   */
   public List<byte[]> values(byte[] key) {
     List<byte[]> values = new ArrayList<>(1);
-    for (Shelf shelf : byAccount.getOrDefault(Records.account(key), Set.of())) {
-      // The tail first, since an entry leaves it only after it is committed.
+    for (Shelf shelf : accounts.holdersOf(Records.account(key))) {
+
       byte[] shared = shelf.sharedValue(key);
       byte[] committed = writeBehind.get(shelf.space(), key);
       if (shared != null) {
@@ -137,6 +138,7 @@ public final class Vault implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    intake.close();
     writeBehind.close();
     log.close();
     database.close();
@@ -149,18 +151,24 @@ public final class Vault implements AutoCloseable {
   }
 
   void logEntry(Shelf shelf, Change.Appended appended) {
-    noteAccounts(appended.entry(), shelf);
+
     if (!replaying) {
       shelf.index.add(appended.entry(), log.append(appended.encode()));
     }
   }
 
   void onCommitted(Shelf shelf, Entry entry) {
-    writeBehind.add(shelf.space(), entry.writes());
-    announce(entry);
+    int space = shelf.space();
+    intake.add(
+        () -> {
+          writeBehind.add(space, entry.writes());
+          announce(shelf, entry);
+        },
+        entry.writes().length);
   }
 
-  void announce(Entry entry) {
+  void announce(Shelf shelf, Entry entry) {
+    accounts.note(shelf, entry);
     observers.forEach(observer -> observer.onEntry(entry));
   }
 
@@ -182,18 +190,19 @@ public final class Vault implements AutoCloseable {
     log.replay(highest, this::replay);
     replaying = false;
     checkpoint();
+    intake.awaitIdle();
     writeBehind.awaitIdle();
     log.release(writeBehind.durableBelow());
-    Map<Integer, List<Integer>> accounts = database.accounts();
+    Map<Integer, List<Integer>> stored = database.accounts();
     for (Shelf shelf : shelves.values()) {
       spaces.add(shelf.space());
-      accounts
+      stored
           .getOrDefault(shelf.space(), List.of())
-          .forEach(account -> noteAccount(account, shelf));
-      shelf.replica.stored().tail().forEach(entry -> noteAccounts(entry, shelf));
+          .forEach(account -> accounts.note(shelf, account));
+      shelf.replica.stored().tail().forEach(entry -> accounts.note(shelf, entry));
     }
     // Any other space is a copy that a crash cut short.
-    List<Integer> unfinished = new ArrayList<>(accounts.keySet());
+    List<Integer> unfinished = new ArrayList<>(stored.keySet());
     unfinished.removeAll(spaces);
     database.commit(List.of(), unfinished);
   }
@@ -207,7 +216,7 @@ public final class Vault implements AutoCloseable {
     if (shelf != null) {
       shelf.replay(change, address);
     }
-    if (writeBehind.isFull()) {
+    if (isStageFull()) {
       checkpoint();
     }
   }
@@ -223,8 +232,21 @@ public final class Vault implements AutoCloseable {
         checkpoints.add(checkpoint);
       }
     }
-    writeBehind.store(checkpoints, List.copyOf(dropped), checkpointedAt);
+    List<Integer> spacesToDrop = List.copyOf(dropped);
+    long address = checkpointedAt;
     dropped.clear();
+    checkpointsInIntake.incrementAndGet();
+    intake.add(
+        () -> {
+          writeBehind.store(checkpoints, spacesToDrop, address);
+          checkpointsInIntake.decrementAndGet();
+        },
+        0);
+    intake.handOver();
+  }
+
+  private boolean isStageFull() {
+    return checkpointsInIntake.get() == 0 && writeBehind.isFull();
   }
 
   private Shelf shelf(Fingerprint node) {
@@ -249,21 +271,5 @@ public final class Vault implements AutoCloseable {
       space = random.nextInt(1, Integer.MAX_VALUE);
     } while (!spaces.add(space));
     return space;
-  }
-
-  private void noteAccounts(Entry entry, Shelf shelf) {
-    int last = -1;
-    for (Writes writes = new Writes(entry.writes()); writes.next(); ) {
-      if (writes.account() != last) {
-        last = writes.account();
-        noteAccount(last, shelf);
-      }
-    }
-  }
-
-  private void noteAccount(int account, Shelf shelf) {
-    if (account >= 0 && shelf.accounts.add(account)) { // The ledger gives no negative id.
-      byAccount.computeIfAbsent(account, _ -> new CopyOnWriteArraySet<>()).add(shelf);
-    }
   }
 }

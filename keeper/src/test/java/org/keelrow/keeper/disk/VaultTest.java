@@ -134,10 +134,20 @@ class VaultTest {
   }
 
   static void append(Vault vault, long epoch, long saved, String value) {
-    Replica replica = vault.replica(NODE);
+    Replica replica = merged(vault);
     List<Entry> entries = List.of(new Entry(replica.head(), epoch, writes(value)));
     replica.onAppend(new Message.Append(1, epoch, Position.START, 1, saved, entries));
     vault.sync();
+  }
+
+  /** A replica takes no entry before it has heard from its peers. */
+  private static Replica merged(Vault vault) {
+    Replica replica = vault.replica(NODE);
+    for (int peer = 0; peer < Replica.PEERS; peer++) {
+      replica.onSummary(
+          peer, new Message.Summary(0, Position.START, Position.START, false, false, 0));
+    }
+    return replica;
   }
 
   private static byte[] writes(String value) {

@@ -1,0 +1,96 @@
+package org.keelrow.keeper.quorum;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Message.Pledge;
+import org.keelrow.keeper.quorum.Message.Probe;
+import org.keelrow.keeper.quorum.Message.Summary;
+
+/**
+ * What a {@link Replica} has learnt of one other keeper since its own start.
+ *
+ * <p>A restarted keeper may have forgotten that it fenced its node for a newer copy, and the third
+ * keeper may be the only other one that knows. So it would have to wait for the third, even if that
+ * is dead. To avoid this, a keeper that misses the third gives this peer a <em>pledge</em>: it will
+ * count for no epoch that the peer has not promised too. While the peer holds the pledge it knows
+ * of every fencing, and after a restart its word alone is enough.
+ */
+final class Peer {
+  /** After this many unanswered probes it is taken to be away. */
+  private static final int AWAY_PROBES = 5;
+
+  long incarnation;
+
+  /** Its head, if it has answered the latest probe. */
+  @Nullable Position head;
+
+  @Nullable Position lowestHead;
+
+  /** Whether we hold a pledge of its. */
+  boolean hasPledged;
+
+  /** Whether it would still need the third keeper to let a node start. */
+  boolean pledgedToThird;
+
+  private long promised;
+  private long view;
+  private boolean holdsOurPledge;
+
+  /** The view in which a pledge of ours may yet reach it, or 0. */
+  private long pledgedInView;
+
+  private int unanswered;
+
+  void onSummary(Summary summary) {
+    unanswered = 0;
+    promised = summary.promised();
+    head = summary.head();
+    holdsOurPledge = summary.holdsPledge();
+    pledgedToThird = summary.pledgedToThird();
+    if (summary.view() != 0 && summary.view() != view) {
+      view = summary.view();
+      pledgedInView = 0;
+    }
+    // Any answer since our start covers what we may have lost. The lowest is a target that stands
+    // still under load, and that drops if the peer loses a tail that was never saved.
+    if (lowestHead == null || lowestHead.isAfter(summary.head())) {
+      lowestHead = summary.head();
+    }
+  }
+
+  /** One that no longer answers is no source. */
+  Probe probe(long ourIncarnation, Position ourHead, Pledge pledge) {
+    head = null;
+    unanswered = Math.min(unanswered + 1, AWAY_PROBES);
+    if (pledge == Pledge.GIVE) {
+      pledgedInView = view;
+    }
+    return new Probe(ourIncarnation, ourHead, pledge, pledge == Pledge.GIVE ? view : 0);
+  }
+
+  /** What to do about our pledge to this peer, if we have promised this epoch. */
+  Pledge pledgeDue(Peer third, long ourPromise) {
+    if (third.unanswered == 0) {
+      return mayHoldOurPledge() ? Pledge.TAKE_BACK : Pledge.KEEP;
+    }
+    boolean give = third.unanswered == AWAY_PROBES && unanswered == 0 && promised >= ourPromise;
+    return give && !holdsOurPledge ? Pledge.GIVE : Pledge.KEEP;
+  }
+
+  /** Whether it has missed a probe, and is not yet taken to be away. */
+  boolean isInDoubt() {
+    return unanswered > 0 && unanswered < AWAY_PROBES;
+  }
+
+  boolean holdsOurPledge() {
+    return holdsOurPledge;
+  }
+
+  /** Whether our pledge, if we gave one, lets us count for this epoch. */
+  boolean allows(long epoch) {
+    return !mayHoldOurPledge() || promised >= epoch;
+  }
+
+  boolean mayHoldOurPledge() {
+    return holdsOurPledge || pledgedInView != 0;
+  }
+}
