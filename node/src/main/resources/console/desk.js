@@ -111,7 +111,7 @@ async function policy(party) {
     verb: 'Save',
     about: now.trust_anyone
       ? 'This party now approves every request from anyone.'
-      : "A trusted party's opens, unwinds, marks and settlements are approved at any price, unseen.",
+      : "A trusted party's opens, unwinds, top-ups and settlements are approved unseen, within the band around the published price.",
     fields: [
       { name: 'trusted', label: 'Trusted parties', value: now.trusted.parties.join(', '), optional: true },
       { name: 'band', label: 'Accept marks this near the index', value: percent(now.mark_band_ppm) },

@@ -55,6 +55,8 @@ class OnANetworkTest {
 
     assertThat(as("shipowner", "contract mark T1 15,500").done()).contains("$15,500.00");
     as("shipowner", "policy --trust charterer").done();
+    as("charterer", "contract settle T1 --price 18,000 --wait 1s").failed(3);
+    assertThat(as("charterer", "contract withdraw T1").done()).contains("Withdrawn: settle");
     as("charterer", "contract unwind T1 --lots 10 --price 16,250").done();
     assertThat(as("charterer", "positions").done()).contains("+$10,000.00", "+$12,500.00");
     as("charterer", "contract top-up T1 --to 90,000").done();

@@ -2,6 +2,7 @@ package org.keelrow.rules;
 
 import java.math.BigInteger;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
@@ -63,14 +64,52 @@ public final class ForwardRules implements ContractRules {
   @Override
   public boolean isAcceptable(
       Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
-    if (!(ForwardOperation.of(operation) instanceof ForwardOperation.Mark(long price))) {
-      return false;
-    }
+    return ForwardOperation.of(operation) instanceof ForwardOperation.Mark(long price)
+        && Band.around(ForwardTerms.of(params), fixings, bandPpm).has(price);
+  }
+
+  @Override
+  public boolean isFair(Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
     ForwardTerms terms = ForwardTerms.of(params);
-    // Not the last mark: with no fixing that decides the payout, and could be walked anywhere.
-    long reference = fixings.latest(terms.publisher(), terms.index()).orElse(terms.price());
-    BigInteger distance = BigInteger.valueOf(price - reference).abs().multiply(MILLION);
-    BigInteger band = BigInteger.valueOf(reference).abs().multiply(BigInteger.valueOf(bandPpm));
-    return distance.compareTo(band) <= 0;
+    ForwardState now = ForwardState.of(state);
+    Band band = Band.around(terms, fixings, bandPpm);
+    ForwardOperation asked = ForwardOperation.of(operation);
+    return switch (asked) {
+      case ForwardOperation.Mark mark -> band.has(mark.price());
+      case ForwardOperation.Unwind unwind -> band.has(unwind.price());
+      // Collateral caps a loss, so a change of it can move as much money as a price does.
+      case ForwardOperation.Collateral(long buyer, long seller) ->
+          buyer >= now.buyerCollateral()
+              && seller >= now.sellerCollateral()
+              && band.allows(terms, now, now.after(terms, asked).gainAt(terms, band.middle));
+    };
+  }
+
+  @Override
+  public boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
+    ForwardTerms terms = ForwardTerms.of(params);
+    return Band.around(terms, fixings, bandPpm).allows(terms, ForwardState.of(state), gain);
+  }
+
+  /** The prices that a standing policy takes unseen. */
+  private record Band(long middle, long reach) {
+    static Band around(ForwardTerms terms, Fixings fixings, long ppm) {
+      // Not the last mark: with no fixing that decides the payout, and could be walked anywhere.
+      long middle = fixings.latest(terms.publisher(), terms.index()).orElse(terms.price());
+      BigInteger reach =
+          BigInteger.valueOf(middle).abs().multiply(BigInteger.valueOf(ppm)).divide(MILLION);
+      return new Band(middle, reach.min(BigInteger.valueOf(In.MAX_CENTS)).longValueExact());
+    }
+
+    boolean has(long price) {
+      return Math.abs(price - middle) <= reach;
+    }
+
+    /** Whether the gain lies between those at the two edges of the band. */
+    boolean allows(ForwardTerms terms, ForwardState state, long gain) {
+      long one = state.gainAt(terms, Math.max(0, middle - reach));
+      long other = state.gainAt(terms, middle + reach);
+      return gain >= Math.min(one, other) && gain <= Math.max(one, other);
+    }
   }
 }

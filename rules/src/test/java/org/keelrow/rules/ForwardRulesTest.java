@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -206,5 +208,23 @@ class ForwardRulesTest {
     long gain = RULES.outcome(terms.toBlob(), state.toBlob(), fixings);
     Amounts paid = RULES.stakes(terms.toBlob(), state.toBlob()).plus(new Amounts(gain, -gain));
     return List.of(paid.of(terms.buyer()), paid.of(terms.buyer().other()));
+  }
+
+  @Test
+  void onlyWhatKeepsNearThePublishedPriceIsFair() {
+    ForwardTerms terms = terms(Side.FIRST, 10, 1000, 5000);
+    Blob params = terms.toBlob();
+    Blob state = terms.opening().toBlob();
+    Predicate<ForwardOperation> fair =
+        asked -> RULES.isFair(params, state, asked.toBlob(), fixings, 100_000);
+    LongPredicate fairGain = gain -> RULES.isFairGain(params, state, gain, fixings, 100_000);
+    assertThat(fair)
+        .accepts(new ForwardOperation.Unwind(5, 1100), new ForwardOperation.Collateral(9000, 9000))
+        .rejects(new ForwardOperation.Unwind(5, 1101), new ForwardOperation.Collateral(5000, 0));
+    assertThat(fairGain).accepts(-1000, 0, 1000).rejects(-1001, 1001);
+    // The seller has now lost all that it put up, and more would be lost at once.
+    post(3, 1, 2000, 1);
+    assertThat(fair).rejects(new ForwardOperation.Collateral(5000, 9000));
+    assertThat(fairGain).accepts(5000).rejects(0, 4999);
   }
 }

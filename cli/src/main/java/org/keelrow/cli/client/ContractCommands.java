@@ -2,6 +2,7 @@ package org.keelrow.cli.client;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractPage;
@@ -18,6 +19,7 @@ import org.keelrow.api.v1.RerouteContract;
 import org.keelrow.api.v1.SettleContract;
 import org.keelrow.api.v1.Terms;
 import org.keelrow.api.v1.UpdateContract;
+import org.keelrow.api.v1.WithdrawAsk;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Words;
@@ -200,6 +202,23 @@ public final class ContractCommands {
     decide(order, name, ask, DecideAsk.newBuilder().setReason(reason));
   }
 
+  @Command(description = "Take back what you have asked for or approved, unless you have signed it")
+  void withdraw(
+      @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
+      @Option(names = "--ask", paramLabel = "ID", description = "Which, if several are open")
+          Optional<Long> id,
+      @Mixin Order order) {
+    Contract contract = Lookup.contract(order.session(), name);
+    WithdrawAsk.Builder withdraw = WithdrawAsk.newBuilder().setContract(contract.getId());
+    Predicate<ContractAsk> open =
+        ask -> ask.getBy() == contract.getEnd() || ask.getStage() == ContractAsk.Stage.GRANTED;
+    ContractAsk ask =
+        oneAsk(contract, id, open, "You have no open ask or approval on that contract.");
+    order.send(
+        Request.newBuilder().setWithdrawAsk(withdraw.setAsk(ask.getId())),
+        _ -> "Withdrawn: " + ContractText.ask(contract, ask) + ".");
+  }
+
   @Command(description = "Settle early, by agreement")
   void settle(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
@@ -275,17 +294,12 @@ public final class ContractCommands {
   private static void decide(
       Order order, String name, Optional<Long> id, DecideAsk.Builder decide) {
     Contract contract = Lookup.contract(order.session(), name);
-    List<ContractAsk> asks =
-        contract.getAsksList().stream()
-            .filter(ask -> id.isPresent() ? ask.getId() == id.get() : ask.getNeedsDecision())
-            .toList();
-    if (asks.size() != 1) {
-      throw Failure.refused(
-          asks.isEmpty()
-              ? "Nothing on that contract waits for your decision."
-              : "Several asks wait. Choose one with --ask; 'keelrow contract show' lists them.");
-    }
-    ContractAsk ask = asks.getFirst();
+    ContractAsk ask =
+        oneAsk(
+            contract,
+            id,
+            ContractAsk::getNeedsDecision,
+            "Nothing on that contract waits for your decision.");
     decide.setContract(contract.getId()).setAsk(ask.getId());
     order.send(
         Request.newBuilder().setDecide(decide),
@@ -293,6 +307,21 @@ public final class ContractCommands {
             (decide.getApprove() ? "Approved: " : "Rejected: ")
                 + ContractText.ask(contract, ask)
                 + ".");
+  }
+
+  private static ContractAsk oneAsk(
+      Contract contract, Optional<Long> id, Predicate<ContractAsk> suits, String none) {
+    List<ContractAsk> asks =
+        contract.getAsksList().stream()
+            .filter(ask -> id.isPresent() ? ask.getId() == id.get() : suits.test(ask))
+            .toList();
+    if (asks.size() != 1) {
+      throw Failure.refused(
+          asks.isEmpty()
+              ? none
+              : "Several asks wait. Choose one with --ask; 'keelrow contract show' lists them.");
+    }
+    return asks.getFirst();
   }
 
   private static Contract forward(Order order, String name) {

@@ -28,7 +28,7 @@ public final class PolicyCommand implements Runnable {
       names = "--trust",
       paramLabel = "PARTY",
       split = ",",
-      description = "Approve whatever these ask for, opens and settlements included")
+      description = "Approve these parties' opens, unwinds and settlements within the band")
   private List<String> trust = new ArrayList<>();
 
   @Option(
@@ -48,7 +48,7 @@ public final class PolicyCommand implements Runnable {
   @Option(
       names = "--mark-band",
       paramLabel = "PERCENT",
-      description = "Accept marks this near the published price")
+      description = "Accept marks, and trusted parties' prices, this near the published price")
   private Optional<Percent> markBand;
 
   @Option(

@@ -25,6 +25,9 @@ import org.keelrow.protocol.crypto.Hash;
 public final class Opening {
   private static final int ATTEMPTS = 3;
 
+  /** An open missed its arm-by, or a hub kept declining it because it would have. */
+  private static final Set<ErrorCode> TOO_BUSY = Set.of(ErrorCode.EXPIRED, ErrorCode.NO_CAPACITY);
+
   /** With too few opens to measure, it expects this many a second. */
   private static final double CAUTIOUS_RATE = 200;
 
@@ -133,7 +136,7 @@ public final class Opening {
               if (Requests.isDone(result)) {
                 opened.add(new Contract(deal, Hash.parse(result.getId()), cutOff));
                 decline(deal, deal.sharesDeadline() ? 0 : deal.hubs().size(), result, done);
-              } else if (result.getCode() == ErrorCode.EXPIRED && attempt < ATTEMPTS) {
+              } else if (TOO_BUSY.contains(result.getCode()) && attempt < ATTEMPTS) {
                 // On a fast clock, processes that have only just started can miss an arm-by.
                 retried++;
                 open(deal, attempt + 1, done);

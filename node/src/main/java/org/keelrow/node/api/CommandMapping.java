@@ -34,7 +34,8 @@ final class CommandMapping {
 
   static Role roleFor(Request.CommandCase command) {
     return switch (command) {
-      case OPEN, UPDATE, SETTLE, REROUTE, DECIDE, FREEZE, HAND_OFF, POST_FIXINGS -> Role.TRADING;
+      case OPEN, UPDATE, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, FREEZE, HAND_OFF, POST_FIXINGS ->
+          Role.TRADING;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
       case TRANSFER, SPONSOR, PUBLISH, SET_POLICY -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
@@ -60,6 +61,9 @@ final class CommandMapping {
               request.getDecide().getAsk(),
               request.getDecide().getApprove(),
               Inputs.text("reason", request.getDecide().getReason(), Command.Decide.MAX_REASON));
+      case WITHDRAW_ASK ->
+          new Command.WithdrawAsk(
+              contract(request.getWithdrawAsk().getContract()), request.getWithdrawAsk().getAsk());
       case FREEZE -> new Command.Freeze(contract(request.getFreeze().getContract()));
       case HAND_OFF -> new Command.HandOff(Inputs.hash("id", request.getHandOff().getId()));
       case DECLINE_RENEWAL ->

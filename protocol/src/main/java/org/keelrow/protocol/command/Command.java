@@ -94,6 +94,17 @@ public sealed interface Command {
   }
 
   /**
+   * Takes back this end's ask, or its approval of the other end's, unless this end has signed it.
+   * Done when saved.
+   */
+  record WithdrawAsk(Hash contract, long ask) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(17).put(contract).i64(ask);
+    }
+  }
+
+  /**
    * Settles without the other end: claims the contract, hands it off, and collects at maturity.
    * Done when the claim is in a block.
    */

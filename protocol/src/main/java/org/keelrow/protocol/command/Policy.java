@@ -35,8 +35,9 @@ public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
    * An endpoint's policy.
    *
    * @param trustAnyone approve every counterparty's requests; for tests and demonstrations
-   * @param trusted counterparties whose opens, unwinds, marks and settlements need no approval
-   * @param markBandPpm how far from the published price a mark is accepted without approval
+   * @param trusted counterparties whose opens, unwinds and settlements need no approval within the
+   *     band
+   * @param markBandPpm how far from the published price a price is accepted without approval
    * @param maxRatePpm the highest yearly rate to pay any one hub
    * @param reroute whether to look for another path when a renewal fails
    */
@@ -45,11 +46,7 @@ public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
       List<Integer> trusted,
       long markBandPpm,
       long maxRatePpm,
-      boolean reroute) {
-    public boolean trusts(int account) {
-      return trustAnyone || trusted.contains(account);
-    }
-  }
+      boolean reroute) {}
 
   /**
    * A hub's policy.
@@ -87,7 +84,8 @@ public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
 
   /**
    * Keeps the free balance of each channel between two marks, by a deposit or withdrawal that
-   * brings it to their middle. Off while {@code high} is 0.
+   * brings it to their middle. Off while {@code high} is 0. It funds no channel that a neighbour
+   * opened until the owner has deposited into it.
    */
   public record Rebalancing(long low, long high) {
     public Rebalancing {

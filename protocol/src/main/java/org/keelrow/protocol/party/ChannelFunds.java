@@ -117,7 +117,7 @@ final class ChannelFunds {
     long id = Requests.idOf("rebalance", out -> out.count(channel.id()));
     if (free > marks.high()) {
       withdraw(c, channel, id, free - middle);
-    } else if (free < marks.low() && !Errands.isDepositing(c, channel)) {
+    } else if (free < marks.low() && isChosen(channel) && !Errands.isDepositing(c, channel)) {
       // Spending down to the reserve would leave the party unable to take another lease.
       long spare =
           Errands.spendable(c)
@@ -127,6 +127,11 @@ final class ChannelFunds {
         Errands.deposit(c, channel, id, Math.min(middle - free, spare));
       }
     }
+  }
+
+  /** Whether this party opened or funded it. Otherwise any stranger could draw its money in. */
+  private static boolean isChosen(ChannelState channel) {
+    return channel.side == Side.FIRST || channel.status.deposited().of(channel.side) > 0;
   }
 
   private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {

@@ -51,6 +51,7 @@ final class Commands {
       case Command.Settle settle -> ContractCommands.settle(c, id, settle);
       case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
       case Command.Decide decide -> atOnce(c, id, decide, () -> decide(c, decide));
+      case Command.WithdrawAsk ask -> atOnce(c, id, ask, () -> withdrawAsk(c, ask));
       case Command.Freeze freeze -> freeze(c, id, freeze);
       case Command.HandOff handOff -> handOff(c, id, handOff);
       case Command.DeclineRenewal decline ->
@@ -126,6 +127,11 @@ final class Commands {
         decide.approve(),
         decide.reason());
     return new Reply.Done(decide.contract(), c.height, null);
+  }
+
+  private static Reply.Done withdrawAsk(Context c, Command.WithdrawAsk ask) {
+    ContractAsks.withdraw(c, ContractCommands.find(c, ask.contract()), ask.ask());
+    return new Reply.Done(ask.contract(), c.height, null);
   }
 
   private static @Nullable Reply freeze(Context c, long id, Command.Freeze freeze) {

@@ -118,6 +118,23 @@ final class ContractAsks {
     }
   }
 
+  /** Only a signature binds, so until this end has given one it may change its mind. */
+  static void withdraw(Context c, ContractState contract, long id) {
+    Ask own = contract.ask(new ContractState.StepId(contract.side, id));
+    Ask ask = own != null ? own : contract.ask(new ContractState.StepId(contract.side.other(), id));
+    if (ask == null || (own == null && ask.stage() != Ask.Stage.GRANTED)) {
+      throw Refusal.NOT_FOUND.because("this end has no open ask or approval with this id");
+    }
+    ContractState.StepId step = ContractState.StepId.of(ask.step());
+    Refusal.WRONG_STATE.unless(
+        !contract.isPending(step)
+            && contract.overtaken(step) == null
+            && !Endings.isByRelease(contract, ask),
+        "too late: this end has signed it");
+    ContractOutcomes.drop(
+        c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, "withdrawn by this end"));
+  }
+
   /** Expires asks, repeats this end's, and queues those that are granted. */
   static void advance(Context c, ContractState contract, boolean repeat) {
     for (Ask ask : List.copyOf(contract.asks)) {
@@ -235,7 +252,10 @@ final class ContractAsks {
     Step step = request.ask().step();
     Refusal.NOT_FOUND.unless(
         step.by() == Side.FIRST && step.kind() == Step.Kind.MOVE, "no such contract");
-    Refusal.OVERLOADED.unless(c.tally.invitations() < MOST_INVITATIONS, "too many invitations");
+    // Each sender may have a quarter of the places that are left, and a few even if none are.
+    int share = Math.max(MOST_PER_END, (MOST_INVITATIONS - c.tally.invitations()) / 4);
+    Refusal.OVERLOADED.unless(
+        c.tally.invitationsFrom(request.terms().first()) < share, "too many invitations");
     return ContractState.unopened(request.terms(), Side.SECOND, request.reference());
   }
 
@@ -254,7 +274,7 @@ final class ContractAsks {
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.add(ask);
-    if (c.policy().trading().trusts(contract.peer()) || !needsApproval(contract, ask)) {
+    if (!needsApproval(contract, ask) || Trust.approves(c, contract, step)) {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);
     } else {

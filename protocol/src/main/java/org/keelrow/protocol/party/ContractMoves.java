@@ -127,34 +127,58 @@ final class ContractMoves {
   private static void attempt(
       Context c, ContractState contract, Ask move, @Nullable LeaseState failed) {
     boolean chosen = !move.route().via().isEmpty();
+    boolean busy = failed != null && failed.declinedFor == Refusal.OVERLOADED;
     if (contract.candidate != null) {
       Refusal code = failed == null ? Refusal.EXPIRED : failed.declinedFor;
       code.unless(
-          !chosen && contract.attempts < MOST_ATTEMPTS,
+          (busy || !chosen) && contract.attempts < MOST_ATTEMPTS,
           failed == null || failed.reason.isEmpty() ? "the lease did not arm" : failed.reason);
+    }
+    Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
+    List<Integer> hubs = chosen ? move.route().via() : List.of();
+    if (!chosen) {
       if (failed != null) {
         // With no hub to blame, the first one goes.
-        int by = Math.clamp(failed.declinedBy, 1, failed.terms.hubs());
-        contract.avoid.add(failed.partyAt(by));
+        int hub = failed.partyAt(Math.clamp(failed.declinedBy, 1, failed.terms.hubs()));
+        if (!contract.avoid.contains(hub)) {
+          contract.avoid.add(hub);
+        }
       }
+      hubs = findPath(c, contract, stakes);
     }
+    if (failed != null && busy && (chosen || hubs.isEmpty())) {
+      long at = c.margins.askAgain(failed.since, contract.attempts, failed.address);
+      if (c.height < at) {
+        contract.wakeBy(at);
+        return;
+      }
+      hubs = hubsOf(failed);
+    }
+    Refusal.NO_PATH.unless(
+        !hubs.isEmpty(),
+        "no "
+            + (contract.avoid.isEmpty() && !contract.isOpened() ? "" : "other ")
+            + "path of hubs can carry "
+            + stakes.total()
+            + " cents");
     Refusal.OVERLOADED.unless(
         contract.leases.size() < LeaseChecks.MOST_PER_CONTRACT,
         "earlier leases of this contract have not ended yet");
-    Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
-    List<Integer> hubs = chosen ? move.route().via() : findPath(c, contract, stakes);
+    List<Integer> via = hubs;
     contract.candidate =
-        ContractSteps.guarded(() -> LeaseDrafts.open(c, contract, hubs, stakes, move.route()))
+        ContractSteps.guarded(() -> LeaseDrafts.open(c, contract, via, stakes, move.route()))
             .address;
     contract.attempts++;
     c.changed(contract);
   }
 
-  /** A resize stays on its path if it can; a re-route leaves all its hubs, or else at least one. */
+  /**
+   * A resize stays on its path if it can; a re-route leaves all its hubs, or else at least one.
+   * Empty if there is no path.
+   */
   private static List<Integer> findPath(Context c, ContractState contract, Amounts stakes) {
     LeaseState backing = contract.isOpened() ? c.lease(contract.versions.held.lease()) : null;
-    List<Integer> old =
-        backing == null ? List.of() : backing.terms.parties().subList(1, backing.terms.hubs() + 1);
+    List<Integer> old = backing == null ? List.of() : hubsOf(backing);
     boolean resize = !stakes.equals(contract.stakes);
     if (backing != null && resize && contract.attempts == 0 && backing.pot() == null) {
       return old;
@@ -182,12 +206,11 @@ final class ContractMoves {
         return hubs;
       }
     }
-    throw Refusal.NO_PATH.because(
-        "no "
-            + (contract.avoid.isEmpty() && backing == null ? "" : "other ")
-            + "path of hubs can carry "
-            + stakes.total()
-            + " cents");
+    return List.of();
+  }
+
+  private static List<Integer> hubsOf(LeaseState lease) {
+    return lease.terms.parties().subList(1, lease.terms.hubs() + 1);
   }
 
   private static boolean hasRoomWith(Context c, int hub, Amounts stakes) {

@@ -164,7 +164,7 @@ final class ContractOutcomes {
   private static void giveUp(
       Context c, ContractState contract, Step step, Reply.Failed failed, boolean onceItCounts) {
     ContractState.StepId id = ContractState.StepId.of(step);
-    if (contract.versions.anyPending(signed -> ContractState.StepId.of(signed).equals(id))) {
+    if (contract.isPending(id)) {
       contract.queue.putIfAbsent(id, step);
       contract.doomed.putIfAbsent(id, failed);
     } else {

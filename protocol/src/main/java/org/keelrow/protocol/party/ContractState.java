@@ -281,6 +281,11 @@ final class ContractState extends Stored {
     return null;
   }
 
+  /** Whether the step is in a proposal of this end's that is built on the held version. */
+  boolean isPending(StepId id) {
+    return versions.anyPending(signed -> StepId.of(signed).equals(id));
+  }
+
   /** The step, if it is in an overtaken proposal. */
   @Nullable Step overtaken(StepId id) {
     for (Overtaken signed : overtaken) {

@@ -93,7 +93,7 @@ final class ContractSteps {
           Refusal.NEEDS_APPROVAL.unless(
               step.by() == proposer
                   && (agreed
-                      || c.policy().trading().trusts(contract.peer())
+                      || c.policy().trading().trustAnyone()
                       || guarded(
                           () ->
                               rules.manner(step.operation()) != ContractRules.Manner.NEGOTIATED

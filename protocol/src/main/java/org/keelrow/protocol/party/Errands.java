@@ -120,7 +120,7 @@ final class Errands {
     long spendable = c.self.balance.free() - c.tally.feeReserve() - c.params.fee();
     spendable -=
         (c.params.fee() + c.params.bond())
-            * c.channels.inMemory().stream().filter(ChannelState::isUsable).count();
+            * c.channels.inMemory().stream().filter(Errands::mayNeedAClaim).count();
     for (PartyState.Errand errand : c.self.errands) {
       spendable -= c.params.fee() + cost(c, errand.items().getFirst());
     }
@@ -173,6 +173,15 @@ final class Errands {
     Refusal.INSUFFICIENT_FUNDS.unless(
         amount <= spendable,
         "the ledger account has " + spendable + " cents beyond its reserve for fees and bonds");
+  }
+
+  /**
+   * Anyone can open a channel with this party, and one that holds nothing of this party's needs no
+   * claim.
+   */
+  private static boolean mayNeedAClaim(ChannelState channel) {
+    return channel.isUsable()
+        && (channel.proxies > 0 || channel.free(channel.applied).of(channel.side) > 0);
   }
 
   private static long cost(Context c, Item item) {

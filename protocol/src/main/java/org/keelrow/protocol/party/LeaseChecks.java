@@ -197,9 +197,17 @@ final class LeaseChecks {
       Refusal.NO_CAPACITY.unless(
           channel.carried + total <= lending.capFor(channel.peer()), "over a neighbour's cap");
     }
+    int unarmed = c.tally.unarmedFrom(lease.partyAt(lease.position - 1));
+    Refusal.OVERLOADED.unless(unarmed < lending.unarmedCap(), "too many unarmed leases");
+    // Unarmed leases earn nothing, so one neighbour's must leave room for everyone else's.
+    ChannelState onward = c.channelOf(lease, lease.position);
     Refusal.OVERLOADED.unless(
-        c.tally.unarmedFrom(lease.partyAt(lease.position - 1)) < lending.unarmedCap(),
-        "too many unarmed leases");
+        unarmed == 0
+            || c.tally.unarmedLike(lease) + lease.terms.stakes().first()
+                <= onward.free(onward.versions.held).of(onward.side) / 2,
+        "too much is locked for this neighbour's unarmed leases");
+    Refusal.OVERLOADED.unless(
+        c.height <= c.margins.lastOffer(lease.terms), "it came too late to arm in time");
     // Hand-offs start by the last quarter of a term at the latest.
     Refusal.NO_CAPACITY.unless(
         c.tally.openLeases() < c.margins.handOffsPerBlock() * c.params.lease() / 4,

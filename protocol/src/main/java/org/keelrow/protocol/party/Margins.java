@@ -17,6 +17,19 @@ record Margins(Params params) {
     return now + window();
   }
 
+  /**
+   * The last height at which a hub takes an offer. The signatures must pass through the queues that
+   * the offer did, so one that is later would only lengthen them and then miss its arm-by.
+   */
+  long lastOffer(LeaseTerms terms) {
+    return terms.armBy() - window() + Math.max(FIRST_RETRY + 1, window() / 3);
+  }
+
+  /** When to ask a busy hub again: a hashed point in a span that grows with each try. */
+  long askAgain(long declinedAt, int tries, Hash lease) {
+    return declinedAt + 1 + lease.spread((long) tries * window() / 3);
+  }
+
   long earliestDeadline(LeaseTerms terms) {
     return terms.armBy() + 2L * window() + 1;
   }

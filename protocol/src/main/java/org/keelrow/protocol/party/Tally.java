@@ -16,10 +16,20 @@ final class Tally {
     static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false);
   }
 
+  /** The leases that come to a hub from one neighbour and go on through one channel. */
+  private record Flow(int from, int channel) {
+    static Flow of(LeaseState lease) {
+      return new Flow(
+          lease.partyAt(lease.position - 1), lease.terms.channels().get(lease.position));
+    }
+  }
+
   private final int window;
   private final long perLease;
   private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
   private final Map<Integer, Integer> unarmedFrom = new HashMap<>();
+  private final Map<Flow, Long> unarmedOnward = new HashMap<>();
+  private final Map<Integer, Integer> invitationsFrom = new HashMap<>();
   private long installing;
   private long lent;
   private long recovering;
@@ -58,6 +68,12 @@ final class Tally {
         installingLeases += sign;
         if (lease.isHub()) {
           count(unarmedFrom, lease.partyAt(lease.position - 1), sign);
+          unarmedOnward.compute(
+              Flow.of(lease),
+              (_, had) -> {
+                long cents = (had == null ? 0 : had) + sign * lease.terms.stakes().first();
+                return cents == 0 ? null : cents;
+              });
         }
       }
       case ACTIVE, LEAVING -> {
@@ -82,7 +98,10 @@ final class Tally {
 
   void add(ContractState contract, int sign) {
     liveContracts += contract.tallied == ContractView.Phase.LIVE ? sign : 0;
-    invitations += contract.tallied == ContractView.Phase.INVITED ? sign : 0;
+    if (contract.tallied == ContractView.Phase.INVITED) {
+      invitations += sign;
+      count(invitationsFrom, contract.peer(), sign);
+    }
   }
 
   /** The principal in leases that have not ended. */
@@ -96,6 +115,15 @@ final class Tally {
 
   int unarmedFrom(int neighbour) {
     return unarmedFrom.getOrDefault(neighbour, 0);
+  }
+
+  /** What this hub puts into the lease's onward channel for its neighbour's unarmed leases. */
+  long unarmedLike(LeaseState lease) {
+    return unarmedOnward.getOrDefault(Flow.of(lease), 0L);
+  }
+
+  int invitationsFrom(int sender) {
+    return invitationsFrom.getOrDefault(sender, 0);
   }
 
   int invitations() {

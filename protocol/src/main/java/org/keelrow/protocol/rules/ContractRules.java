@@ -43,6 +43,16 @@ public interface ContractRules {
    */
   boolean isAcceptable(Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm);
 
+  /** Whether a trusted party's {@code NEGOTIATED} operation needs no approval, given that band. */
+  default boolean isFair(Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
+    return false;
+  }
+
+  /** The same for settling at this gain. An open is judged as settling its first state at 0. */
+  default boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
+    return gain == value(params, state);
+  }
+
   /** How an operation is agreed. */
   enum Manner {
     /** Proposed at once; it moves no money, so applying it twice does no harm. */
