@@ -8,7 +8,6 @@ import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.KeelrowGrpc;
@@ -60,15 +59,19 @@ public final class KeelrowClient {
 
   /**
    * Runs a command, and repeats it while it is pending or the node is away. If patience runs out
-   * the result is PENDING. A request with no id is given one, so set it to resume such a request.
+   * the result is PENDING. A request with no id is given one, so to resume such a request set one
+   * from {@link RequestIds}.
    */
   public Result execute(Request request, Duration patience) {
     Request.Builder attempt = request.toBuilder();
     if (request.getRequestId().isEmpty()) {
-      attempt.setRequestId(UUID.randomUUID().toString());
+      attempt.setRequestId(RequestIds.next());
     }
-    long giveUp = System.nanoTime() + patience.toNanos();
+    long ageMs = Math.max(request.getAgeMs(), RequestIds.ageMs(attempt.getRequestId()));
+    long started = System.nanoTime();
+    long giveUp = started + patience.toNanos();
     while (true) {
+      attempt.setAgeMs(ageMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
       long leftMs = TimeUnit.NANOSECONDS.toMillis(giveUp - System.nanoTime());
       Result result = attempt(attempt.setWaitMs(Math.clamp(leftMs, 1, LONGEST_WAIT_MS)).build());
       if (result.getOutcome() != Result.Outcome.PENDING

@@ -38,6 +38,7 @@ import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardState;
@@ -132,6 +133,34 @@ class OutcomesTest {
         .isInstanceOfSatisfying(
             Reply.Failed.class,
             failed -> assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED));
+  }
+
+  @Test
+  void filedMarksDoNotPileUpAndARepeatOfAForgottenOneIsRefused() {
+    Hash contract = openForward();
+    Clients.Request first = scene.done(scene.clients.ask(ALICE, mark(contract, PRICE - 1)));
+    long started = world.height();
+    int perBlock = 20;
+    int kept = 15 * WINDOW;
+    Host alice = world.host(ALICE);
+    alice.onReply = (_, _) -> {};
+    for (int i = 0; i < 4 * kept * perBlock; i++) {
+      alice.command(-2, "mark " + i, mark(contract, PRICE + i));
+      world.run(i % perBlock == 0 ? 1 : 0);
+    }
+    world.run(1);
+    List<byte[]> filed = new ArrayList<>();
+    byte[] requests = Records.prefix(ALICE, Records.Kind.REQUEST);
+    alice.keepers.disk.scan(requests, requests, (key, _) -> filed.add(key));
+    assertThat(filed.size()).isBetween(kept * perBlock, kept * perBlock * 3 / 2);
+
+    long last = markOf(contract);
+    long age = (world.height() - started) * Plan.BLOCK_MS;
+    Command late = new Command.Update(contract, new ForwardOperation.Mark(PRICE - 1).toBlob(), age);
+    assertThat(send(ALICE, first.id, late))
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.TOO_OLD));
+    assertThat(markOf(contract)).isEqualTo(last);
   }
 
   @Test
@@ -264,7 +293,7 @@ class OutcomesTest {
             "made-up",
             world.plan.outsider(),
             Workload.DATES,
-            world.height() + 3 * LEASE,
+            world.height() + 10 * LEASE,
             10,
             LotUnit.DAY,
             PRICE,

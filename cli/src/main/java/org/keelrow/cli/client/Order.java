@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.cli.text.Failure;
@@ -64,7 +64,7 @@ public final class Order {
     // With the node down or the token wrong, nothing is sent and so nothing is pending.
     session.status();
     if (requestId.isEmpty()) {
-      requestId = UUID.randomUUID().toString();
+      requestId = RequestIds.next();
       pin("--request-id", requestId);
     }
     request.setParty(session.party()).setRequestId(requestId + part);

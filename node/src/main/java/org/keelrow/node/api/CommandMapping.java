@@ -49,7 +49,8 @@ final class CommandMapping {
       case UPDATE ->
           new Command.Update(
               contract(request.getUpdate().getContract()),
-              TermsMapping.read(request.getUpdate().getOperation()));
+              TermsMapping.read(request.getUpdate().getOperation()),
+              request.getAgeMs());
       case SETTLE -> settle(request.getSettle());
       case REROUTE ->
           new Command.Reroute(

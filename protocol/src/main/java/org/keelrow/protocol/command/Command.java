@@ -47,8 +47,16 @@ public sealed interface Command {
     }
   }
 
-  /** Applies an operation of the contract's rules. Done when a version with it counts. */
-  record Update(Hash contract, Blob operation) implements Once {
+  /**
+   * Applies an operation of the contract's rules. Done when a version with it counts.
+   *
+   * @param ageMs how long ago the first try was sent, which is no part of what is asked
+   */
+  record Update(Hash contract, Blob operation, long ageMs) implements Once {
+    public Update(Hash contract, Blob operation) {
+      this(contract, operation, 0);
+    }
+
     @Override
     public void write(Out out) {
       out.u8(2).put(contract).put(operation);

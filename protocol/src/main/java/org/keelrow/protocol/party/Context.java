@@ -73,6 +73,8 @@ final class Context {
   /** The key of the request at which the sweep goes on. */
   byte @Nullable [] sweptTo;
 
+  int marksSinceSweep;
+
   long height;
   long startedAt = -1;
 

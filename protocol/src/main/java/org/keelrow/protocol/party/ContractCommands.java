@@ -55,6 +55,9 @@ final class ContractCommands {
     if (ContractRepeats.isRepeat(c, contract, id, request)) {
       return underWay(contract, id);
     }
+    Refusal.TOO_OLD.unless(
+        request != null || !contract.filesMarks || update.ageMs() <= c.margins.oldestRepeatMs(),
+        "too old to tell whether this mark was applied; read the contract, and mark it under a new id");
     requireOpen(c, contract, step);
     if (manner != ContractRules.Manner.NEGOTIATED) {
       Refusal.OVERLOADED.unless(

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -12,7 +11,8 @@ import org.keelrow.protocol.rules.ContractRules;
  * Remembers the requests made on a contract, so that a repeat hears how the first try ended.
  *
  * <p>Marks are most of all requests, so they have no record while the contract's own can hold their
- * ids. Once that is full each is filed when it is done. One that fails always gets a record.
+ * ids. Once that is full it keeps the latest, and each is also filed for a short time. One that
+ * fails is kept like any other request.
  */
 final class ContractRepeats {
   private ContractRepeats() {}
@@ -60,15 +60,12 @@ final class ContractRepeats {
   static void done(Context c, ContractState contract, Step step, Reply.Done done, boolean open) {
     if (contract.recent.size() == ContractState.MOST_RECENT) {
       startFiling(c, contract);
+      contract.recent.removeFirst();
     }
-    boolean own = step.by() == contract.side;
-    if (!own || !contract.filesMarks) {
-      if (contract.recent.size() == ContractState.MOST_RECENT) {
-        contract.recent.removeFirst();
-      }
-      contract.recent.add(new ContractState.Recent(ContractState.StepId.of(step), done.number()));
-    }
-    if (!own) {
+    ContractState.StepId id = ContractState.StepId.of(step);
+    contract.recent.remove(contract.recent(id));
+    contract.recent.add(new ContractState.Recent(id, done.number()));
+    if (step.by() != contract.side) {
       return;
     }
     if (!isMark(c, contract, step)) {
@@ -87,16 +84,15 @@ final class ContractRepeats {
     }
   }
 
-  /** Moves this end's ids out of the contract's record. */
+  /** Files this end's ids that only the contract's record has, before the first is pushed out. */
   static void startFiling(Context c, ContractState contract) {
     if (contract.filesMarks) {
       return;
     }
     contract.filesMarks = true;
     c.contracts.changed(contract);
-    for (ContractState.Recent recent : List.copyOf(contract.recent)) {
+    for (ContractState.Recent recent : contract.recent) {
       if (recent.step().by() == contract.side) {
-        contract.recent.remove(recent);
         c.requests.fileIfNew(recent.step().id(), recent.number());
       }
     }

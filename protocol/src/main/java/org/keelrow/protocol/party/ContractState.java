@@ -81,7 +81,7 @@ final class ContractState extends Stored {
 
   List<Recent> recent = new ArrayList<>();
 
-  /** Whether this end's marks have records of their own, and so are not among the recent. */
+  /** Whether the recent steps have overflowed, so that this end's marks are filed too. */
   boolean filesMarks;
 
   List<Overtaken> overtaken = List.of();

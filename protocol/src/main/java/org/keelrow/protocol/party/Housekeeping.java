@@ -16,6 +16,8 @@ final class Housekeeping {
   /** So that a sweep does not hold up the party's other work. */
   private static final int MOST_READ = 10_000;
 
+  private static final int MARKS_PER_RUN = 256;
+
   private Housekeeping() {}
 
   static void restore(Context c) {
@@ -96,11 +98,23 @@ final class Housekeeping {
               }
               return old && c.looseWrites.size() < MOST_DELETED;
             });
-    return sweepRequests(c, before) && c.looseWrites.size() < MOST_DELETED;
+    return sweepRequests(c, MOST_READ) && c.looseWrites.size() < MOST_DELETED;
   }
 
-  /** Ids are in no order of age, so all are read: a part in each block. */
-  private static boolean sweepRequests(Context c, long before) {
+  /**
+   * Reads on through the request ids three times as fast as marks are filed, in short runs. Old
+   * marks are then a quarter of the young ones at a steady rate, and a party with no marks does
+   * nothing.
+   */
+  static void sweepMarks(Context c) {
+    if (c.marksSinceSweep >= MARKS_PER_RUN) {
+      sweepRequests(c, 3 * c.marksSinceSweep);
+      c.marksSinceSweep = 0;
+    }
+  }
+
+  /** Ids are in no order of age, so all are read, a part at a time. Says if it reached the last. */
+  private static boolean sweepRequests(Context c, int most) {
     byte[] requests = Records.prefix(c.account, Records.Kind.REQUEST);
     byte[] from = c.sweptTo == null ? requests : c.sweptTo;
     int[] read = {0};
@@ -111,11 +125,13 @@ final class Housekeeping {
             requests,
             from,
             (key, value) -> {
-              if (read[0]++ == MOST_READ) {
+              if (read[0]++ == most) {
                 c.sweptTo = key;
                 return false;
               }
-              if (RequestState.decode(0, value).height < before) {
+              RequestState request = RequestState.decode(0, value);
+              long kept = request.brief ? c.margins.markRetention() : c.margins.retention();
+              if (request.height + kept < c.height) {
                 c.looseWrites.add(new Write(key, null));
               }
               return true;

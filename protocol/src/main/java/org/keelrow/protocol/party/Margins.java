@@ -8,6 +8,7 @@ import org.keelrow.protocol.ledger.Capacity;
 /** Every wait and deadline of a party, derived from the ledger's window and lease length. */
 record Margins(Params params) {
   private static final int FIRST_RETRY = 3;
+  private static final long MARK_RETENTION_MS = 15 * 60_000;
 
   int window() {
     return params.window();
@@ -89,6 +90,16 @@ record Margins(Params params) {
   /** How long events, request ids and ended contracts are kept. */
   long retention() {
     return 45L * params.lease();
+  }
+
+  /** How long the id of a mark is kept, once its contract's record has no room for it. */
+  long markRetention() {
+    return Math.max(15L * window(), Math.ceilDiv(MARK_RETENTION_MS, params.blockMs()));
+  }
+
+  /** The age up to which a repeated mark is sure to be known. The rest is for time on the way. */
+  long oldestRepeatMs() {
+    return markRetention() * params.blockMs() * 4 / 5;
   }
 
   /**

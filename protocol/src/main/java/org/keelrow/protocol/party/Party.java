@@ -186,6 +186,7 @@ public final class Party {
       advanceContract(c.contractAgenda.take(), true);
     }
     settle(true);
+    Housekeeping.sweepMarks(c);
   }
 
   private void atBlock() {

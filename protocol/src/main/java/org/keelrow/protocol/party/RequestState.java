@@ -22,12 +22,16 @@ final class RequestState extends Stored {
   private static final int NOT_DONE = 0;
   private static final int WHOLE = 1;
   private static final int NUMBER_ONLY = 2;
+  private static final int MARK = 3;
 
   final long id;
   final long command;
   final long height;
   Reply.@Nullable Done done;
   Reply.@Nullable Failed failed;
+
+  /** Whether it is a mark that is done. Those are many, and so are not kept for long. */
+  boolean brief;
 
   RequestState(long id, long command, long height) {
     this.id = id;
@@ -39,11 +43,13 @@ final class RequestState extends Stored {
     In in = new In(value);
     Records.answer(in);
     RequestState request = new RequestState(id, in.i64(), in.count());
+    int kind = in.u8();
+    request.brief = kind == MARK;
     request.done =
-        switch (in.u8()) {
+        switch (kind) {
           case NOT_DONE -> null;
           case WHOLE -> new Reply.Done(Hash.read(in), in.count(), in.maybe(ContractVersion::read));
-          case NUMBER_ONLY -> Reply.Done.with(in.count());
+          case NUMBER_ONLY, MARK -> Reply.Done.with(in.count());
           default -> throw new Malformed("unknown kind of reply");
         };
     request.failed = in.maybe(i -> new Reply.Failed(Refusal.read(i), i.text(MAX_DETAIL)));
@@ -67,7 +73,7 @@ final class RequestState extends Stored {
     if (done == null) {
       out.u8(NOT_DONE);
     } else if (done.subject().isZero() && done.version() == null) {
-      out.u8(NUMBER_ONLY).count(done.number());
+      out.u8(brief ? MARK : NUMBER_ONLY).count(done.number());
     } else {
       out.u8(WHOLE).put(done.subject()).count(done.number()).maybe(done.version());
     }

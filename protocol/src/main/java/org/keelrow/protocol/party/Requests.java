@@ -80,14 +80,14 @@ final class Requests {
 
   /** Saves that a mark is in this version. It reads nothing, and writes as little as will do. */
   void file(long id, Command.Once mark, long number) {
-    add(id, digestOf(mark)).done = Reply.Done.with(number);
+    fileMark(id, digestOf(mark), number);
   }
 
   /** The same for a step of which only the id was kept. */
   void fileIfNew(long id, long number) {
     RequestState known = table.get(id);
     if (known == null) {
-      add(id, RequestState.SOME_UPDATE).done = Reply.Done.with(number);
+      fileMark(id, RequestState.SOME_UPDATE, number);
     } else if (known.done == null) {
       remember(id, Reply.Done.with(number));
     }
@@ -165,6 +165,13 @@ final class Requests {
   /** Ends the requests that {@link #follow} this. */
   void succeedAll(long awaited, Reply.Done done) {
     requireNonNullElse(followers.remove(awaited), Set.<Long>of()).forEach(id -> succeed(id, done));
+  }
+
+  private void fileMark(long id, long command, long number) {
+    RequestState request = add(id, command);
+    request.done = Reply.Done.with(number);
+    request.brief = true;
+    c.marksSinceSweep++;
   }
 
   private RequestState add(long id, long command) {

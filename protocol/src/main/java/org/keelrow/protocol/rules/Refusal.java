@@ -29,7 +29,9 @@ public enum Refusal {
   /** The ledger already has this, or something higher. */
   ALREADY_DONE,
   /** The other party does not have the grounds for this yet. */
-  NOT_READY;
+  NOT_READY,
+  /** A repeat is too old to tell whether an earlier try was done. */
+  TOO_OLD;
 
   private static final Refusal[] VALUES = values();
 

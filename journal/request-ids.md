@@ -1,0 +1,30 @@
+# Remembering marks
+
+**Problem.** A mark had no record of its own, only a place among its end's last eight steps in the
+contract's record. A retry of an older one was applied again and could overwrite a newer mark, and one
+that had failed could succeed later. With the simulator's checks for that and for false failures, 192 of
+6,000 schedules failed.
+
+Ids are opaque, so a node cannot tell a forgotten id from a new one. It must either keep them all or be
+told a request's age.
+
+| option | cost | result |
+|---|---|---|
+| A record for each mark, for 90 days like other requests | 31 bytes a mark on the node and each of three keepers: 9 GB an hour at 20,000 a second (computed, before RocksDB's own) | Built first. Exact, but the disk is not flat. |
+| A filter in the contract's record | Grows on the hot path, and refuses some new marks | Not built. |
+| A log of ids for each party, with a table on the heap | About 700 MB of heap at that rate for 15 minutes (estimated) | Not built. |
+| A record for 15 minutes, from a contract's ninth step on, and the age from the client | One more read for each mark, and a write and a delete on busy contracts | Chosen. |
+
+The last eight stay in the contract's record, so a contract that is marked daily still knows a week of them.
+
+**Deleting.** Keys are in no order of age, and an index by time would be another write. Instead every 256
+filed marks pay for reading the next 768 records. That needs no timer and never holds up a flush for long.
+`OutcomesTest` marks for four times the filing time, and finds under one and a half times the young marks.
+With 512 it found 3,023 for 1,800 young ones, where we expected 2,400: records lie thickest just ahead of the sweep.
+
+**Age, not a time.** The client sends how long ago it first tried, so its clock need not agree with the node's.
+
+**Wrong guess.** We meant to skip the read for contracts that had filed nothing. But a mark can fail
+before its contract exists, and that failure must be found too.
+
+**Not measured.** What the read and the write add to an update's CPU time.
