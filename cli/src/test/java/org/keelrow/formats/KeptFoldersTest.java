@@ -192,6 +192,7 @@ class KeptFoldersTest {
             seats,
             List.of(),
             List.of(),
+            null,
             null));
   }
 

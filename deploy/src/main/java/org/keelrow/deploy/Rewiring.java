@@ -30,8 +30,14 @@ public record Rewiring(Site site) {
     for (Home keeper : keepers) {
       ProcessConfig config = keeper.config();
       List<Served> serves = new ArrayList<>(config.serves());
-      serves.removeIf(served -> served.fingerprint().equals(node.fingerprint()));
-      serves.add(node);
+      Integer quotaMb = node.quotaMb();
+      for (Served earlier : config.serves()) {
+        if (earlier.fingerprint().equals(node.fingerprint())) {
+          serves.remove(earlier);
+          quotaMb = quotaMb != null ? quotaMb : earlier.quotaMb();
+        }
+      }
+      serves.add(new Served(node.fingerprint(), node.keepers(), quotaMb));
       save(keeper, with(config, config.ledger(), config.keepers(), serves));
     }
     return keepers;

@@ -34,7 +34,7 @@ public final class KeeperMain implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw new ConfigException(configFile, String.valueOf(e.getMessage()));
     }
-    ledger = new LedgerClient(transport, config.ledgerEndpoints(), network);
+    ledger = new LedgerClient(transport, config.ledger(), network);
     // The watchtower repeats an answer until a block shows it, so receipts tell it nothing.
     watch = new Watch(server, network.params(), ledger::submit);
     watch.start(ledger.follow(List.of(), watch::onBlock)::add);

@@ -134,6 +134,7 @@ class KeeperMainTest {
         List.of(ledger),
         List.of(),
         served,
+        null,
         null);
   }
 

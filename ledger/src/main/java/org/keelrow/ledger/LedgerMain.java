@@ -20,7 +20,7 @@ public final class LedgerMain {
     try {
       var server = new LedgerServer(config);
       // So that a replica can be replaced with no restart.
-      var reloader = new ConfigWatch(file, edited -> server.reseat(edited.ledgerEndpoints()));
+      var reloader = new ConfigWatch(file, edited -> server.reseat(edited.ledger()));
       return () -> {
         reloader.close();
         server.close();

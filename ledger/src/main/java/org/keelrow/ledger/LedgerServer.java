@@ -53,7 +53,7 @@ public final class LedgerServer implements AutoCloseable {
     Genesis genesis = GenesisFile.read(config.genesis());
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
-    this.links = new ReplicaLinks(transport, network, config.ledgerEndpoints());
+    this.links = new ReplicaLinks(transport, network, config.ledger());
     this.ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
     var chain = new Chain(genesis, feed, ticker);
     try {

@@ -77,11 +77,7 @@ public record ProcessConfig(
       @JsonProperty(required = true) Path tokens,
       @JsonProperty(required = true) Path keys,
       Map<String, Object> policy,
-      @Nullable ApiTls tls) {
-    public NodeSettings(Address api, Path tokens, Path keys, Map<String, Object> policy) {
-      this(api, tokens, keys, policy, null);
-    }
-  }
+      @Nullable ApiTls tls) {}
 
   /** The PEM files of the client API's certificate chain and its private key. */
   public record ApiTls(
@@ -100,25 +96,6 @@ public record ProcessConfig(
     serves = List.copyOf(serves);
   }
 
-  /** A config with no monitor. */
-  public ProcessConfig(
-      Role role,
-      String name,
-      Address listen,
-      Path identity,
-      Path genesis,
-      Path data,
-      @Nullable Address proxy,
-      int threads,
-      List<Endpoint> ledger,
-      List<Endpoint> keepers,
-      List<Served> serves,
-      @Nullable NodeSettings node) {
-    this(
-        role, name, listen, identity, genesis, data, proxy, threads, ledger, keepers, serves, node,
-        null);
-  }
-
   /** Reads a file, or throws {@link ConfigException}. */
   public static ProcessConfig read(Path file) {
     return TomlFiles.read(file, ProcessConfig.class);
@@ -131,10 +108,6 @@ public record ProcessConfig(
   /** The {@code [node]} table, which a config with the role of node always has. */
   public NodeSettings nodeSettings() {
     return Objects.requireNonNull(node, "not the config of a node");
-  }
-
-  public List<Endpoint> ledgerEndpoints() {
-    return ledger;
   }
 
   private static void require(boolean holds, String problem) {

@@ -36,7 +36,12 @@ class ProcessConfigTest {
         List.of(endpoint(1), endpoint(2), endpoint(3)),
         List.of(),
         new ProcessConfig.NodeSettings(
-            Address.loopback(8000), folder.resolve("tokens"), folder.resolve("keys"), Map.of()));
+            Address.loopback(8000),
+            folder.resolve("tokens"),
+            folder.resolve("keys"),
+            Map.of(),
+            null),
+        null);
   }
 
   @Test

@@ -82,7 +82,7 @@ public final class Node implements Host, AutoCloseable {
     this.saver = new Saver(store, tally, this::onSaved, this::onFenced);
     // The last shard to end its turn commits for all.
     this.crew = new Crew(config.threads(), last -> saver.commit(!last));
-    this.ledger = new LedgerClient(transport, config.ledgerEndpoints(), network);
+    this.ledger = new LedgerClient(transport, config.ledger(), network);
 
     Outbound outbound = new Outbound(transport, directory, tally);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);

@@ -363,7 +363,8 @@ class ApiOnNetworkTest {
             was.keepers(),
             was.serves(),
             new ProcessConfig.NodeSettings(
-                Address.loopback(0), settings.tokens(), settings.keys(), Map.of()));
+                Address.loopback(0), settings.tokens(), settings.keys(), Map.of(), null),
+            null);
     byte[] events = Records.prefix(OneJvmNetwork.ALICE, Records.Kind.EVENTS);
     byte[] oldest = Records.key(OneJvmNetwork.ALICE, Records.Kind.EVENTS, 8);
     Store store =

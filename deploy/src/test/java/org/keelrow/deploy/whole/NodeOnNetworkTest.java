@@ -152,7 +152,8 @@ class NodeOnNetworkTest {
             c.ledger(),
             c.keepers(),
             c.serves(),
-            c.node()));
+            c.node(),
+            null));
     first.fenced().get(90, SECONDS);
     assertThat(first.health().state()).isEqualTo(Host.State.FENCED);
     assertThatThrownBy(() -> first.views(ALICE)).isInstanceOf(Refused.class);

@@ -15,8 +15,4 @@ public interface Peers {
    * within a few seconds.
    */
   CompletableFuture<byte[]> call(int peer, byte[] request);
-
-  default int majority() {
-    return count() / 2 + 1;
-  }
 }

@@ -88,7 +88,8 @@ final class ScriptedHost implements Host {
             others,
             others,
             List.of(),
-            settings);
+            settings,
+            null);
     List<Status> listings = new ArrayList<>();
     for (String name : List.of("alice", "bob", "carol")) {
       Blob key = new Blob(Hash.of(name.getBytes(StandardCharsets.UTF_8)).encode());
