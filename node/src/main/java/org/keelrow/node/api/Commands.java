@@ -163,8 +163,8 @@ final class Commands {
       case Reply.Done done -> done(accepted, done, result);
       case Reply.Pending pending ->
           result.setOutcome(Result.Outcome.PENDING).setDetail(pending.waitingFor()).build();
-      case Reply.Failed failed when failed.code() == Refusal.OVERLOADED ->
-          refused(result, new ApiError(ErrorCode.OVERLOADED, failed.detail()));
+      case Reply.Failed failed when failed.code().isTransient() ->
+          refused(result, new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
       case Reply.Failed failed ->
           result
               .setOutcome(Result.Outcome.FAILED)

@@ -66,6 +66,14 @@ class ResultsTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aRefusalThatThePartyDoesNotRememberIsPending() {
+    host.script = _ -> new Reply.Failed(Refusal.NOT_READY, "the new lease does not count yet");
+    Result result = operator.calls().execute(mark("bob").build());
+    assertThat(result.getOutcome()).isEqualTo(Result.Outcome.PENDING);
+    assertThat(result.getCode()).isEqualTo(ErrorCode.NOT_READY);
+  }
+
+  @Test
   void theClientRepeatsAPendingRequestUnderOneId() {
     host.script =
         _ -> host.submitted.size() < 3 ? new Reply.Pending("approval") : Reply.Done.with(4);
