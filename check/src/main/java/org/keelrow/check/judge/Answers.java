@@ -10,6 +10,9 @@ import org.keelrow.check.record.Entry;
 
 /** Checks each request's answers by themselves. */
 final class Answers {
+  private static final Set<ErrorCode> NOT_REASONS =
+      Set.of(ErrorCode.NO_ERROR, ErrorCode.INTERNAL, ErrorCode.OVERLOADED, ErrorCode.NOT_READY);
+
   private Answers() {}
 
   static void check(History history, Verdict verdict) {
@@ -52,10 +55,7 @@ final class Answers {
             result);
       }
       if (result.getOutcome() == Result.Outcome.FAILED) {
-        boolean clear =
-            result.getCode() != ErrorCode.NO_ERROR
-                && result.getCode() != ErrorCode.INTERNAL
-                && !result.getDetail().isBlank();
+        boolean clear = !NOT_REASONS.contains(result.getCode()) && !result.getDetail().isBlank();
         verdict.that(Promise.REFUSES, clear, order, "failed with", result);
       }
       repeats(order, verdict);
