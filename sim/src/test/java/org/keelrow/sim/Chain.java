@@ -37,6 +37,8 @@ final class Chain {
   /** The most places that one block gave to answers that could not wait. */
   int mostLastAnswers;
 
+ long longestWindow;
+
   private final World world;
   private final Dice dice;
   private final LedgerChecks checks;
@@ -111,6 +113,8 @@ final class Chain {
         world.trace.log("ledger", "status", status);
         if (status instanceof Status.Fixing fixing) {
           fixings.add(fixing);
+        } else if (status instanceof Status.Lease lease && lease.window() != null) {
+          longestWindow = Math.max(longestWindow, lease.window().end() - lease.window().opened());
         }
       }
       mostLastAnswers = Math.max(mostLastAnswers, block.byLane().get(Lane.LAST_ANSWERS.ordinal()));

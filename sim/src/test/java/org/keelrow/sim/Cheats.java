@@ -210,11 +210,16 @@ final class Cheats {
     long now = world.clock.now();
     long ticks =
         Math.min(3L * world.window() * Clock.BLOCK, world.plan.blocks() * Clock.BLOCK - now);
-    switch (dice.below(3)) {
+    switch (dice.below(4)) {
       case 0 -> victim.feedFrozenUntil = now + ticks;
       case 1 -> {
         victim.savesStalledUntil = now + ticks;
         victim.receiptsStalledUntil = now + ticks;
+      }
+      case 2 -> {
+        // What it does next reaches one keeper, and may be lost in the restart.
+        victim.savesStalledUntil = now + ticks;
+        world.clock.after(ticks - 1, () -> { victim.kill(); victim.start(); });
       }
       default -> victim.crashAfter(dice.below(4), ticks);
     }

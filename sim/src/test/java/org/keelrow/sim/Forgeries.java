@@ -61,7 +61,7 @@ final class Forgeries {
     switch (dice.pick(moves)) {
       case 0, 1 ->
           dice.any(loot.seen.versionsOfLease(terms.address())).ifPresent(v -> push(terms, v));
-      case 2 -> push(terms, inventedClose(terms));
+      case 2 -> close(terms);
       case 3 -> push(terms, inventedTerm(terms, anyLength()));
       case 4, 5 -> changeProxy(terms, dice.below(terms.hubs() + 1));
       case 6 -> proposeContract(terms, dice.percent(50));
@@ -164,8 +164,16 @@ final class Forgeries {
 
   /** Renews a lease to an earlier deadline than it has, and soon closes it. */
   void shorten(LeaseTerms terms) {
-    push(terms, inventedTerm(terms, 3L * world.window() + 2));
-    world.clock.after(2 * Clock.BLOCK, () -> push(terms, inventedClose(terms)));
+    LeaseVersion term = inventedTerm(terms, 3L * world.window() + 2);
+    // Twice, since one round often leaves a version incomplete.
+    for (long at : List.of(0L, Clock.BLOCK)) {
+      world.clock.after(at, () -> push(terms, term));
+      world.clock.after(at + 2 * Clock.BLOCK, () -> close(terms));
+    }
+  }
+
+  void close(LeaseTerms terms) {
+    push(terms, inventedClose(terms));
   }
 
   private long anyLength() {

@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,7 +36,9 @@ final class Plots {
   /** The CLOSED version that was put to a hub before each lease was armed. */
   private final Map<Hash, LeaseVersion> refunds = new HashMap<>();
 
-  /** By sender and receiver. */
+  private final Set<Hash> closedTwice = new HashSet<>();
+
+/** By sender and receiver. */
   private final Map<List<Integer>, Long> pausedUntil = new HashMap<>();
 
   Plots(World world, Loot loot, Claims claims, Forgeries forgeries, long until) {
@@ -63,7 +67,8 @@ final class Plots {
           return false;
         }
         handOffOnceForgotten(terms);
-      }
+ closeAgain(letter, terms);
+ }
       case LeaseMessage.Complete(var terms, var signed) -> {
         if (signed.version().rank() == 1 && dice.percent(shortenPercent)) {
           after(1, () -> forgeries.shorten(terms));
@@ -71,7 +76,7 @@ final class Plots {
         if (signed.version() instanceof LeaseVersion.Active && dice.percent(outlastPercent)) {
           outlast(terms, signed);
         }
-        return !signed.version().equals(refunds.get(terms.address()));
+        if (signed.version().equals(refunds.get(terms.address()))) { return false; }
       }
       case LeaseMessage.Releasing releasing -> useOnceExpired(releasing.release());
       default -> {}
@@ -108,6 +113,21 @@ final class Plots {
                   letter.to(),
                   new LeaseMessage.Signatures(terms, signed));
             });
+  }
+
+  /** Gets a second CLOSED version before the first is complete, and shows one of them soon after. */
+  private void closeAgain(Wires.Letter letter, LeaseTerms terms) {
+    if (world.plan.isHonest(letter.from()) && closedTwice.add(terms.address()) && dice.percent(percent)) {
+      long now = world.clock.now();
+      pausedUntil.put(List.of(letter.to(), letter.from()), now + 500);
+      forgeries.close(terms);
+      after(1, () -> claims.claimLease(terms));
+      // Only the proxy on the left is paid before the ledger decides.
+      int next = terms.parties().indexOf(letter.from()) + 1;
+      if (next < terms.parties().size()) {
+        pausedUntil.put(List.of(terms.parties().get(next), letter.from()), now + 3 * Clock.BLOCK);
+      }
+    }
   }
 
   /**
