@@ -37,7 +37,7 @@ final class Chain {
   /** The most places that one block gave to answers that could not wait. */
   int mostLastAnswers;
 
- long longestWindow;
+  long longestWindow;
 
   private final World world;
   private final Dice dice;

@@ -33,6 +33,7 @@ final class Cheats {
   private final Claims claims;
   private final Forgeries forgeries;
   private final Plots plots;
+  private final Replays replays;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -63,6 +64,7 @@ final class Cheats {
     goneAt = (world.plan.blocks() + dice.oneOf(0, 1, 4) * world.window()) * Clock.BLOCK;
     quietAt = goneAt + (dice.percent(15) ? world.plan.params().lease() * Clock.BLOCK : 0);
     plots = new Plots(world, loot, claims, forgeries, quietAt);
+    replays = new Replays(world, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -154,6 +156,7 @@ final class Cheats {
     if (!isActive()) {
       return true;
     }
+    replays.onLetter(letter);
     if (!plots.passes(letter)) {
       return false;
     }
@@ -219,7 +222,12 @@ final class Cheats {
       case 2 -> {
         // What it does next reaches one keeper, and may be lost in the restart.
         victim.savesStalledUntil = now + ticks;
-        world.clock.after(ticks - 1, () -> { victim.kill(); victim.start(); });
+        world.clock.after(
+            ticks - 1,
+            () -> {
+              victim.kill();
+              victim.start();
+            });
       }
       default -> victim.crashAfter(dice.below(4), ticks);
     }

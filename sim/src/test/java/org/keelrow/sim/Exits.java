@@ -84,7 +84,7 @@ final class Exits {
               || bothShort
               || world.defences.highest(hub, lease) == LeaseVersion.CLOSED_RANK,
           "%s is still in lease %s at its deadline",
-          world.host(hub),
+          world.plan.nameOf(hub),
           lease);
     }
   }

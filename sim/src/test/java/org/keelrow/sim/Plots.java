@@ -1,13 +1,13 @@
 package org.keelrow.sim;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -38,7 +38,7 @@ final class Plots {
 
   private final Set<Hash> closedTwice = new HashSet<>();
 
-/** By sender and receiver. */
+  /** By sender and receiver. */
   private final Map<List<Integer>, Long> pausedUntil = new HashMap<>();
 
   Plots(World world, Loot loot, Claims claims, Forgeries forgeries, long until) {
@@ -67,8 +67,8 @@ final class Plots {
           return false;
         }
         handOffOnceForgotten(terms);
- closeAgain(letter, terms);
- }
+        closeAgain(letter, terms);
+      }
       case LeaseMessage.Complete(var terms, var signed) -> {
         if (signed.version().rank() == 1 && dice.percent(shortenPercent)) {
           after(1, () -> forgeries.shorten(terms));
@@ -76,7 +76,9 @@ final class Plots {
         if (signed.version() instanceof LeaseVersion.Active && dice.percent(outlastPercent)) {
           outlast(terms, signed);
         }
-        if (signed.version().equals(refunds.get(terms.address()))) { return false; }
+        if (signed.version().equals(refunds.get(terms.address()))) {
+          return false;
+        }
       }
       case LeaseMessage.Releasing releasing -> useOnceExpired(releasing.release());
       default -> {}
@@ -115,9 +117,13 @@ final class Plots {
             });
   }
 
-  /** Gets a second CLOSED version before the first is complete, and shows one of them soon after. */
+  /**
+   * Gets a second CLOSED version before the first is complete, and shows one of them soon after.
+   */
   private void closeAgain(Wires.Letter letter, LeaseTerms terms) {
-    if (world.plan.isHonest(letter.from()) && closedTwice.add(terms.address()) && dice.percent(percent)) {
+    if (world.plan.isHonest(letter.from())
+        && closedTwice.add(terms.address())
+        && dice.percent(percent)) {
       long now = world.clock.now();
       pausedUntil.put(List.of(letter.to(), letter.from()), now + 500);
       forgeries.close(terms);

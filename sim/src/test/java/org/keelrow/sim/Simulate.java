@@ -73,7 +73,13 @@ final class Simulate implements Callable<Integer> {
         } catch (RuntimeException | AssertionError crash) {
           report(
               seed,
-              "CRASH: " + crash + " at " + Stream.of(crash.getStackTrace()).limit(4).toList());
+              "CRASH: "
+                  + crash
+                  + " at "
+                  + Stream.of(crash.getStackTrace())
+                      .filter(frame -> frame.getClassName().startsWith("org.keelrow"))
+                      .limit(4)
+                      .toList());
         }
       }
     }

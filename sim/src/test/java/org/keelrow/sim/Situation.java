@@ -77,7 +77,7 @@ enum Situation {
           run.world.plan.cheats().stream()
               .anyMatch(cheat -> run.world.chain.balance(cheat).bondsLost() > 0)),
   A_LONGER_WINDOW(run -> run.world.chain.longestWindow > run.world.window()),
- A_BLOCK_FULL_OF_LAST_MINUTE_ANSWERS(
+  A_BLOCK_FULL_OF_LAST_MINUTE_ANSWERS(
       run -> run.world.chain.mostLastAnswers == run.world.plan.params().blockCap());
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a lambda with no state.
