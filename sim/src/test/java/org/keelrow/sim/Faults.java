@@ -3,9 +3,13 @@ package org.keelrow.sim;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -22,6 +26,7 @@ final class Faults {
   private final Map<List<Integer>, Long> cutUntil = new HashMap<>();
   private final boolean stormy;
   private boolean healed;
+  private long crowdedAt;
 
   Faults(World world) {
     this.world = world;
@@ -45,6 +50,12 @@ final class Faults {
       host.keepers.late = dice.percent(50);
       // The promises ask only that the party or a keeper answers.
       host.answers = dice.percent(70);
+    }
+    Params params = world.plan.params();
+    if (params.blockCap() == 3
+        && params.itemsPerTx() == Params.AS_MANY_AS_FIT
+        && dice.percent(50)) {
+      world.chain.readers.add(this::crowdOut);
     }
     for (int i = dice.oneOf(1, 3, 8); i > 0; i--) {
       long at = dice.percent(25) ? 0 : dice.between(0, world.plan.blocks() * Clock.BLOCK - 1);
@@ -136,16 +147,35 @@ final class Faults {
   boolean flood(long until) {
     int outsider = world.plan.outsider();
     for (int i = Math.min(8, world.plan.params().blockCap()); i > 0 && !healed; i--) {
-      Hash nonce = new Hash(dice.between(1, Long.MAX_VALUE - 1), 0, 0, 0);
-      Blob params = new BalanceTerms(new Amounts(1, 1), 1).toBlob();
-      ContractTerms terms =
-          new ContractTerms(outsider, world.plan.accomplice(), BalanceRules.NAME, params, nonce);
       world.chain.submitNow(
           outsider,
-          dice.percent(50)
-              ? new Item.ClaimContract(terms, null)
-              : new Item.PostFixing("noise", i, world.clock.now(), 1));
+          dice.percent(50) ? madeUpClaim() : new Item.PostFixing("noise", i, world.clock.now(), 1));
     }
     return world.clock.now() < until;
+  }
+
+  /**
+   * Books a whole block's room for answers as a hand-off arrives, so that its window ends later.
+   */
+  private void crowdOut(Submission submission) {
+    if (!healed
+        && crowdedAt < world.height()
+        && submission instanceof Tx tx
+        && tx.items().getFirst() instanceof Item.HandOff) {
+      crowdedAt = world.height();
+      int outsider = world.plan.outsider();
+      List<Item> claims = Stream.generate(this::madeUpClaim).limit(250).toList();
+      Tx.pack(world.network, outsider, Stamps.keyOf(outsider), world.height() + 1, claims)
+          .forEach(packed -> world.chain.send("flood", packed, false));
+    }
+  }
+
+  private Item madeUpClaim() {
+    Hash nonce = new Hash(dice.between(1, Long.MAX_VALUE - 1), 0, 0, 0);
+    Blob params = new BalanceTerms(new Amounts(1, 1), 1).toBlob();
+    return new Item.ClaimContract(
+        new ContractTerms(
+            world.plan.outsider(), world.plan.accomplice(), BalanceRules.NAME, params, nonce),
+        null);
   }
 }

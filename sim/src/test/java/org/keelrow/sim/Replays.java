@@ -48,7 +48,7 @@ final class Replays {
     for (int tries = 0; tries < 20; tries++) {
       int at = dice.below(bytes.length);
       // Small bytes are mostly numbers, flags and tags, and not parts of a hash.
-      if ((bytes[at] >= 0 && bytes[at] < 16 || dice.percent(10)) && !namesASigner(bytes, at)) {
+      if ((Byte.toUnsignedInt(bytes[at]) < 16 || dice.percent(10)) && !namesASigner(bytes, at)) {
         byte[] mutant = bytes.clone();
         mutant[at] =
             (byte) (dice.percent(70) ? bytes[at] + dice.oneOf(-2, -1, 1, 2) : dice.below(128));
