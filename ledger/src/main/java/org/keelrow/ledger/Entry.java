@@ -12,18 +12,29 @@ import org.keelrow.protocol.codec.Writable;
 sealed interface Entry extends Writable {
   static Entry read(In in) {
     return switch (in.u8()) {
-      case 1 -> new Tick(in.count());
+      case 1 -> new Tick(in.count(), Tick.UNBOUNDED);
       case 2 ->
           new Batch(in.list(Integer.MAX_VALUE, i -> Blob.read(i, ReplicatedLog.MAX_ENTRY_BYTES)));
+      case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1));
       default -> throw new Malformed("unknown log entry");
     };
   }
 
-  /** Makes this block. A repeat does nothing, so retries cannot hurry the ledger. */
-  record Tick(long height) implements Entry {
+  /**
+   * Makes this block. A repeat does nothing, so retries cannot hurry the ledger.
+   *
+   * @param blankClaims its bound on lease claims that show nothing; logs of release 0.1.0 have none
+   */
+  record Tick(long height, int blankClaims) implements Entry {
+    static final int UNBOUNDED = Integer.MAX_VALUE;
+
     @Override
     public void write(Out out) {
-      out.u8(1).count(height);
+      if (blankClaims == UNBOUNDED) {
+        out.u8(1).count(height);
+      } else {
+        out.u8(3).count(height).count(blankClaims);
+      }
     }
   }
 

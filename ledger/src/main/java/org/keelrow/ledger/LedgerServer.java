@@ -16,6 +16,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.ledger.Capacity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class LedgerServer implements AutoCloseable {
   private final ReplicatedLog<List<Receipt>> log;
   private final Desk desk;
   private final Monitor monitor;
+  private final int blankClaims;
   private boolean led;
 
   /** Starts serving at once. Requests are answered when the replica has caught up. */
@@ -54,6 +56,7 @@ public final class LedgerServer implements AutoCloseable {
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
     this.links = new ReplicaLinks(transport, network, config.ledger());
+    this.blankClaims = Capacity.blankClaimsPerBlock(genesis.params());
     this.ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
     var chain = new Chain(genesis, feed, ticker);
     try {
@@ -90,7 +93,7 @@ public final class LedgerServer implements AutoCloseable {
     if (wait.isPositive()) {
       Thread.sleep(wait);
     } else if (log.leads()) {
-      log.append(new Entry.Tick(height + 1).encode());
+      log.append(new Entry.Tick(height + 1, blankClaims).encode());
     } else {
       Thread.sleep(GLANCE);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.rules.Refused;
@@ -26,11 +27,13 @@ final class BlockMaker {
   private final long height;
   private final int[] byLane = new int[Lane.values().length];
   private int placesLeft;
+  private int blankClaimsLeft;
 
   /** The places used so far, each counted by its budget for windows if that is more. */
   private double charged;
 
-  BlockMaker(State state, Answers answers, TxQueue queue, long height) {
+  BlockMaker(State state, Answers answers, TxQueue queue, long height, int blankClaims) {
+    this.blankClaimsLeft = blankClaims;
     this.state = state;
     this.answers = answers;
     this.queue = queue;
@@ -125,6 +128,12 @@ final class BlockMaker {
       if (plan == null) {
         continue;
       }
+      boolean blank =
+          entries.get(done).item() instanceof Item.ClaimLease claim && claim.version() == null;
+      // Every place can still open one, so that a flood takes no more from others than its places.
+      if (blank && placed && blankClaimsLeft <= 0) {
+        break;
+      }
       long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
       if (end == WindowBudget.NO_ROOM) {
         break;
@@ -135,6 +144,7 @@ final class BlockMaker {
       state.accounts.burnFee(tx.sender(), fee);
       plan.effect().accept(end);
       placed = true;
+      blankClaimsLeft -= blank ? 1 : 0;
     }
     queue.forget(tx.sender(), entries.subList(0, done));
     double extra = Math.max(0, (double) booked / WindowBudget.PLACE - 1);

@@ -12,4 +12,13 @@ public final class Capacity {
     int cost = new WindowBudget(params).cost(AnswerSizes.lease(LeaseTerms.MAX_HUBS));
     return (long) params.blockCap() * WindowBudget.PLACE / cost;
   }
+
+  /**
+   * Lease claims that show nothing cost no bond, yet each voids a live lease unless its answer is
+   * read, sent and checked in time. So a block opens far fewer than it could answer: 500 for each
+   * second.
+   */
+  public static int blankClaimsPerBlock(Params params) {
+    return params.blockMs() / 2;
+  }
 }

@@ -106,8 +106,13 @@ public final class Ledger {
 
   /** Fills a block from the queue, and decides the disputes whose windows end in it. */
   public Block nextBlock() {
+    return nextBlock(Capacity.blankClaimsPerBlock(network.params()));
+  }
+
+  /** The same, with the bound on claims that show nothing as a stored log gives it. */
+  public Block nextBlock(int blankClaims) {
     long next = height + 1;
-    List<Integer> byLane = new BlockMaker(state, answers, queue, next).fill();
+    List<Integer> byLane = new BlockMaker(state, answers, queue, next, blankClaims).fill();
     state.endWindows(next);
     height = next;
     return new Block(next, false, byLane, state.changes.drain());

@@ -30,6 +30,7 @@ public final class Party {
   private static final int INPUTS_PER_FLUSH = 512;
 
   private static final int DUE_PER_FLUSH = 64;
+  private static final int MOST_STIRRED = 8192;
 
   private sealed interface Input {}
 
@@ -166,6 +167,10 @@ public final class Party {
   }
 
   private void work() {
+    // Statuses stir leases even while the view is stale, and all of them may not fit in one batch.
+    if (c.stirredLeases.size() > MOST_STIRRED) {
+      take(c.stirredLeases).forEach(lease -> c.leaseAgenda.add(c.height, lease));
+    }
     c.stirredChannels.addAll(take(c.postponedChannels));
     // What was just saved counts before any new message is read, since messages build on it.
     settle(false);

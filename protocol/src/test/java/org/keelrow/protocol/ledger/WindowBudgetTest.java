@@ -101,6 +101,23 @@ class WindowBudgetTest {
   }
 
   @Test
+  void aBlockOpensFewClaimsThatShowNothingAndStillOneForEachPlace() {
+    Market m = chain(30, Params.AS_MANY_AS_FIT);
+    queue(
+        m,
+        IntStream.range(0, 2500)
+            .<Item>mapToObj(i -> new Item.ClaimLease(path(1, i), null))
+            .toList());
+    LeaseTerms torn = path(1, 9999);
+    m.queue(1, new Item.ClaimLease(torn, null));
+    m.block();
+    assertThat(m.ledger.openWindows()).isBetween(1000, 1002);
+    assertThat(m.status(torn).window()).isNotNull();
+    m.until(3);
+    assertThat(m.ledger.openWindows()).isEqualTo(2501);
+  }
+
+  @Test
   void placesThatTheBudgetDeniesGoToOthersAndClaimsKeepAFloorOfIt() {
     Market m = chain(30, Params.AS_MANY_AS_FIT);
     queue(
