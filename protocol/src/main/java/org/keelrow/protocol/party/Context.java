@@ -180,13 +180,25 @@ final class Context {
     stirredChannels.add(channel);
   }
 
-  /** Puts a record on the agenda for its wake height, unless it is there for an earlier one. */
-  void schedule(Agenda agenda, Stored record, Hash address) {
+  /**
+   * Puts a record on the agenda for its wake height. Most rounds end within their block, and a
+   * needless visit costs a read. So a record that has just moved keeps a near height to itself, in
+   * memory, until it comes to rest or the next block comes.
+   */
+  void schedule(Agenda agenda, Stored record, Hash address, boolean justMoved) {
     long wake = Math.max(record.wake, height + 1);
-    if (wake < Long.MAX_VALUE && (record.scheduled <= height || wake < record.scheduled)) {
-      record.scheduled = wake;
-      agenda.add(wake, address);
-    }
     record.wake = Long.MAX_VALUE;
+    if (justMoved && wake <= height + params.window() + 1) {
+      record.heldWake = Math.min(record.heldWake, wake);
+    } else {
+      wake = justMoved ? wake : Math.min(wake, record.heldWake);
+      record.putOn(agenda, address, wake, height);
+    }
+  }
+
+  /** At a new block, for the records whose rounds have not ended. */
+  void scheduleHeld() {
+    leases.forEachHolding(l -> l.putOn(leaseAgenda, l.address, l.heldWake, height));
+    contracts.forEachHolding(k -> k.putOn(contractAgenda, k.address, k.heldWake, height));
   }
 }

@@ -210,7 +210,7 @@ final class ContractState extends Stored {
     if (failure != null) {
       out.choice(failure);
     }
-    out.count(endedAt).count(since).count(scheduled).count(payout).text(reason);
+    out.count(endedAt).count(since).count(firstVisit()).count(payout).text(reason);
     if (filesMarks || !overtaken.isEmpty()) {
       out.flag(filesMarks).list(overtaken);
     }

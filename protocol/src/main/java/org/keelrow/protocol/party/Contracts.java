@@ -68,7 +68,11 @@ final class Contracts {
     if (contract.leases.isEmpty()) {
       end(c, contract, maturity);
     }
-    c.schedule(c.contractAgenda, contract, contract.address);
+    c.schedule(
+        c.contractAgenda,
+        contract,
+        contract.address,
+        !contract.isDisputed() && contract.since == c.height);
   }
 
   /** The first end proposes at once, and the second only if that has come to nothing. */

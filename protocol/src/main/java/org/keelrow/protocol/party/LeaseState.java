@@ -168,7 +168,7 @@ final class LeaseState extends Stored {
     out.flag(abandoned).flag(sawHandOff).flag(released).flag(collected).flag(leaving);
     out.count(declinedBy + 1L).choice(declinedFor);
     out.count(renewAt).count(failedAt).count(exitAt).count(closingSince).count(handOffUntil);
-    out.count(since).count(scheduled).maybe(status).text(reason);
+    out.count(since).count(firstVisit()).maybe(status).text(reason);
     writePlaced(out, left);
     writePlaced(out, right);
     if (!handOffRequests.isEmpty()) {

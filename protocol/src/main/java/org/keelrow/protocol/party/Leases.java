@@ -72,7 +72,8 @@ final class Leases {
       // In case of a restart before the save is heard of, or of an answer that is lost.
       lease.wakeBy(c.margins.retry(lease.since, c.height));
     }
-    c.schedule(c.leaseAgenda, lease, lease.address);
+    c.schedule(
+        c.leaseAgenda, lease, lease.address, lease.status == null && lease.since == c.height);
   }
 
   private static void answerHandOffRequests(Context c, LeaseState lease) {

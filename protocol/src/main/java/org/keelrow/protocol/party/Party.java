@@ -92,6 +92,7 @@ public final class Party {
         !c.busyChannels.isEmpty()
             || !c.self.errands.isEmpty()
             || !c.contracts.inMemory().isEmpty()
+            || !c.leases.inMemory().isEmpty()
             || height >= sweepAt;
   }
 
@@ -195,6 +196,7 @@ public final class Party {
   }
 
   private void atBlock() {
+    c.scheduleHeld();
     Channels.atBlock(c);
     Contracts.atBlock(c);
     Errands.atBlock(c);

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party;
 
+import org.keelrow.protocol.crypto.Hash;
+
 /** A record of a party's state, and where it stands between memory and the keepers. */
 abstract class Stored {
   /** Changed since it was last written. */
@@ -22,6 +24,9 @@ abstract class Stored {
   /** While it is being advanced, the earliest height at which it has something to do. */
   long wake = Long.MAX_VALUE;
 
+  /** A wake height that is not on the agenda yet, and for which it stays in memory. */
+  long heldWake = Long.MAX_VALUE;
+
   abstract byte[] key(int account);
 
   abstract byte[] encode();
@@ -29,6 +34,24 @@ abstract class Stored {
   /** Whether it holds something that is not written, so that it must stay in memory. */
   boolean isPinned() {
     return false;
+  }
+
+  boolean holdsAWake() {
+    return heldWake < Long.MAX_VALUE;
+  }
+
+  /** Adds it for that height, unless it is there for an earlier one. */
+  void putOn(Agenda agenda, Hash address, long at, long now) {
+    heldWake = Long.MAX_VALUE;
+    if (at < Long.MAX_VALUE && (scheduled <= now || at < scheduled)) {
+      scheduled = at;
+      agenda.add(at, address);
+    }
+  }
+
+  /** The height at which to visit it after a restart. */
+  long firstVisit() {
+    return holdsAWake() ? 0 : scheduled;
   }
 
   void wakeBy(long height) {

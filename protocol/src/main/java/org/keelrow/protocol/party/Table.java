@@ -63,6 +63,15 @@ final class Table<K, R extends Stored> {
     return cache.values();
   }
 
+  void forEachHolding(Consumer<R> action) {
+    for (R record : cache.values()) {
+      if (record.holdsAWake()) {
+        action.accept(record);
+        list(record);
+      }
+    }
+  }
+
   boolean hasChanges() {
     return !used.isEmpty();
   }
@@ -112,7 +121,7 @@ final class Table<K, R extends Stored> {
   }
 
   private void release(R record) {
-    if (!record.listed && (record.deleted || !record.isPinned())) {
+    if (!record.listed && (record.deleted || !(record.isPinned() || record.holdsAWake()))) {
       cache.remove(identify.apply(record), record);
     }
   }
