@@ -16,6 +16,9 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   /** Above this, a full collection on one thread would pause for most of a second. */
   private static final int LARGEST_SERIAL_HEAP_MB = 768;
 
+  private static final int YOUNG_MB = 500;
+  private static final int GIVING_WAY_NICENESS = 10;
+
   public Resources {
     if (threads < 1 || heapMb < 32) {
       throw new IllegalArgumentException("a process needs a thread and 32 MB of heap");
@@ -26,17 +29,22 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     return new Resources(threads, heapMb, List.of());
   }
 
-  /** For a process on several cores whose pauses its users wait for. It uses all of its heap. */
-  public static Resources pauseless(int threads, int heapMb) {
-    // The collector aims for the given size, and has as much again for a burst such as a mass exit.
+  /**
+   * For a busy node on several cores. Little outlives a request, so the collector with the cheapest
+   * barriers also has short pauses. It uses the given heap, and as much again in a burst.
+   */
+  public static Resources busyNode(int threads, int heapMb) {
     return new Resources(
         threads,
         2 * heapMb,
-        List.of(
-            "-XX:+UseShenandoahGC",
-            "-XX:ShenandoahGCMode=generational",
-            "-Xms" + heapMb + "m",
-            "-XX:SoftMaxHeapSize=" + heapMb + "m"));
+        List.of("-XX:+UseParallelGC", "-Xms" + heapMb + "m", "-Xmn" + YOUNG_MB + "m"));
+  }
+
+  /** The same, for a process that should give way when a shared machine is short of cores. */
+  public Resources givingWay() {
+    List<String> more = new ArrayList<>(flags);
+    more.add("-XX:JavaPriority5_To_OSPriority=" + GIVING_WAY_NICENESS);
+    return new Resources(threads, heapMb, more);
   }
 
   List<String> jvmFlags() {
@@ -53,10 +61,9 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     if (flags.stream().noneMatch(flag -> flag.matches("-XX:\\+Use.*GC"))) {
       all.addAll(collector(cores));
     }
-    if (cores == 1) {
-      // The compiler shares the core for minutes after a start, and requests must come first.
-      all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=5"));
-    }
+    // The compiler is busy after a start and at each new kind of work, and requests must come
+    // first.
+    all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=5"));
     if (threads > 1) {
       // Parties are scattered over the heap, so small pages cost a miss for each. Only Linux has
       // the flag.

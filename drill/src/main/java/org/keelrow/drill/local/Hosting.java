@@ -64,7 +64,8 @@ final class Hosting {
 
   Resources replica() {
     // A replica keeps every lease that is handed off, and one hub may have most of them.
-    return resources(Math.min(cores, 8), 512 + Math.min(2560, market.deals().size() / 150));
+    return resources(Math.min(cores, 8), 512 + Math.min(2560, market.deals().size() / 150))
+        .givingWay();
   }
 
   Resources keeper() {
@@ -74,10 +75,13 @@ final class Hosting {
   Resources node(String name) {
     long held = contracts.getOrDefault(name, 0L);
     int threads = Math.clamp(Math.min(cores / 4, (int) (size / 2)), 1, 8);
-    // Every update waits for its two traders' collectors, and for no hub's.
-    return threads > 1 && name.startsWith(TRADERS)
-        ? Resources.pauseless(threads, 896 + (int) (held / 1000))
-        : resources(threads, 896 + (int) (held / 1000));
+    if (threads == 1) {
+      return resources(threads, 896 + (int) (held / 1000));
+    }
+    // An update waits for its two traders and their keepers, and for no hub.
+    return name.startsWith(TRADERS)
+        ? Resources.busyNode(threads, 768 + (int) (held / 1000))
+        : Resources.busyNode(threads, 768 + (int) (held / 1500)).givingWay();
   }
 
   private Resources resources(int threads, int heapMb) {
