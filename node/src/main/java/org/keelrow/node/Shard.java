@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
@@ -35,7 +36,7 @@ final class Shard {
   private static final int TASKS_PER_TURN = 512;
   private static final long MAIL_NANOS_PER_TURN = Duration.ofMillis(1).toNanos();
   private static final long FLUSH_NANOS_PER_TURN = Duration.ofMillis(2).toNanos();
-  private static final long BACKLOG_NANOS_PER_TURN = FLUSH_NANOS_PER_TURN / 4;
+  private static final long LEAST_BACKLOG_NANOS = FLUSH_NANOS_PER_TURN / 4;
 
   /** Where effects go. */
   record Outlets(
@@ -251,7 +252,9 @@ final class Shard {
   }
 
   private void queueIfWork(Hosted hosted) {
-    if (!hosted.queued && hosted.party.hasWork()) {
+    if (!hosted.party.hasInput()) {
+      backlogIfWork(hosted);
+    } else if (!hosted.queued) {
       queue(hosted);
     }
   }
@@ -273,26 +276,29 @@ final class Shard {
   }
 
   private boolean flushParties() {
-    long end = System.nanoTime() + FLUSH_NANOS_PER_TURN;
+    long began = System.nanoTime();
+    long end = began + FLUSH_NANOS_PER_TURN;
     for (int left = toFlush.size(); left > 0 && System.nanoTime() - end < 0; left--) {
       Hosted hosted = toFlush.remove();
       hosted.queued = false;
-      flush(hosted);
+      flush(hosted, Party::flushInput);
     }
-    end = System.nanoTime() + BACKLOG_NANOS_PER_TURN;
+    // The backlog has deadlines, so no load of input leaves it less than a third of the time.
+    long now = System.nanoTime();
+    end = now + Math.max(LEAST_BACKLOG_NANOS, (now - began) / 2);
     while (!backlog.isEmpty() && System.nanoTime() - end < 0) {
       Hosted hosted = backlog.remove();
       hosted.backlogged = false;
-      flush(hosted);
+      flush(hosted, Party::flush);
     }
     unsaved.startSaving();
     return !toFlush.isEmpty() || !backlog.isEmpty();
   }
 
-  private void flush(Hosted hosted) {
+  private void flush(Hosted hosted, BiFunction<Party, Boolean, Effects> how) {
     boolean fresh = isFresh();
     long renewals = hosted.party.renewals();
-    carryOut(hosted, hosted.party.flush(fresh));
+    carryOut(hosted, how.apply(hosted.party, fresh));
     tally.renewals.add(hosted.party.renewals() - renewals);
     if (fresh) {
       backlogIfWork(hosted);

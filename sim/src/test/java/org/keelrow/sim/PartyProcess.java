@@ -34,6 +34,7 @@ final class PartyProcess {
   private final Deque<Long> unseen = new ArrayDeque<>();
 
   private Disk disk;
+  private boolean inputOnly;
   private boolean alive = true;
   private boolean fenced;
   private boolean flushDue;
@@ -135,7 +136,9 @@ final class PartyProcess {
   private void flush() {
     flushDue = false;
     boolean fresh = isFresh();
-    Effects effects = party.flush(fresh);
+    // As a node does, it takes turns with flushes that leave the backlog alone.
+    inputOnly = !inputOnly && party.hasInput();
+    Effects effects = inputOnly ? party.flushInput(fresh) : party.flush(fresh);
     effects.confirmations().forEach(this::reply);
     if (!effects.writes().isEmpty()) {
       effect(() -> save(effects));

@@ -54,6 +54,10 @@ final class Outbox {
     (alreadySaved ? confirmations : replies).add(new Effects.Answered(ticket, reply));
   }
 
+  boolean hasReplies() {
+    return replies.size() + confirmations.size() > 0;
+  }
+
   boolean isEmpty() {
     return waiting + sends.size() + submissions.size() + replies.size() + confirmations.size() == 0;
   }

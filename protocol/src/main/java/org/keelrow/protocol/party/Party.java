@@ -29,7 +29,7 @@ public final class Party {
   /** How many inputs, and how many records that are due, one flush deals with. */
   private static final int INPUTS_PER_FLUSH = 512;
 
-  private static final int DUE_PER_FLUSH = 64;
+  private static final int DUE_PER_FLUSH = 32;
   private static final int MOST_STIRRED = 8192;
 
   private sealed interface Input {}
@@ -136,13 +136,18 @@ public final class Party {
 
   /** Whether a flush with a fresh view would do something. */
   public boolean hasWork() {
+    return hasInput() || blockIsNew || hasBacklog() || !c.outbox.isEmpty();
+  }
+
+  /**
+   * Whether it has work that somebody waits for, and not only what blocks have brought or made due.
+   */
+  public boolean hasInput() {
     return !inbox.isEmpty()
         || !summaries.isEmpty()
-        || blockIsNew
-        || hasBacklog()
         || isStirred()
         || !c.postponedChannels.isEmpty()
-        || !c.outbox.isEmpty()
+        || c.outbox.hasReplies()
         || c.self.dirty
         || c.channels.hasChanges()
         || c.leases.hasChanges()
@@ -157,17 +162,26 @@ public final class Party {
    *     nothing and lets nothing count.
    */
   public Effects flush(boolean fresh) {
-    for (int i = 0; i < DUE_PER_FLUSH && !c.unseen.isEmpty(); i++) {
+    return flush(fresh, DUE_PER_FLUSH);
+  }
+
+  /** The same, but leaves statuses and the agenda for a full flush, so that it is quick. */
+  public Effects flushInput(boolean fresh) {
+    return flush(fresh, 0);
+  }
+
+  private Effects flush(boolean fresh, int mostDue) {
+    for (int i = 0; i < mostDue && !c.unseen.isEmpty(); i++) {
       c.lease(c.unseen.keySet().iterator().next());
     }
     if (fresh) {
-      work();
+      work(mostDue);
       c.outbox.pack(hasBacklog());
     }
     return effects();
   }
 
-  private void work() {
+  private void work(int mostDue) {
     // Statuses stir leases even while the view is stale, and all of them may not fit in one batch.
     if (c.stirredLeases.size() > MOST_STIRRED) {
       take(c.stirredLeases).forEach(lease -> c.leaseAgenda.add(c.height, lease));
@@ -185,10 +199,10 @@ public final class Party {
         case Delivery delivery -> deliver(delivery);
       }
     }
-    for (int i = 0; i < DUE_PER_FLUSH && c.leaseAgenda.hasDue(c.height); i++) {
+    for (int i = 0; i < mostDue && c.leaseAgenda.hasDue(c.height); i++) {
       advanceLease(c.leaseAgenda.take(), true);
     }
-    for (int i = 0; i < DUE_PER_FLUSH && c.contractAgenda.hasDue(c.height); i++) {
+    for (int i = 0; i < mostDue && c.contractAgenda.hasDue(c.height); i++) {
       advanceContract(c.contractAgenda.take(), true);
     }
     settle(true);
