@@ -8,8 +8,10 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.TemporalQuery;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -19,38 +21,56 @@ import java.util.stream.Stream;
 public final class Dates {
   private static final Pattern TIME = Pattern.compile("[T ]\\d{1,2}:\\d\\d.*$");
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
-  private static final List<DateTimeFormatter> DATES =
-      formats(
-          "uuuu M d",
-          "d M uuuu",
-          "M d uuuu",
-          "d M uu",
-          "M d uu",
-          "uu M d",
-          "d MMM uuuu",
-          "d MMM uu",
-          "d MMMM uuuu",
-          "MMM d uuuu",
-          "MMMM d uuuu");
+  private static final List<DateTimeFormatter> PLAIN_DATES =
+      formats("uuuu M d", "d MMM uuuu", "d MMM uu", "MMM d uuuu");
   private static final List<DateTimeFormatter> MONTHS =
-      formats("uuuu M", "M uuuu", "MMM uuuu", "MMMM uuuu", "MMM uu", "MMMuu", "uuuu M '01'");
+      formats("uuuu M", "M uuuu", "MMM uuuu", "MMM uu", "MMMuu", "uuuu M '01'");
+
+  /** How a date of three numbers is meant, when it does not start with a whole year. */
+  enum Order {
+    DAY_FIRST("d M uuuu", "d M uu"),
+    MONTH_FIRST("M d uuuu", "M d uu"),
+    YEAR_FIRST("uu M d");
+
+    @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
+    private final List<DateTimeFormatter> formats;
+
+    Order(String... patterns) {
+      formats = formats(patterns);
+    }
+  }
 
   private Dates() {}
 
   /** Ignores a time of day. */
-  public static LocalDate date(String text) {
-    return only(text, DATES, LocalDate::from, "a date such as 2027-03-04");
+  static LocalDate date(String text, Set<Order> possible) {
+    Stream<DateTimeFormatter> formats =
+        Stream.concat(
+            PLAIN_DATES.stream(), possible.stream().flatMap(order -> order.formats.stream()));
+    return only(text, formats, LocalDate::from, "a date such as 2027-03-04");
   }
 
   public static YearMonth month(String text) {
-    return only(text, MONTHS, YearMonth::from, "a month such as 2027-03");
+    return only(text, MONTHS.stream(), YearMonth::from, "a month such as 2027-03");
+  }
+
+  /** The orders in which this text is a date. */
+  static Set<Order> ordersOf(String text) {
+    Set<Order> orders = EnumSet.allOf(Order.class);
+    orders.removeIf(order -> readings(text, order.formats.stream(), LocalDate::from).isEmpty());
+    return orders;
+  }
+
+  private static <T> List<T> readings(
+      String text, Stream<DateTimeFormatter> formats, TemporalQuery<T> query) {
+    String day = MonthNames.inEnglish(TIME.matcher(text.strip()).replaceFirst(""));
+    String words = SEPARATORS.matcher(day).replaceAll(" ");
+    return formats.flatMap(format -> reading(words, format, query)).distinct().toList();
   }
 
   private static <T> T only(
-      String text, List<DateTimeFormatter> formats, TemporalQuery<T> query, String wanted) {
-    String words = SEPARATORS.matcher(TIME.matcher(text.strip()).replaceFirst("")).replaceAll(" ");
-    List<T> readings =
-        formats.stream().flatMap(format -> reading(words, format, query)).distinct().toList();
+      String text, Stream<DateTimeFormatter> formats, TemporalQuery<T> query, String wanted) {
+    List<T> readings = readings(text, formats, query);
     if (readings.isEmpty()) {
       throw new SheetException("is not " + wanted);
     }

@@ -4,7 +4,6 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 
 /** One line of a {@link Sheet}. A cell that cannot be read throws a {@link SheetException}. */
@@ -14,13 +13,13 @@ public final class Row {
   private final long line;
   private final List<String> cells;
   private final Map<String, Integer> columns;
-  private final Set<Numbers.Mark> marks;
+  private final Habits habits;
 
-  Row(long line, List<String> cells, Map<String, Integer> columns, Set<Numbers.Mark> marks) {
+  Row(long line, List<String> cells, Map<String, Integer> columns, Habits habits) {
     this.line = line;
     this.cells = cells;
     this.columns = columns;
-    this.marks = marks;
+    this.habits = habits;
   }
 
   /** Counted from 1, as an editor would. */
@@ -39,16 +38,17 @@ public final class Row {
   }
 
   public long count(String column) {
-    return read(column, text -> Numbers.whole(Numbers.parse(text, marks), 1, "units"));
+    return read(column, text -> Numbers.whole(Numbers.parse(text, habits.marks()), 1, "units"));
   }
 
   /** Dollars as cents, times a factor: 1,000 turns a price a tonne into a price a lot. */
   public long cents(String column, int factor) {
-    return read(column, text -> Numbers.whole(Numbers.parse(text, marks), 100L * factor, "cents"));
+    return read(
+        column, text -> Numbers.whole(Numbers.parse(text, habits.marks()), 100L * factor, "cents"));
   }
 
   public LocalDate date(String column) {
-    return read(column, Dates::date);
+    return read(column, text -> Dates.date(text, habits.orders(column)));
   }
 
   public YearMonth month(String column) {

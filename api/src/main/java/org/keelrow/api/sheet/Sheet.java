@@ -10,14 +10,13 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -58,25 +57,12 @@ public final class Sheet {
     if (!missing.isEmpty()) {
       throw new SheetException("the header has no column " + String.join(", ", missing));
     }
-    Set<Numbers.Mark> marks = EnumSet.allOf(Numbers.Mark.class);
-    List<Row> rows =
-        records.stream()
-            .skip(header + 1L)
-            .map(record -> new Row(record.getStartingLineNumber(), cells(record), columns, marks))
-            .toList();
-    marks.retainAll(marksOf(rows, numeric));
+    List<Row> rows = new ArrayList<>();
+    Habits habits = new Habits(rows, numeric);
+    for (CsvRecord record : records.subList(header + 1, records.size())) {
+      rows.add(new Row(record.getStartingLineNumber(), cells(record), columns, habits));
+    }
     return rows;
-  }
-
-  /** The one decimal mark that the file shows, or both if it shows neither or both. */
-  private static Set<Numbers.Mark> marksOf(List<Row> rows, List<String> numeric) {
-    Set<Numbers.Mark> shown = EnumSet.noneOf(Numbers.Mark.class);
-    rows.stream()
-        .flatMap(row -> numeric.stream().map(row::optional))
-        .map(Numbers::marksOf)
-        .filter(marks -> marks.size() == 1)
-        .forEach(shown::addAll);
-    return shown.isEmpty() ? EnumSet.allOf(Numbers.Mark.class) : shown;
   }
 
   private static String decode(byte[] file) {

@@ -53,6 +53,14 @@ class SheetTest {
   }
 
   @Test
+  void otherCellsShowTheOrderOfADateUnlessTheyDisagree() {
+    assertThat(first("03/04/2027,1\n24/03/2027,1").date("trade_date")).isEqualTo("2027-04-03");
+    assertThat(first("03/04/2027,1\n3/24/2027,1").date("trade_date")).isEqualTo("2027-03-04");
+    assertThatThrownBy(() -> first("03/04/2027,1\n24/03/2027,1\n3/24/2027,1").date("trade_date"))
+        .hasMessageContaining("ambiguous");
+  }
+
+  @Test
   void otherCellsShowTheDecimalMarkUnlessTheyDisagree() {
     assertThat(first("x,\"1,250\"\nx,9.75").cents("value", 1)).isEqualTo(125_000);
     assertThat(first("x,\"1,250\"\nx,\"9,75\"").cents("value", 1)).isEqualTo(125);
@@ -69,7 +77,19 @@ class SheetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2027-03", "Mar-27", "MAR27", "March 2027", "03/2027", "2027-03-01"})
+  @ValueSource(
+      strings = {
+        "2027-03",
+        "Mrz 27",
+        "Mär. 27",
+        "mars-27",
+        "mrt-27",
+        "Mar-27",
+        "MAR27",
+        "March 2027",
+        "03/2027",
+        "2027-03-01"
+      })
   void readsMonths(String text) {
     assertThat(Dates.month(text)).isEqualTo(YearMonth.of(2027, 3));
   }

@@ -2,6 +2,7 @@ package org.keelrow.node.api;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
@@ -31,10 +32,17 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           "own_collateral",
           "their_collateral");
 
+  private static final List<String> NAMING =
+      List.of("trade_id", "counterparty", "side", "index", "month", "unit");
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)\\b((sub)?tota+l[es]?|sum(me)?|(gesamt)?ergebnis|gesamt)\\b");
+
   List<Row> rows() {
     names.optional("publisher", upload.getPublisher());
     try {
-      return Sheet.read(upload.getCsv().toByteArray(), REQUIRED, NUMERIC);
+      return Sheet.read(upload.getCsv().toByteArray(), REQUIRED, NUMERIC).stream()
+          .filter(row -> !isTotal(row))
+          .toList();
     } catch (SheetException e) {
       throw ApiError.invalid(String.valueOf(e.getMessage()));
     }
@@ -58,6 +66,13 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
 
   static SheetException problem(Row row, String detail) {
     return new SheetException("line " + row.line() + ": " + detail);
+  }
+
+  /** A line of sums has only figures and perhaps a label, where a trade has its names. */
+  private static boolean isTotal(Row row) {
+    return NAMING.stream()
+        .map(row::optional)
+        .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
   }
 
   private Trade trade(Row row) {

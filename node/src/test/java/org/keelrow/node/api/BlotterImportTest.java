@@ -45,11 +45,14 @@ class BlotterImportTest extends ScriptedApiTestBase {
     String saved =
         "\uFEFFDry desk, January\r\n\r\nTrade ID;Trade Time;Counterparty;Side;Index;Month;Lots;Unit;"
             + "Price;Own Collateral;Their Collateral;Broker\r\n"
-            + "T1;14.01.2027 09:15;Bob;B;C5;Mar-99;5;MT;24,55;900,00;$800;x\r\n;;;\r\n";
+            + "T1;14.01.2027 09:15;Bob;B;C5;Mar-99;5;MT;24,55;900,00;$800;x\r\n;;;\r\n"
+            + ";;;;C5 Total;;5;;;900,00;800,00\r\nGrand total;;;;;;5;;;900,00\r\n;;;;;;5\r\n";
     BlotterRow clean = send(upload(HEADER + GOOD).setDryRun(true)).getRows(0);
     assertThat(clean.getPrice()).isEqualTo(24_550_00);
     assertThat(clean.getOwnCollateral()).isEqualTo(900_00);
-    assertThat(send(upload(saved).setDryRun(true)).getRowsList()).containsExactly(clean);
+    BlotterReceipt read = send(upload(saved).setDryRun(true));
+    assertThat(read.getRowsList()).containsExactly(clean);
+    assertThat(read.getProblemsList()).isEmpty();
     assertThat(savedIds()).isEmpty();
   }
 
