@@ -1,5 +1,7 @@
 package org.keelrow.protocol.doc;
 
+import java.math.BigDecimal;
+import java.util.Locale;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
@@ -15,6 +17,11 @@ public record Amounts(long first, long second) implements Writable {
   /** {@code own} for the given side and {@code others} for the other. */
   public static Amounts seenBy(Side side, long own, long others) {
     return new Amounts(side.pick(own, others), side.pick(others, own));
+  }
+
+  /** For a message that a person reads. */
+  public static String dollars(long cents) {
+    return String.format(Locale.ROOT, "$%,.2f", BigDecimal.valueOf(cents, 2));
   }
 
   public long of(Side side) {

@@ -7,6 +7,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Withdrawal;
@@ -27,7 +28,8 @@ final class ChannelFunds {
     Refusal.DISPUTED.unless(channel.isUsable(), "the channel is closing or closed");
     Refusal.OVERLOADED.unless(channel.ownWithdrawal == null, "another withdrawal is under way");
     long free = channel.leastFree(channel.side);
-    Refusal.INSUFFICIENT_FUNDS.unless(amount <= free, "the channel has " + free + " cents free");
+    Refusal.INSUFFICIENT_FUNDS.unless(
+        amount <= free, "the channel has " + Amounts.dollars(free) + " free");
     long total = channel.status.withdrawn().of(channel.side) + amount;
     Withdrawal withdrawal =
         new Withdrawal(

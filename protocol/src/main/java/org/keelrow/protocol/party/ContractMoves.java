@@ -159,8 +159,7 @@ final class ContractMoves {
         "no "
             + (contract.avoid.isEmpty() && !contract.isOpened() ? "" : "other ")
             + "path of hubs can carry "
-            + stakes.total()
-            + " cents");
+            + Amounts.dollars(stakes.total()));
     Refusal.OVERLOADED.unless(
         contract.leases.size() < LeaseChecks.MOST_PER_CONTRACT,
         "earlier leases of this contract have not ended yet");

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -14,6 +17,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -30,9 +34,14 @@ final class Errands {
       long lost = balance.bondsLost() - before.bondsLost();
       long bonded = balance.bonded() - before.bonded();
       String text =
-          fees == 0 && lost == 0 && bonded == 0
-              ? ""
-              : "fees " + fees + ", bonds posted " + bonded + ", bonds lost " + lost;
+          Stream.of(
+                  Map.entry("fees ", fees),
+                  Map.entry("bonds posted ", bonded),
+                  Map.entry("bonds returned ", -bonded - lost),
+                  Map.entry("bonds lost ", lost))
+              .filter(part -> part.getValue() > 0)
+              .map(part -> part.getKey() + Amounts.dollars(part.getValue()))
+              .collect(Collectors.joining(", "));
       long change = balance.free() - before.free();
       c.journal.money(
           Event.Kind.LEDGER_BALANCE, Hash.ZERO, Event.LEDGER, change, 0, balance.free(), text);
@@ -170,9 +179,12 @@ final class Errands {
     Refusal.OVERLOADED.unless(
         c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
     long spendable = Math.max(0, spendable(c));
-    Refusal.INSUFFICIENT_FUNDS.unless(
-        amount <= spendable,
-        "the ledger account has " + spendable + " cents beyond its reserve for fees and bonds");
+    if (amount > spendable) {
+      throw Refusal.INSUFFICIENT_FUNDS.because(
+          "the ledger account has "
+              + Amounts.dollars(spendable)
+              + " beyond its reserve for fees and bonds");
+    }
   }
 
   /**
