@@ -7,10 +7,12 @@ import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 import com.google.protobuf.TextFormat;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import java.io.File;
 import java.lang.reflect.InvocationHandler;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,7 +107,11 @@ class ApiOnNetworkTest {
   @Test
   void theExamplesRun() throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String classes = System.getProperty("java.class.path");
+    // Only what a project that depends on the API's artifact would have.
+    String classes =
+        "../api/target/classes"
+            + File.pathSeparator
+            + Files.readString(Path.of("../api/target/classpath.txt"));
     for (List<String> example :
         List.of(
             List.of("sh", "../examples/open-and-mark.sh"),
@@ -326,6 +332,16 @@ class ApiOnNetworkTest {
         .filteredOn(lock -> lock.getKind() == Lock.Kind.POT)
         .singleElement()
         .matches(pot -> pot.getContract().equals(handedOff) && pot.getAmount() == 10_000_000);
+
+    for (Lock lock : calls("alice").listMoney(MoneyQuery.getDefaultInstance()).getLocksList()) {
+      if (!lock.getContract().isEmpty() && lock.getWhy().contains("live lease")) {
+        var staked =
+            calls("alice").getContract(ObjectQuery.newBuilder().setId(lock.getContract()).build());
+        assertThat(lock.getBackBy())
+            .as("a stake outlives its lease")
+            .isGreaterThan(staked.getMaturity());
+      }
+    }
 
     InterestReport interest = calls("near").getInterest(party("near"));
     assertThat(interest.getEarned() - interest.getPaid())

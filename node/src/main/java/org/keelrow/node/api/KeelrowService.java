@@ -291,7 +291,11 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
           return TokenList.newBuilder()
               .addAllTokens(
                   tokens.all().stream()
-                      .filter(token -> only == null || token.getParty().equals(names.nameOf(only)))
+                      .filter(
+                          token ->
+                              only == null
+                                  || token.getRole() == Role.MONITOR
+                                  || token.getParty().equals(names.nameOf(only)))
                       .toList())
               .build();
         });

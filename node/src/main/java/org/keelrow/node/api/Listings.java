@@ -22,19 +22,24 @@ import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.rules.ForwardTerms;
 
 /** A party's channels, leases and contracts, one at a time or in pages. */
 record Listings(Host host, Names names, ViewMapping mapping) {
+  private static final Set<LeaseView.Stage> ARMED =
+      Set.of(LeaseView.Stage.ACTIVE, LeaseView.Stage.LEAVING);
+
   Channel channel(int account, ObjectQuery query) {
     ChannelView view = host.views(account).channel(Inputs.number("id", query.getId()));
     return mapping.show(found(view, "channel", query), query.getWithDocuments());
   }
 
   Lease lease(int account, ObjectQuery query) {
-    LeaseView view = host.views(account).lease(Inputs.hash("id", query.getId()));
-    return mapping.show(
-        found(view, "lease", query), host.health().height(), query.getWithDocuments());
+    Views views = host.views(account);
+    LeaseView view = views.lease(Inputs.hash("id", query.getId()));
+    return show(
+        views, found(view, "lease", query), host.health().height(), query.getWithDocuments());
   }
 
   Contract contract(int account, ObjectQuery query) {
@@ -60,30 +65,31 @@ record Listings(Host host, Names names, ViewMapping mapping) {
   }
 
   LeasePage leases(int account, LeaseQuery query) {
+    Views views = host.views(account);
+    Search.Found<LeaseView> found =
+        new Search<>(views::leases, LeaseView::address)
+            .page(query.getPageToken(), query.getPageSize(), filter(query));
+    LeasePage.Builder page = LeasePage.newBuilder().setNextPageToken(found.nextToken());
     long height = host.health().height();
-    Page page = new Page(query.getPageSize());
-    LeasePage.Builder found = LeasePage.newBuilder();
-    host.views(account)
-        .leases(
-            Page.hashAt(query.getPageToken()),
-            page.visitor(
-                LeaseView::address,
-                filter(query),
-                view -> found.addLeases(mapping.show(view, height, query.getWithDocuments()))));
-    return found.setNextPageToken(page.nextToken()).build();
+    found
+        .items()
+        .forEach(view -> page.addLeases(show(views, view, height, query.getWithDocuments())));
+    return page.build();
   }
 
   ContractPage contracts(int account, ContractQuery query) {
-    Page page = new Page(query.getPageSize());
-    ContractPage.Builder found = ContractPage.newBuilder();
-    host.views(account)
-        .contracts(
-            Page.hashAt(query.getPageToken()),
-            page.visitor(
-                ContractView::address,
-                filter(query).and(forwardFilter(query)),
-                view -> found.addContracts(mapping.show(view, query.getWithDocuments()))));
-    return found.setNextPageToken(page.nextToken()).build();
+    Search.Found<ContractView> found =
+        new Search<>(host.views(account)::contracts, ContractView::address)
+            .page(
+                query.getPageToken(), query.getPageSize(), filter(query).and(forwardFilter(query)));
+    ContractPage.Builder page = ContractPage.newBuilder().setNextPageToken(found.nextToken());
+    found.items().forEach(view -> page.addContracts(mapping.show(view, query.getWithDocuments())));
+    return page.build();
+  }
+
+  private Lease show(Views views, LeaseView view, long height, boolean withDocuments) {
+    return mapping.show(
+        view, Release.of(view, views, host.network().params()), height, withDocuments);
   }
 
   private Predicate<LeaseView> filter(LeaseQuery query) {
@@ -95,7 +101,8 @@ record Listings(Host host, Names names, ViewMapping mapping) {
       return stages.test(view.stage())
           && (through == null || view.terms().parties().contains(through))
           && (!query.hasChannel() || view.terms().channels().contains(query.getChannel()))
-          && (before == 0 || (term != null && term.deadline() < before));
+          && (before == 0
+              || (ARMED.contains(view.stage()) && term != null && term.deadline() < before));
     };
   }
 

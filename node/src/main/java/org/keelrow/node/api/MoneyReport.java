@@ -8,13 +8,10 @@ import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.Views;
-import org.keelrow.rules.StandardRules;
 
 /** Where is my money? Lists every cent of a party that is not free. */
 final class MoneyReport {
@@ -44,11 +41,13 @@ final class MoneyReport {
   }
 
   MoneyPage page(MoneyQuery query) {
-    Page page = new Page(query.getPageSize());
-    views.leases(
-        Page.hashAt(query.getPageToken()),
-        page.visitor(
-            LeaseView::address, view -> view.locked() > 0 || stakeInPot(view) > 0, this::addLease));
+    Search.Found<LeaseView> page =
+        new Search<>(views::leases, LeaseView::address)
+            .page(
+                query.getPageToken(),
+                query.getPageSize(),
+                view -> view.locked() > 0 || stakeInPot(view) > 0);
+    page.items().forEach(this::addLease);
     return found.setNextPageToken(page.nextToken()).build();
   }
 
@@ -78,39 +77,23 @@ final class MoneyReport {
   }
 
   private void addLease(LeaseView view) {
-    String id = view.address().toString();
-    String contract = view.terms().contract().toString();
-    add(
-        lock(Lock.Kind.LEASE, view.locked())
-            .setId(id)
-            .setContract(contract)
-            .setWhy(because(why(view), view.reason()))
-            .setWaitingFor(view.waitingFor()),
-        view.backBy());
+    add(view, lock(Lock.Kind.LEASE, view.locked()), why(view), Release.of(view, views, params));
     if (stakeInPot(view) > 0) {
-      addPot(view, lock(Lock.Kind.POT, stakeInPot(view)).setId(id).setContract(contract));
+      add(
+          view,
+          lock(Lock.Kind.POT, stakeInPot(view)),
+          "this end's stake in a handed-off contract",
+          Release.ofPot(view, views, params, clock.height()));
     }
   }
 
-  private void addPot(LeaseView view, Lock.Builder lock) {
-    ContractView contract = views.contract(view.terms().contract());
-    boolean backs =
-        contract != null
-            && !contract.version().settled()
-            && contract.version().lease().equals(view.address());
-    long from = clock.height();
-    if (contract != null && backs) {
-      ContractTerms terms = contract.terms();
-      from = Math.max(from, StandardRules.BOOK.named(terms.rules()).maturity(terms.params()));
-    }
-    // Alone, an end needs the hand-off's window and then a claim's.
+  private void add(LeaseView view, Lock.Builder lock, String why, Release release) {
     add(
-        lock.setWhy(because("this end's stake in a handed-off contract", view.reason()))
-            .setWaitingFor(
-                backs
-                    ? "the contract's maturity, an agreed settlement or a re-route"
-                    : "both ends' release of the pot, or else a claim"),
-        from + (Params.LONGEST_WINDOWS + 1L) * params.window());
+        lock.setId(view.address().toString())
+            .setContract(view.terms().contract().toString())
+            .setWhy(because(why, view.reason()))
+            .setWaitingFor(release.waitingFor()),
+        release.backBy());
   }
 
   /** Until the verdict is known, the stake is counted in the lease's own proxies. */
@@ -118,18 +101,14 @@ final class MoneyReport {
     Amounts stakes = view.terms().stakes();
     if (!(view.verdict() instanceof Verdict.HandedOff)
         || (view.status() != null && view.status().potPaid() != null)
-        || isHub(view)) {
+        || Release.isHub(view)) {
       return 0;
     }
     return view.position() == 0 ? stakes.first() : stakes.second();
   }
 
-  private static boolean isHub(LeaseView view) {
-    return view.position() > 0 && view.position() <= view.terms().hubs();
-  }
-
   private static String why(LeaseView view) {
-    String what = isHub(view) ? "lent to" : "staked in";
+    String what = Release.isHub(view) ? "lent to" : "staked in";
     return switch (view.stage()) {
       case INSTALLING -> what + " a lease that is being installed";
       case ACTIVE -> what + " a live lease";

@@ -16,12 +16,18 @@ final class Page {
   private static final Duration TIME = Duration.ofMillis(400);
 
   private final long endNanos = System.nanoTime() + TIME.toNanos();
+  private final long mostRead;
   private int room;
-  private boolean started;
+  private long read;
   private String nextToken = "";
 
   Page(int size) {
-    room = size(size);
+    this(size, Long.MAX_VALUE);
+  }
+
+  Page(int size, long mostRead) {
+    this.room = size(size);
+    this.mostRead = mostRead;
   }
 
   static int size(int asked) {
@@ -43,11 +49,11 @@ final class Page {
    */
   <T> Predicate<T> visitor(Function<T, Object> place, Predicate<T> filter, Consumer<T> add) {
     return item -> {
-      if (room == 0 || (started && System.nanoTime() - endNanos > 0)) {
+      if (room == 0 || read == mostRead || (read > 0 && System.nanoTime() - endNanos > 0)) {
         nextToken = place.apply(item).toString();
         return false;
       }
-      started = true;
+      read++;
       if (filter.test(item)) {
         add.accept(item);
         room--;

@@ -65,7 +65,7 @@ record ViewMapping(Host host, Names names) {
     return shown.build();
   }
 
-  Lease show(LeaseView view, long height, boolean withDocuments) {
+  Lease show(LeaseView view, Release release, long height, boolean withDocuments) {
     LeaseTerms terms = view.terms();
     Lease.Builder shown =
         Lease.newBuilder()
@@ -78,8 +78,8 @@ record ViewMapping(Host host, Names names) {
             .setStage(Lease.Stage.valueOf(view.stage().name()))
             .setArmBy(terms.armBy())
             .setLocked(view.locked())
-            .setWaitingFor(view.waitingFor())
-            .setBackBy(view.backBy())
+            .setWaitingFor(release.waitingFor())
+            .setBackBy(release.backBy())
             .setReason(view.reason())
             .setHalfSigned(view.halfSigned() != null);
     addTerm(view, height, shown);
