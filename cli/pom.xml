@@ -11,6 +11,10 @@
   <artifactId>keelrow-cli</artifactId>
   <description>The keelrow command</description>
 
+  <properties>
+    <archive.name>keelrow-${project.version}-${native.platform}</archive.name>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.keelrow</groupId>
@@ -72,8 +76,31 @@
     <!-- Writes target/keelrow-VERSION-PLATFORM.tar.gz, which needs only a JDK to run. -->
     <profile>
       <id>release</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
       <build>
         <plugins>
+          <!-- Runs the demo from the archive. -->
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <version>3.5.4</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>integration-test</goal>
+                  <goal>verify</goal>
+                </goals>
+                <configuration>
+                  <systemPropertyVariables>
+                    <archive>${project.build.directory}/${archive.name}.tar.gz</archive>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.8.0</version>
@@ -87,7 +114,7 @@
                   <descriptors>
                     <descriptor>src/assembly/release.xml</descriptor>
                   </descriptors>
-                  <finalName>keelrow-${project.version}-${native.platform}</finalName>
+                  <finalName>${archive.name}</finalName>
                   <appendAssemblyId>false</appendAssemblyId>
                   <attach>false</attach>
                   <tarLongFileMode>posix</tarLongFileMode>

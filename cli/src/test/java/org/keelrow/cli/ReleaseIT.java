@@ -1,0 +1,52 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The release archive, unpacked away from the checkout. */
+class ReleaseIT {
+  @TempDir Path folder;
+
+  @Test
+  void itsDemoTellsAForwardsWholeLifeAndLeavesNothingBehind() throws Exception {
+    Path unpacked = Files.createDirectory(folder.resolve("unpacked"));
+    Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+    run(unpacked, "tar", "xzf", System.getProperty("archive"), "--strip-components=1");
+
+    String story = run(elsewhere, unpacked.resolve("keelrow").toString(), "demo");
+
+    assertThat(story)
+        .containsSubsequence(
+            "index values are made up",
+            "charterer > london > dubai > singapore > shipowner",
+            "Renewal 1",
+            "Renewal 2",
+            "will decline",
+            "Hand-off in block",
+            "Every hub has its money back",
+            "100 updates",
+            "At maturity",
+            "add up to $0.00")
+        .contains("1,000 updates")
+        .containsPattern("london +\\$10,000,000.00 +its (left|right)")
+        .containsPattern("dubai +\\$10,000,000.00 +its (left|right)")
+        .containsPattern("singapore +\\$10,000,000.00 +its (left|right)");
+    assertThat(elsewhere).isEmptyDirectory();
+    assertThat(ProcessHandle.allProcesses().flatMap(other -> other.info().commandLine().stream()))
+        .noneMatch(line -> line.contains(unpacked.toString()));
+  }
+
+  private static String run(Path directory, String... command) throws Exception {
+    var builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Process process = builder.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}
