@@ -219,7 +219,9 @@ try {
     await hub.getByLabel('Party').selectOption('athens');
     await act(hub, 'Drain');
     await see(hub, 'Draining: it takes no new lease');
-    await act(hub, 'Stop draining', {}, 'Lend again');
+    await see(hub, 'not listed as a hub');
+    await act(hub, 'Stop draining', { rate: '9%', most: '20,000,000' }, 'Lend again');
+    await see(hub, '9% a year');
   });
 
   await step('the ledger shows a dispute counting down', async () => {

@@ -76,7 +76,8 @@ export function asksTable(party, asks) {
       title: `${verb} ${nameOf(row.contract)}`,
       verb,
       about: [`${peerOf(row.contract)} asks: ${describeAsk(row.contract, row)}.`, terms(party, row.contract)],
-      command: () => ({ decide: { contract: row.contract.id, ask: row.id, approve } }),
+      fields: approve ? [] : [{ name: 'reason', label: 'Reason', hint: 'for the other end to read', optional: true }],
+      command: (read) => ({ decide: { contract: row.contract.id, ask: row.id, approve, reason: approve ? '' : read('reason') } }),
     }), approve && 'primary');
   return table(asks, {
     Contract: ({ contract }) => link(nameOf(contract), 'contract', party, { id: contract.id }),

@@ -99,7 +99,10 @@ export function dialog({ title, about, fields = [], steps }) {
   box.showModal();
 }
 
-/** A dialog for one command, which `command(read)` builds. */
+/** A dialog for the command, or the list of commands, that `command(read)` builds. */
 export function ask(party, { title, verb, about, fields, command }) {
-  dialog({ title, about, fields, steps: { [verb]: (read) => execute(party, title, command(read)) } });
+  async function send(read) {
+    for (const each of [command(read)].flat()) await execute(party, title, each);
+  }
+  dialog({ title, about, fields, steps: { [verb]: send } });
 }

@@ -111,12 +111,12 @@ async function limits(party) {
       form('Rate and sizes', offerForm(offer)),
       form('Limits', limitsForm(policy, caps)),
       policy.draining
-        ? form('Stop draining', { title: 'Stop draining', verb: 'Lend again', command: () => ({ set_policy: { draining: false } }) })
+        ? form('Stop draining', lendAgainForm(offerForm(offer)))
         : form('Drain', {
           title: 'Drain',
           verb: 'Drain',
-          about: 'The hub takes no new lease, and asks every contract to find another path now.',
-          command: () => ({ set_policy: { draining: true } }),
+          about: 'The hub withdraws its offer, takes no new lease, and asks every contract to find another path now.',
+          command: () => [{ publish: { withdraw_offer: true } }, { set_policy: { draining: true } }],
         }, 'danger')),
   ];
 }
@@ -135,6 +135,13 @@ const offerForm = (offer) => ({
       offer: { rate_ppm: read('rate', readPercent), least: read('least', readDollars), most: read('most', readDollars) },
     },
   }),
+});
+
+const lendAgainForm = (offering) => ({
+  ...offering,
+  title: 'Stop draining',
+  verb: 'Lend again',
+  command: (read) => [{ set_policy: { draining: false } }, offering.command(read)],
 });
 
 function readCaps(text) {

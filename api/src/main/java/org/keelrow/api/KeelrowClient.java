@@ -30,7 +30,7 @@ public final class KeelrowClient {
 
   /** With a factory that sets the threads, proxy or trusted certificates. The caller closes it. */
   public KeelrowClient(URI node, String token, ClientFactory factory) {
-    channel =
+    this(
         GrpcClients.builder(node)
             .factory(factory)
             .auth(AuthToken.ofOAuth2(token))
@@ -38,7 +38,12 @@ public final class KeelrowClient {
             .maxResponseLength(0)
             .maxResponseMessageLength(MAX_MESSAGE_BYTES)
             .build(KeelrowGrpc.KeelrowStub.class)
-            .getChannel();
+            .getChannel());
+  }
+
+  /** Over any gRPC channel that adds the token to its calls. */
+  public KeelrowClient(Channel channel) {
+    this.channel = channel;
   }
 
   /** Every call, blocking, for the next 90 seconds. {@link Errors} reads their failures. */

@@ -99,6 +99,15 @@ class OnANetworkTest {
   }
 
   @Test
+  void aDrainedHubIsNoLongerQuoted() {
+    assertThat(as("dubai", "hub drain").done()).contains("7.5% a year is withdrawn");
+    await("quote --as charterer" + FORWARD, "athens");
+    as("dubai", "hub drain --stop").done();
+    as("dubai", "hub offer --rate 7.5% --most 20,000,000").done();
+    await("quote --as charterer" + FORWARD, "dubai");
+  }
+
+  @Test
   void aTokenActsForOnePartyUntilItIsRevoked() {
     Path token = folder.resolve("token");
     PrivateFiles.write(token, as("miller", "token create --role read-only").done());
@@ -111,6 +120,12 @@ class OnANetworkTest {
     String id = as("miller", "token list").done().lines().toList().getLast().split(" ")[0];
     as("miller", "token revoke " + id).done();
     assertThat(as("miller", "money" + with).failed(1)).contains("UNAUTHENTICATED");
+
+    PrivateFiles.write(
+        folder.resolve("monitor"), as("miller", "token create --role monitor").done());
+    assertThat(as("miller", "token list").done()).contains("monitor");
+    assertThat(as("miller", "money --token-file " + folder.resolve("monitor")).failed(1))
+        .contains("FORBIDDEN");
   }
 
   @Test

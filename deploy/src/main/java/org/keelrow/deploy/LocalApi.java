@@ -13,6 +13,7 @@ import java.security.cert.CertificateFactory;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Fingerprint;
@@ -36,9 +37,7 @@ public record LocalApi(NodeSettings settings) {
       var request =
           (HttpURLConnection) uri().resolve("/ready").toURL().openConnection(Proxy.NO_PROXY);
       if (request instanceof HttpsURLConnection secure) {
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(null, trust().stream().toArray(TrustManager[]::new), null);
-        secure.setSSLSocketFactory(tls.getSocketFactory());
+        secure.setSSLSocketFactory(socketsTrusting(trust().orElseThrow()));
       }
       request.setConnectTimeout(patienceMs);
       request.setReadTimeout(patienceMs);
@@ -47,6 +46,14 @@ public record LocalApi(NodeSettings settings) {
       return status == HttpURLConnection.HTTP_OK;
     } catch (IOException down) {
       return false;
+    }
+  }
+
+  public static SSLSocketFactory socketsTrusting(TrustManager trust) {
+    try {
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, new TrustManager[] {trust}, null);
+      return tls.getSocketFactory();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

@@ -126,16 +126,36 @@ public final class HubCommands {
             Percent.of(offer.getRatePpm()));
   }
 
-  @Command(description = "Leave in good order: take no new lease, and move or hand off the rest")
+  /** A hub that drains is no longer listed. */
+  static boolean isHub(PartySummary summary) {
+    return summary.hasOffer() || summary.getPolicy().getDraining();
+  }
+
+  @Command(
+      description = "Leave in good order: withdraw the offer, and move or hand off every lease")
   void drain(
-      @Option(names = "--stop", description = "Take leases again") boolean stop,
+      @Option(names = "--stop", description = "Keep the leases that are left") boolean stop,
       @Mixin Order order) {
+    Session session = order.session();
+    PartySummary before = session.summary();
+    // While it is listed, quotes and paths would go on naming a hub that refuses them.
+    boolean unlist = !stop && before.hasOffer();
+    if (unlist) {
+      var publish = PublishProfile.newBuilder().setWithdrawOffer(true);
+      order.execute(Request.newBuilder().setPublish(publish), "/unlist");
+    }
     order.send(
         Request.newBuilder().setSetPolicy(PartyPolicy.newBuilder().setDraining(!stop)),
-        _ ->
-            stop
+        _ -> {
+          if (stop) {
+            return before.hasOffer()
                 ? "Taking leases again."
-                : "Draining %s. 'keelrow hub capital' shows what is left."
-                    .formatted(Words.count(order.session().summary().getLeases(), "lease")));
+                : "Stopped. To take new leases, list the hub again with 'keelrow hub offer'.";
+          }
+          return "Draining %s. 'keelrow hub capital' shows what is left.%s"
+              .formatted(
+                  Words.count(before.getLeases(), "lease"),
+                  unlist ? " The offer of " + describe(before.getOffer()) + " is withdrawn." : "");
+        });
   }
 }

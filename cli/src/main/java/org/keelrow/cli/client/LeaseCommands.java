@@ -1,6 +1,7 @@
 package org.keelrow.cli.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.keelrow.api.v1.DeclineLease;
 import org.keelrow.api.v1.HandOffLease;
@@ -17,6 +18,10 @@ import picocli.CommandLine.Parameters;
 /** The locks that carry contracts through hubs. */
 @Command(name = "lease", description = "See and end the locks that carry contracts through hubs")
 public final class LeaseCommands {
+  private static final List<Lease.Stage> NOT_ENDED =
+      List.of(
+          Lease.Stage.INSTALLING, Lease.Stage.ACTIVE, Lease.Stage.LEAVING, Lease.Stage.RECOVERING);
+
   @Command(description = "List leases")
   void list(
       @Option(
@@ -28,7 +33,8 @@ public final class LeaseCommands {
       @Option(
               names = "--stage",
               paramLabel = "STAGE",
-              description = "installing, active, leaving, recovering or ended")
+              description =
+                  "installing, active, leaving, recovering or ended. Default: all but ended")
           Optional<Lease.Stage> stage,
       @Option(
               names = "--due-in",
@@ -39,7 +45,7 @@ public final class LeaseCommands {
       @Mixin Session session) {
     Times times = session.times();
     var query = LeaseQuery.newBuilder().setParty(session.party()).setThrough(through);
-    stage.ifPresent(query::addStages);
+    query.addAllStages(stage.map(List::of).orElse(NOT_ENDED));
     due.ifPresent(span -> query.setDeadlineBefore(times.heightAt(times.now().plus(span))));
     LeasePage page = pages.fetch(query.build(), session.calls()::listLeases);
     session.print(

@@ -1,6 +1,10 @@
 package org.keelrow.cli.client;
 
-import java.util.Iterator;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.net.URLEncoder;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
@@ -12,7 +16,6 @@ import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.StatementChunk;
-import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.api.v1.TransferFunds;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Screen;
@@ -26,6 +29,7 @@ import picocli.CommandLine.Parameters;
 
 /** Where any party's money is, and how it got there. */
 public final class MoneyCommands {
+  private static final int CHUNK = 1 << 16;
   private static final int EVENTS_SHOWN = 50;
   private static final int EVENTS_A_PAGE = 10_000;
   private static final int FOLLOW_WAIT_MS = 30_000;
@@ -73,7 +77,7 @@ public final class MoneyCommands {
                 Dollars.of(summary.getInstalling()),
                 Words.count(summary.getInstallingLeases(), "lease"))
             .row(
-                summary.hasOffer() ? "Lent" : "Collateral in leases",
+                HubCommands.isHub(summary) ? "Lent" : "Collateral in leases",
                 Dollars.of(summary.getLent()),
                 Words.count(summary.getLeases(), "lease"))
             .row(
@@ -104,12 +108,20 @@ public final class MoneyCommands {
               description = "Start after this event")
           long after,
       @Mixin Session session) {
-    var query = StatementQuery.newBuilder().setParty(session.party()).setAfter(after).build();
-    for (Iterator<StatementChunk> chunks = session.calls().withDeadline(null).getStatement(query);
-        chunks.hasNext(); ) {
-      StatementChunk chunk = chunks.next();
-      session.print(chunk, screen -> screen.raw(chunk.getCsv()));
-    }
+    String party = URLEncoder.encode(session.party(), StandardCharsets.UTF_8);
+    session
+        .channel()
+        .get(
+            "/statement.csv?party=" + party + "&after=" + after,
+            body -> {
+              Reader csv = new InputStreamReader(body, StandardCharsets.UTF_8);
+              for (CharBuffer text = CharBuffer.allocate(CHUNK);
+                  csv.read(text) >= 0;
+                  text.clear()) {
+                var chunk = StatementChunk.newBuilder().setCsv(text.flip().toString());
+                session.print(chunk, screen -> screen.raw(chunk.getCsv()));
+              }
+            });
   }
 
   @Command(description = "List what has happened to a party")
@@ -129,10 +141,12 @@ public final class MoneyCommands {
             .setPageSize(EVENTS_A_PAGE)
             .setWaitMs(follow ? FOLLOW_WAIT_MS : 0);
     query.setAfter(after.orElse(Math.max(0, last - EVENTS_SHOWN)));
+    Table table = Table.of(">event", "time (UTC)", "what", "of", "in", ">change", "");
     do {
       EventPage page = session.calls().listEvents(query.build());
       if (page.getEventsCount() > 0) {
-        session.print(page, screen -> screen.show(table(page, times)));
+        session.print(page, screen -> screen.show(withEvents(table, page, times)));
+        table.goOn();
       } else if (!follow) {
         session.print(page, screen -> screen.say("No events."));
         return;
@@ -141,8 +155,7 @@ public final class MoneyCommands {
     } while (follow || query.getAfter() < last);
   }
 
-  private static Table table(EventPage page, Times times) {
-    Table table = Table.of(">event", "time (UTC)", "what", "of", "in", ">change", "");
+  private static Table withEvents(Table table, EventPage page, Times times) {
     for (PartyEvent event : page.getEventsList()) {
       boolean moved = event.getChange() != 0;
       String place = event.hasChannel() ? "channel " + event.getChannel() : moved ? "ledger" : "";

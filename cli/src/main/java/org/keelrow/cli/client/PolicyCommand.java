@@ -177,7 +177,7 @@ public final class PolicyCommand implements Runnable {
                         + Dollars.of(policy.getRebalanceLow())
                         + " and "
                         + Dollars.of(policy.getRebalanceHigh()));
-    if (summary.hasOffer()) {
+    if (HubCommands.isHub(summary)) {
       facts.row(
           "Renews leases",
           policy.getDraining() ? "no, it is draining" : policy.getRenew() ? "yes" : "no");

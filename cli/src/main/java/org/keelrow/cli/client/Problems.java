@@ -20,8 +20,7 @@ public final class Problems {
     if (code == ErrorCode.UNREACHABLE) {
       return new Failure(
           Exit.UNAVAILABLE,
-          "The node cannot be reached: %s%nOn its machine, see 'keelrow status'."
-              .formatted(why.replaceFirst(".*Connection refused: /?", "nothing listens on ")));
+          "The node cannot be reached: %s%nOn its machine, see 'keelrow status'.".formatted(why));
     }
     return Errors.isTransient(code)
         ? new Failure(Exit.UNAVAILABLE, "Try again shortly (%s): %s".formatted(code, why))

@@ -1,13 +1,22 @@
 package org.keelrow.cli.client;
 
 import com.google.protobuf.MessageOrBuilder;
-import com.linecorp.armeria.client.ClientFactory;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
@@ -21,6 +30,7 @@ import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Times;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.LocalApi;
 import org.keelrow.net.PrivateFiles;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,8 +75,9 @@ public final class Session {
   @Mixin private SiteOption site;
   @Mixin private Screen screen;
 
-  private @Nullable KeelrowClient client;
+  private @Nullable HttpChannel channel;
   private @Nullable NodeStatus status;
+  private @Nullable Home home;
   private boolean anyNode;
 
   /** For a question that every node answers alike. */
@@ -125,10 +136,14 @@ public final class Session {
   }
 
   KeelrowClient client() {
-    if (client == null) {
-      client = new KeelrowClient(address(), token(), factory());
+    return new KeelrowClient(channel());
+  }
+
+  HttpChannel channel() {
+    if (channel == null) {
+      channel = new HttpChannel(address(), token(), sockets());
     }
-    return client;
+    return channel;
   }
 
   URI address() {
@@ -146,6 +161,14 @@ public final class Session {
   }
 
   String token() {
+    String token = findToken();
+    if (!token.matches("\\p{Graph}+")) {
+      throw Failure.usage("The token must be one word, as 'keelrow token create' prints it.");
+    }
+    return token;
+  }
+
+  private String findToken() {
     String given = System.getenv().getOrDefault("KEELROW_TOKEN", "");
     if (tokenFile != null) {
       return PrivateFiles.read(tokenFile).strip();
@@ -157,20 +180,37 @@ public final class Session {
     return home().operatorToken();
   }
 
-  private ClientFactory factory() {
-    var factory = ClientFactory.builder().workerGroup(1);
-    Path trusted = authority;
-    if (trusted != null && !Files.isReadable(trusted)) {
-      throw Failure.usage(trusted + " cannot be read.");
-    } else if (trusted != null) {
-      factory.tlsCustomizer(tls -> tls.trustManager(trusted.toFile()));
-    } else if (url.isEmpty()) {
-      home().api().trust().ifPresent(own -> factory.tlsCustomizer(tls -> tls.trustManager(own)));
+  private @Nullable SSLSocketFactory sockets() {
+    Optional<TrustManager> trust =
+        authority != null
+            ? Optional.of(trusting(authority))
+            : url.isEmpty() ? home().api().trust() : Optional.empty();
+    return trust.map(LocalApi::socketsTrusting).orElse(null);
+  }
+
+  private static TrustManager trusting(Path pem) {
+    try (InputStream in = Files.newInputStream(pem)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        store.setCertificateEntry("certificate " + store.size(), each);
+      }
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      return factory.getTrustManagers()[0];
+    } catch (IOException | GeneralSecurityException e) {
+      throw Failure.usage(pem + " cannot be read as a PEM certificate.");
     }
-    return factory.build();
   }
 
   private Home home() {
+    if (home == null) {
+      home = findHome();
+    }
+    return home;
+  }
+
+  private Home findHome() {
     List<Home> nodes = site.existing().homes().stream().filter(Home::isNode).toList();
     List<Home> hosting =
         nodes.stream().filter(node -> party.isEmpty() || node.parties().contains(party)).toList();

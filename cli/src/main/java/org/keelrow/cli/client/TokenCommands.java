@@ -20,7 +20,8 @@ public final class TokenCommands {
               names = "--role",
               paramLabel = "ROLE",
               defaultValue = "read-only",
-              description = "read-only (the default), trading or admin")
+              description =
+                  "read-only (the default), trading, admin, or monitor for the node's metrics")
           AccessToken.Role role,
       @Option(
               names = "--label",
@@ -29,12 +30,14 @@ public final class TokenCommands {
               description = "Who or what it is for")
           String label,
       @Mixin Session session) {
+    // A monitor's token is for the whole node, so the party only says which node.
+    boolean monitor = role == AccessToken.Role.MONITOR;
     AccessToken token =
         session
             .calls()
             .createToken(
                 AccessToken.newBuilder()
-                    .setParty(session.party())
+                    .setParty(monitor ? "" : session.party())
                     .setRole(role)
                     .setLabel(label)
                     .build());
@@ -43,7 +46,11 @@ public final class TokenCommands {
         screen -> {
           screen.note(
               "Token %s gives %s access to %s at %s. It is shown only now:"
-                  .formatted(token.getId(), Words.of(role), token.getParty(), session.address()));
+                  .formatted(
+                      token.getId(),
+                      Words.of(role),
+                      monitor ? "the node" : token.getParty(),
+                      session.address()));
           screen.say(token.getSecret());
         });
   }

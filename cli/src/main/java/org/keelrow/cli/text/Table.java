@@ -7,12 +7,14 @@ import java.util.stream.Stream;
 /** Text in aligned columns. */
 public final class Table {
   private final List<String> headings;
-  private final boolean headed;
+  private final int[] widths;
+  private boolean headed;
   private final List<List<String>> rows = new ArrayList<>();
 
   private Table(List<String> headings, boolean headed) {
     this.headings = headings;
     this.headed = headed;
+    this.widths = new int[headings.size()];
   }
 
   /** A heading that starts with {@code >} aligns its column to the right. */
@@ -44,16 +46,21 @@ public final class Table {
     if (headed) {
       all.addFirst(headings.stream().map(heading -> heading.replace(">", "")).toList());
     }
-    int[] widths = new int[headings.size()];
     for (List<String> row : all) {
       for (int i = 0; i < row.size(); i++) {
         widths[i] = Math.max(widths[i], row.get(i).length());
       }
     }
-    return all.stream().map(row -> line(row, widths)).toList();
+    return all.stream().map(this::line).toList();
   }
 
-  private String line(List<String> row, int[] widths) {
+  /** Forgets what has been shown. Later rows go on under the same headings. */
+  public void goOn() {
+    rows.clear();
+    headed = false;
+  }
+
+  private String line(List<String> row) {
     StringBuilder line = new StringBuilder();
     for (int i = 0; i < row.size(); i++) {
       String padding = " ".repeat(widths[i] - row.get(i).length());

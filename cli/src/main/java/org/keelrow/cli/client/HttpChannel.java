@@ -1,0 +1,167 @@
+package org.keelrow.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketException;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.Errors;
+import org.keelrow.api.v1.ErrorCode;
+
+/**
+ * Makes the API's single calls as plain HTTP requests, on the caller's thread. A gRPC client takes
+ * longer to start than all the rest of a command.
+ */
+final class HttpChannel extends Channel {
+  private static final int CONNECT_MS = 10_000;
+
+  private final URI node;
+  private final String token;
+  private final @Nullable SSLSocketFactory tls;
+
+  /** With no sockets of its own, it trusts what the JVM does. */
+  HttpChannel(URI node, String token, @Nullable SSLSocketFactory tls) {
+    this.node = node;
+    this.token = token;
+    this.tls = tls;
+  }
+
+  @Override
+  public String authority() {
+    return node.getAuthority();
+  }
+
+  @Override
+  public <Q, A> ClientCall<Q, A> newCall(MethodDescriptor<Q, A> method, CallOptions options) {
+    return new Call<>(method, options);
+  }
+
+  /** Reads the body of an answer. */
+  interface Body {
+    void read(InputStream in) throws IOException;
+  }
+
+  /** Fails as a call does. */
+  void get(String path, Body body) {
+    try (InputStream in = answer(connect(path))) {
+      body.read(in);
+    } catch (IOException e) {
+      throw unreachable(e);
+    }
+  }
+
+  private <Q, A> A post(MethodDescriptor<Q, A> method, CallOptions options, Q query) {
+    try {
+      HttpURLConnection http = connect("/" + method.getFullMethodName());
+      long leftMs =
+          Objects.requireNonNull(options.getDeadline()).timeRemaining(TimeUnit.MILLISECONDS);
+      http.setReadTimeout(Math.clamp(leftMs, 1, Integer.MAX_VALUE));
+      http.setRequestProperty("Content-Type", "application/protobuf");
+      http.setDoOutput(true);
+      try (OutputStream out = http.getOutputStream()) {
+        method.streamRequest(query).transferTo(out);
+      }
+      try (InputStream in = answer(http)) {
+        byte[] whole = in.readAllBytes();
+        if (whole.length < http.getContentLengthLong()) {
+          throw new IOException("its answer was cut short");
+        }
+        return method.parseResponse(new ByteArrayInputStream(whole));
+      }
+    } catch (IOException e) {
+      throw unreachable(e);
+    }
+  }
+
+  private HttpURLConnection connect(String path) throws IOException {
+    var http = (HttpURLConnection) node.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (tls != null && http instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tls);
+    }
+    http.setConnectTimeout(CONNECT_MS);
+    http.setInstanceFollowRedirects(false);
+    http.setRequestProperty("Authorization", "Bearer " + token);
+    return http;
+  }
+
+  private static InputStream answer(HttpURLConnection http) throws IOException {
+    if (http.getResponseCode() == HttpURLConnection.HTTP_OK) {
+      return http.getInputStream();
+    }
+    if (http.getErrorStream() == null || !String.valueOf(http.getContentType()).contains("json")) {
+      throw new IOException("it answered with HTTP " + http.getResponseCode());
+    }
+    JsonNode error = new ObjectMapper().readTree(http.getErrorStream());
+    throw Status.UNKNOWN
+        .withDescription(error.path("code").asText() + ": " + error.path("detail").asText())
+        .asRuntimeException();
+  }
+
+  private StatusRuntimeException unreachable(IOException failure) {
+    String why =
+        switch (failure) {
+          case ConnectException _ -> "nothing listens on " + authority();
+          case UnknownHostException _ -> "no host is called " + node.getHost();
+          case SSLHandshakeException _ ->
+              "its certificate was not accepted; --ca names one to trust (%s)"
+                  .formatted(failure.getMessage());
+          case SSLException _ -> "%s; is it https?".formatted(failure.getMessage());
+          case SocketException _ -> "it closed the connection; is it " + node.getScheme() + "?";
+          default -> String.valueOf(failure.getMessage());
+        };
+    return Errors.toStatus(ErrorCode.UNREACHABLE, why).asRuntimeException();
+  }
+
+  private final class Call<Q, A> extends ClientCall<Q, A> {
+    private final MethodDescriptor<Q, A> method;
+    private final CallOptions options;
+    private Listener<A> listener = new Listener<>() {};
+
+    Call(MethodDescriptor<Q, A> method, CallOptions options) {
+      this.method = method;
+      this.options = options;
+    }
+
+    @Override
+    public void start(Listener<A> listener, Metadata headers) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void sendMessage(Q query) {
+      listener.onMessage(post(method, options, query));
+    }
+
+    @Override
+    public void halfClose() {
+      listener.onClose(Status.OK, new Metadata());
+    }
+
+    @Override
+    public void request(int messages) {}
+
+    @Override
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {}
+  }
+}
