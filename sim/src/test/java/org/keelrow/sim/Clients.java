@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.rules.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,10 @@ final class Clients {
     final int account;
     final String id;
     final Command command;
-    @Nullable Reply outcome;
+    final long sentAt;
+ @Nullable Reply outcome;
 
-    Request(int account, String id, Command command) {
+ Request(int account, String id, Command command, long sentAt) { this.sentAt = sentAt;
       this.account = account;
       this.id = id;
       this.command = command;
@@ -61,7 +63,7 @@ final class Clients {
   }
 
   Request ask(int account, Command command) {
-    Request request = new Request(account, "r" + requests.size(), command);
+    Request request = new Request(account, "r" + requests.size(), command, world.clock.now());
     requests.add(request);
     if (command instanceof Command.Open open) {
       world.archive.note(open.terms(account, request.id));
@@ -95,13 +97,18 @@ final class Clients {
 
   private void repeat(Request request) {
     byTicket.add(request);
-    world.host(request.account).command(byTicket.size(), request.id, request.command);
+    long ageMs = (world.clock.now() - request.sentAt) * Plan.BLOCK_MS / Clock.BLOCK;
+    Command command =
+        request.command instanceof Command.Update update
+            ? new Command.Update(update.contract(), update.operation(), ageMs)
+            : request.command;
+    world.host(request.account).command(byTicket.size(), request.id, command);
   }
 
   private void repeatLater(Request request) {
-    long at = world.clock.now() + dice.between(1, dice.oneOf(1, 6, 40) * Clock.BLOCK);
-    // Not into the cash-out, whose audit would miss what the repeat did.
-    if (at < world.plan.blocks() * Clock.BLOCK) {
+    long at = world.clock.now() + dice.between(1, dice.oneOf(1, 6, 40, 150) * Clock.BLOCK);
+    // Anything but an update could move money while the cash-out counts it.
+    if (at < world.plan.blocks() * Clock.BLOCK || request.command instanceof Command.Update) {
       world.clock.at(at, () -> repeat(request));
     }
   }
@@ -116,12 +123,20 @@ final class Clients {
     if (!request.hasEnded()) {
       request.outcome = reply;
     }
+    if (isTooOld(reply) || isTooOld(request.outcome)) {
+      return;
+    }
     if (request.command instanceof Command.Once && world.plan.isHonest(request.account)) {
       Check.REPLIES_TRUE.that(agrees(request, reply), "%s, and later %s", request, reply);
       if (dice.percent(forgetPercent)) {
         repeatLater(request);
       }
     }
+  }
+
+  /** The one failure that says nothing about an earlier try. */
+  static boolean isTooOld(@Nullable Reply reply) {
+    return reply instanceof Reply.Failed failed && failed.code() == Refusal.TOO_OLD;
   }
 
   private static boolean agrees(Request request, Reply later) {

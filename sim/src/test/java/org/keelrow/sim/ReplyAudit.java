@@ -38,6 +38,11 @@ final class ReplyAudit {
         case Command.Update update -> checkStep(request, update.contract());
         case Command.Settle settle -> checkStep(request, settle.contract());
         case Command.Reroute reroute -> checkStep(request, reroute.contract());
+        case Command.WithdrawAsk(Hash contract, long ask) when request.isDone() ->
+            Check.REPLIES_TRUE.that(
+                history(contract).stream().noneMatch(step -> step.id() == ask && step.kind() != Step.Kind.MOVE),
+                "a step was signed after %s",
+                request);
         default -> {}
       }
     }
@@ -70,7 +75,7 @@ final class ReplyAudit {
     boolean byRelease =
         request.command instanceof Command.Settle && world.chain.ledger.contract(address) != null;
     Check.REPLIES_TRUE.that(
-        request.isDone() ? times == 1 || (times == 0 && byRelease) : times == 0,
+        times == 1 ? request.isDone() || Clients.isTooOld(request.outcome) : times == 0 && (!request.isDone() || byRelease),
         "a request acted %d times: %s",
         times,
         request);

@@ -40,13 +40,15 @@ final class Workload {
   private final Dice dice;
   private final List<ContractTerms> contracts = new ArrayList<>();
   private final List<Integer> kinds;
-  private long revision;
+  private final int withdrawPercent;
+ private long revision;
 
   Workload(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
     dice = world.dice.fork();
     kinds = dice.some(IntStream.range(0, 14).boxed().toList());
+ withdrawPercent = dice.oneOf(0, 0, 50);
   }
 
   /** Commands come in bursts, so that proposals cross and share versions. */
@@ -193,6 +195,18 @@ final class Workload {
           default -> new Command.Update(contract, operation(terms));
         };
     clients.ask(end, command);
+    if (dice.percent(withdrawPercent)) {
+      int regrets = dice.oneOf(terms.first(), terms.second());
+      world.clock.after(dice.between(1, dice.oneOf(100, 3000)), () -> withdrawAnAsk(regrets, contract));
+    }
+  }
+
+  private void withdrawAnAsk(int end, Hash contract) {
+    ContractView view = world.host(end).views().contract(contract);
+    if (view != null) {
+      dice.any(view.asks())
+          .ifPresent(ask -> clients.ask(end, new Command.WithdrawAsk(contract, ask.step().id())));
+    }
   }
 
   private Blob operation(ContractTerms terms) {
