@@ -1,12 +1,12 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.rules.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refusal;
 
 /**
  * The parties' owners. Each repeats a command, under the same id, until it hears how it ended. Some
@@ -19,9 +19,10 @@ final class Clients {
     final String id;
     final Command command;
     final long sentAt;
- @Nullable Reply outcome;
+    @Nullable Reply outcome;
 
- Request(int account, String id, Command command, long sentAt) { this.sentAt = sentAt;
+    Request(int account, String id, Command command, long sentAt) {
+      this.sentAt = sentAt;
       this.account = account;
       this.id = id;
       this.command = command;

@@ -105,6 +105,38 @@ class CraftedMessagesTest {
     scene.audit();
   }
 
+  @Test
+  void aWithdrawnApprovalIsNotSignedByStandingPolicy() {
+    Hash contract = scene.open(3 * LEASE);
+    Step payment =
+        new Step(Side.FIRST, 7, Step.Kind.APPLY, new BalancePayment(5).toBlob(), 0, Hash.ZERO);
+    world.wires.gates.add(letter -> letter.from() != BOB);
+    Ask ask = new Ask(payment, Route.ANY, world.height() + WINDOW, Ask.Stage.SENT);
+    deliver(
+        ALICE,
+        BOB,
+        new ContractMessage.Request(
+            requireNonNull(world.archive.contracts.get(contract)), "", ask));
+    scene.done(scene.clients.ask(BOB, new Command.WithdrawAsk(contract, payment.id())));
+    ContractVersion held = scene.view(BOB, contract).version();
+    ContractVersion next =
+        new ContractVersion(
+            contract,
+            held.number() + 2,
+            held.number(),
+            held.lease(),
+            false,
+            0,
+            new BalanceState(-5).toBlob());
+    Signature signature = Stamps.keyOf(ALICE).sign(next.digest(world.network.id()));
+    deliver(
+        ALICE,
+        BOB,
+        new ContractMessage.Propose(0, new Proposal<>(next, List.of(payment), signature)));
+    world.run(1);
+    assertThat(scene.view(BOB, contract).version()).isEqualTo(held);
+  }
+
   /** Version 3 owes the next hub nothing, so what version 2 owes it must not have been paid. */
   @Test
   void aHubPaysNoInterestThatAHigherSignedVersionTakesBack() {

@@ -40,7 +40,7 @@ final class ReplyAudit {
         case Command.Reroute reroute -> checkStep(request, reroute.contract());
         case Command.WithdrawAsk(Hash contract, long ask) when request.isDone() ->
             Check.REPLIES_TRUE.that(
-                history(contract).stream().noneMatch(step -> step.id() == ask && step.kind() != Step.Kind.MOVE),
+                history(contract).stream().noneMatch(step -> step.id() == ask),
                 "a step was signed after %s",
                 request);
         default -> {}
@@ -75,7 +75,9 @@ final class ReplyAudit {
     boolean byRelease =
         request.command instanceof Command.Settle && world.chain.ledger.contract(address) != null;
     Check.REPLIES_TRUE.that(
-        times == 1 ? request.isDone() || Clients.isTooOld(request.outcome) : times == 0 && (!request.isDone() || byRelease),
+        times == 1
+            ? request.isDone() || Clients.isTooOld(request.outcome)
+            : times == 0 && (!request.isDone() || byRelease),
         "a request acted %d times: %s",
         times,
         request);

@@ -70,7 +70,7 @@ enum Situation {
                                       && other.expiry() > one.expiry()
                                       && other.expiry() - one.expiry() < run.world.window()))),
   A_WITHDRAWN_ASK(run -> did(run, Command.WithdrawAsk.class)),
- A_DEPOSIT(run -> did(run, Command.Deposit.class)),
+  A_DEPOSIT(run -> did(run, Command.Deposit.class)),
   A_WITHDRAWAL(run -> did(run, Command.Withdraw.class)),
   A_TRANSFER(run -> did(run, Command.Transfer.class)),
   A_LOST_BOND(

@@ -41,14 +41,14 @@ final class Workload {
   private final List<ContractTerms> contracts = new ArrayList<>();
   private final List<Integer> kinds;
   private final int withdrawPercent;
- private long revision;
+  private long revision;
 
   Workload(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
     dice = world.dice.fork();
     kinds = dice.some(IntStream.range(0, 14).boxed().toList());
- withdrawPercent = dice.oneOf(0, 0, 50);
+    withdrawPercent = dice.oneOf(0, 0, 50);
   }
 
   /** Commands come in bursts, so that proposals cross and share versions. */
@@ -197,7 +197,8 @@ final class Workload {
     clients.ask(end, command);
     if (dice.percent(withdrawPercent)) {
       int regrets = dice.oneOf(terms.first(), terms.second());
-      world.clock.after(dice.between(1, dice.oneOf(100, 3000)), () -> withdrawAnAsk(regrets, contract));
+      world.clock.after(
+          dice.between(1, dice.oneOf(100, 3000)), () -> withdrawAnAsk(regrets, contract));
     }
   }
 

@@ -84,6 +84,9 @@ final class ContractSteps {
   void requireConsent(Step step) {
     Ask ask = contract.ask(ContractState.StepId.of(step));
     boolean agreed = ask != null && step.fulfils(ask.step()) && isAgreed(contract, ask);
+    // Standing policy does not overrule the owner.
+    Refusal.REJECTED.unless(
+        ask == null || ask.stage() != Ask.Stage.REJECTED, "rejected by this end");
     Side proposer = contract.side.other();
     Blob params = contract.terms.params();
     Refusal.CONTRACT_ENDED.unless(
