@@ -64,8 +64,8 @@ machine's measured speed, and give a node one thread for its parties and its soc
   their arm-by, and 108,117 contracts never opened. The likely cause, from reading the code and not
   confirmed: the drill's `Bulk` shrinks its window only when over half of the opens are late, and
   frees the place of a very late one. So one slow hub, on fewer than half of the paths, gets a queue
-  without limit. A one-core hub was at 100% while hub 0's machine was half idle. A hub should also
-  refuse an open that it cannot finish in time. Neither is fixed. No money was lost.
+  without limit. A one-core hub was at 100% while hub 0's machine was half idle. A hub now
+  [declines](safe-defaults.md) an open that it cannot finish in time; the run was not repeated. No money was lost.
 - **Updates stalled during the exit.** p99 was 24 s, and 3,847 took over 30 s. The 356,243
   hand-offs fall on the same cores as the updates. Which machines stalled was not recorded. This run
   predates the node's queue for its backlog, and was not repeated.

@@ -51,8 +51,7 @@ These are arguments from reading. The exhaustive model covers none of the three.
 
 ## Left
 
-- The limits now in docs/protocol.md: an ask is an option for a day; unarmed leases lock a hub's
-  capital for nothing; strangers can send invitations and open channels.
+- Asks, unarmed leases and strangers are now [bounded](safe-defaults.md); docs/protocol.md has what remains.
 - The ledger takes any identity and rations nobody, so a flood from many addresses could keep answers
   out. It also keeps every lease and contract for good, at a cent for a transaction of claims.
 

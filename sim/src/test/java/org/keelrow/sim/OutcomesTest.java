@@ -259,6 +259,17 @@ class OutcomesTest {
     assertThat(world.chain.channel(newer)).matches(Status.Channel::isUsable);
   }
 
+  @Test
+  void anOlderChannelIsUsedAgainOnceTheNewerOneCloses() {
+    int newer = world.genesis.channels().size();
+    assertThat(world.chain.submitNow(HUB, new Item.OpenChannel(ALICE, 1, 0))).isNull();
+    world.run(2);
+    scene.done(scene.clients.ask(ALICE, new Command.CloseChannel(newer, "")));
+    scene.open(LEASE);
+    assertThat(world.host(ALICE).leases().getFirst().terms().channels())
+        .startsWith(scene.channel(ALICE, HUB).id());
+  }
+
   /** Loses all that Alice says about contracts, and gives the versions that she proposes. */
   private List<ContractVersion> silenceAlice() {
     List<ContractVersion> proposed = new ArrayList<>();

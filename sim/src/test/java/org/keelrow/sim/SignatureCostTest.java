@@ -29,7 +29,6 @@ import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
-import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.StandardRules;
@@ -105,7 +104,7 @@ class SignatureCostTest {
     void flush() {
       Effects effects = party.flush(true);
       disk.apply(effects.writes());
-      
+
       party.onSaved(effects.batch());
       for (Effects.Send send : effects.sends()) {
         Counted to = members.get(send.to());

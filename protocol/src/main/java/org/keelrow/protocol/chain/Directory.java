@@ -1,8 +1,14 @@
 package org.keelrow.protocol.chain;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +36,9 @@ public final class Directory implements Keyring {
   private final Map<Integer, NavigableMap<Integer, Integer>> hubLinks = new ConcurrentHashMap<>();
 
   private final FixingBook fixings = new FixingBook();
+
+  /** The other usable channels of an account and a peer, for when the newest closes. */
+  private final Map<List<Integer>, NavigableSet<Integer>> olderLinks = new HashMap<>();
 
   public Directory(Scheme scheme) {
     this.scheme = scheme;
@@ -116,14 +125,29 @@ public final class Directory implements Keyring {
 
   private void link(int account, Status.Channel channel) {
     int peer = channel.peerOf(account);
-    if (!channel.isUsable()) {
-      of(links, account).remove(peer, channel.id());
-      of(hubLinks, account).remove(peer, channel.id());
+    List<Integer> pair = List.of(account, peer);
+    NavigableSet<Integer> usable = requireNonNullElseGet(olderLinks.remove(pair), TreeSet::new);
+    Integer before = neighbours(account).get(peer);
+    if (before != null) {
+      usable.add(before);
+    }
+    if (channel.isUsable()) {
+      usable.add(channel.id());
+    } else {
+      usable.remove(channel.id());
+    }
+    Integer newest = usable.pollLast();
+    if (!usable.isEmpty()) {
+      olderLinks.put(pair, usable);
+    }
+    if (newest == null) {
+      of(links, account).remove(peer);
+      of(hubLinks, account).remove(peer);
       return;
     }
-    of(links, account).merge(peer, channel.id(), Math::max);
-    if (offer(peer) != null) {
-      of(hubLinks, account).merge(peer, channel.id(), Math::max);
+    of(links, account).put(peer, newest);
+    if (offer(peer) != null || hubNeighbours(account).containsKey(peer)) {
+      of(hubLinks, account).put(peer, newest);
     }
   }
 
