@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The threads that run a node's shards. A thread that has slept runs cold, at several times the
  * cost, so work goes to as few of them as can keep up: one more is woken only when some work has
- * waited too long.
+ * waited too long. Work that nobody waits for gets a few threads at most, so that a large block is
+ * spread over time and does not take every core at once.
  */
 final class Crew {
   private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos() / 2;
@@ -25,12 +26,28 @@ final class Crew {
     RUNNING_AND_READY
   }
 
+  /** When a seat wants its next turn. */
+  enum Next {
+    WHEN_READY,
+    AT_LEISURE,
+    AT_ONCE
+  }
+
+  /** A bounded amount of a seat's work. */
+  interface Turn {
+    /**
+     * @param atLeisure whether this thread has nothing more urgent to do
+     */
+    Next take(boolean atLeisure);
+  }
+
   /** Work that is done in turns, by one thread at a time. */
   final class Seat {
-    private final BooleanSupplier turn;
+    private final Turn turn;
+    private boolean wantsLeisure;
     private volatile State state = State.RESTING;
 
-    private Seat(BooleanSupplier turn) {
+    private Seat(Turn turn) {
       this.turn = turn;
     }
 
@@ -51,19 +68,26 @@ final class Crew {
 
     private void enqueue() {
       state = State.READY;
-      turns.add(new Job(this::take, () -> false, System.nanoTime()));
+      turns.add(new Job(() -> take(false), () -> false, System.nanoTime()));
     }
 
-    private void take() {
-      state = State.RUNNING;
-      boolean more = turn.getAsBoolean();
+    private void take(boolean atLeisure) {
+      if (!atLeisure) {
+        state = State.RUNNING;
+      }
+      Next next = turn.take(atLeisure);
       boolean last;
       synchronized (Crew.this) {
-        if (more || state == State.RUNNING_AND_READY) {
+        if (next == Next.AT_ONCE || state == State.RUNNING_AND_READY) {
           enqueue();
         } else {
           state = State.RESTING;
+          if (next == Next.AT_LEISURE && !wantsLeisure) {
+            wantsLeisure = true;
+            leisurely.add(this);
+          }
         }
+        turnsAtLeisure -= atLeisure ? 1 : 0;
         last = --turnsUnderWay == 0 && turns.isEmpty();
       }
       afterTurn.ended(last);
@@ -96,11 +120,13 @@ final class Crew {
   // Guarded by this.
   private final Queue<Job> turns = new ArrayDeque<>();
   private final Queue<Job> chores = new ArrayDeque<>();
+  private final Queue<Seat> leisurely = new ArrayDeque<>();
 
   /** The last to fall asleep is the warmest, and is woken first. */
   private final Deque<Hand> sleepers = new ArrayDeque<>();
 
   private int turnsUnderWay;
+  private int turnsAtLeisure;
   private boolean waking;
 
   Crew(int threads, Listener afterTurn) {
@@ -114,10 +140,7 @@ final class Crew {
     hands.forEach(hand -> hand.thread.start());
   }
 
-  /**
-   * @param turn does a bounded amount of work, and says whether there is more
-   */
-  Seat seat(BooleanSupplier turn) {
+  Seat seat(Turn turn) {
     return new Seat(turn);
   }
 
@@ -150,30 +173,49 @@ final class Crew {
 
   private void work(Hand hand) {
     while (!stopped) {
-      Job job;
+      Runnable work;
       Hand woken = null;
       synchronized (this) {
-        dropNeedlessChores();
-        job = turns.poll();
-        if (job != null) {
-          turnsUnderWay++;
-        } else {
-          job = chores.poll();
-        }
-        if (job == null) {
+        work = nextWork();
+        if (work == null) {
           hand.asleep = true;
           sleepers.push(hand);
         } else {
           woken = toWake();
         }
       }
-      if (job == null) {
+      if (work == null) {
         sleep(hand);
       } else {
         wake(woken);
-        job.work.run();
+        work.run();
       }
     }
+  }
+
+  private @Nullable Runnable nextWork() {
+    dropNeedlessChores();
+    if (!turns.isEmpty()) {
+      turnsUnderWay++;
+      return turns.remove().work;
+    }
+    // Before chores, which a flood of mail could supply for ever.
+    while (hasRoomForLeisure()) {
+      Seat seat = leisurely.remove();
+      seat.wantsLeisure = false;
+      // Otherwise it has a turn coming, and will ask again after that.
+      if (seat.state == State.RESTING) {
+        seat.state = State.RUNNING;
+        turnsUnderWay++;
+        turnsAtLeisure++;
+        return () -> seat.take(true);
+      }
+    }
+    return chores.isEmpty() ? null : chores.remove().work;
+  }
+
+  private boolean hasRoomForLeisure() {
+    return !leisurely.isEmpty() && turnsAtLeisure < Math.ceilDiv(hands.size(), 4);
   }
 
   private void sleep(Hand hand) {
@@ -191,7 +233,10 @@ final class Crew {
     }
     dropNeedlessChores();
     long patience = sleepers.size() == hands.size() ? 0 : PATIENCE_NANOS;
-    waking = hasWaited(turns.peek(), patience) || hasWaited(chores.peek(), patience);
+    waking =
+        hasWaited(turns.peek(), patience)
+            || hasWaited(chores.peek(), patience)
+            || hasRoomForLeisure();
     return waking ? sleepers.pop() : null;
   }
 

@@ -36,7 +36,7 @@ final class Shard {
   private static final int TASKS_PER_TURN = 512;
   private static final long MAIL_NANOS_PER_TURN = Duration.ofMillis(1).toNanos();
   private static final long FLUSH_NANOS_PER_TURN = Duration.ofMillis(2).toNanos();
-  private static final long LEAST_BACKLOG_NANOS = FLUSH_NANOS_PER_TURN / 4;
+  private static final long LEISURE_NANOS_PER_TURN = FLUSH_NANOS_PER_TURN / 2;
 
   /** Where effects go. */
   record Outlets(
@@ -86,6 +86,10 @@ final class Shard {
   private final Queue<Hosted> backlog = new ArrayDeque<>();
 
   private final Outbound.Parcel mailNow;
+
+  /** How long the backlog may run; below zero after a flush that ran over. */
+  private long backlogCreditNanos;
+
   private long lastCommandTicket;
   private long currentAsOfNanos;
 
@@ -189,7 +193,7 @@ final class Shard {
     crew.call();
   }
 
-  private boolean turn() {
+  private Crew.Next turn(boolean atLeisure) {
     releaseSaved();
     boolean cutShort = run(fromLedger);
     cutShort |= run(fromClients);
@@ -198,10 +202,13 @@ final class Shard {
     if (!full) {
       // A stale party could only pile mail up, so the senders hold it instead.
       cutShort |= isFresh() && readMail();
-      cutShort |= flushParties();
+      cutShort |= flushParties(atLeisure);
     }
     mailNow.send();
-    return cutShort || unsaved.hasSaved();
+    if (cutShort || unsaved.hasSaved()) {
+      return Crew.Next.AT_ONCE;
+    }
+    return full || backlog.isEmpty() ? Crew.Next.WHEN_READY : Crew.Next.AT_LEISURE;
   }
 
   /** Returns whether it may have left some for the next turn, as the other two steps do. */
@@ -275,7 +282,7 @@ final class Shard {
     return System.nanoTime() - currentAsOfNanos < staleAfterNanos;
   }
 
-  private boolean flushParties() {
+  private boolean flushParties(boolean atLeisure) {
     long began = System.nanoTime();
     long end = began + FLUSH_NANOS_PER_TURN;
     for (int left = toFlush.size(); left > 0 && System.nanoTime() - end < 0; left--) {
@@ -285,14 +292,17 @@ final class Shard {
     }
     // The backlog has deadlines, so no load of input leaves it less than a third of the time.
     long now = System.nanoTime();
-    end = now + Math.max(LEAST_BACKLOG_NANOS, (now - began) / 2);
+    backlogCreditNanos =
+        atLeisure ? LEISURE_NANOS_PER_TURN : backlogCreditNanos + (now - began) / 2;
+    end = now + backlogCreditNanos;
     while (!backlog.isEmpty() && System.nanoTime() - end < 0) {
       Hosted hosted = backlog.remove();
       hosted.backlogged = false;
       flush(hosted, Party::flush);
     }
+    backlogCreditNanos = backlog.isEmpty() ? 0 : end - System.nanoTime();
     unsaved.startSaving();
-    return !toFlush.isEmpty() || !backlog.isEmpty();
+    return !toFlush.isEmpty();
   }
 
   private void flush(Hosted hosted, BiFunction<Party, Boolean, Effects> how) {
@@ -301,7 +311,8 @@ final class Shard {
     carryOut(hosted, how.apply(hosted.party, fresh));
     tally.renewals.add(hosted.party.renewals() - renewals);
     if (fresh) {
-      backlogIfWork(hosted);
+      queueIfWork(hosted);
+      backlogIfWork(hosted); // Also when its input never runs out.
     } else {
       sawStale = true;
     }

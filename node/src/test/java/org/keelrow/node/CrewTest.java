@@ -36,13 +36,13 @@ class CrewTest {
     CountDownLatch sawAll = new CountDownLatch(1);
     Crew.Seat seat =
         crew.seat(
-            () -> {
+            _ -> {
               overlaps.addAndGet(inside.getAndIncrement());
               if (given.get() == inputs) {
                 sawAll.countDown();
               }
               inside.decrementAndGet();
-              return false;
+              return Crew.Next.WHEN_READY;
             });
     IntStream.range(0, inputs)
         .parallel()
@@ -60,15 +60,15 @@ class CrewTest {
   void workBehindALongTurnGetsAnotherThread() throws InterruptedException {
     CountDownLatch othersDone = new CountDownLatch(2);
     crew.seat(
-            () -> {
+            _ -> {
               Uninterruptibles.awaitUninterruptibly(othersDone);
-              return false;
+              return Crew.Next.WHEN_READY;
             })
         .ready();
     crew.seat(
-            () -> {
+            _ -> {
               othersDone.countDown();
-              return false;
+              return Crew.Next.WHEN_READY;
             })
         .ready();
     crew.addChore(othersDone::countDown, () -> false);
@@ -77,5 +77,31 @@ class CrewTest {
       Thread.sleep(10);
     }
     assertThat(othersDone.getCount()).isZero();
+  }
+
+  @Test
+  void leisurelyWorkIsAllDoneButOnOneThreadInFour() throws InterruptedException {
+    AtomicInteger inside = new AtomicInteger();
+    AtomicInteger overlaps = new AtomicInteger();
+    CountDownLatch done = new CountDownLatch(8);
+    for (int i = 0; i < 8; i++) {
+      AtomicInteger left = new AtomicInteger(1000);
+      crew.seat(
+              atLeisure -> {
+                if (atLeisure) {
+                  overlaps.addAndGet(inside.getAndIncrement());
+                  Thread.yield();
+                  inside.decrementAndGet();
+                  if (left.decrementAndGet() == 0) {
+                    done.countDown();
+                  }
+                }
+                return left.get() > 0 ? Crew.Next.AT_LEISURE : Crew.Next.WHEN_READY;
+              })
+          .ready();
+    }
+    crew.call();
+    assertThat(done.await(30, SECONDS)).isTrue();
+    assertThat(overlaps).hasValue(0);
   }
 }
