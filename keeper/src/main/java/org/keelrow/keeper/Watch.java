@@ -6,8 +6,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +21,6 @@ import org.keelrow.net.Scrape;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.protocol.watch.Watchtower;
 
@@ -33,9 +33,10 @@ final class Watch implements Vault.Observer, AutoCloseable {
   private static final long FOLLOW_NANOS = Duration.ofMillis(250).toNanos();
 
   /** More than the cores, since a read may wait for the disk. */
-  private static final int READERS = 8;
+  private static final int READERS = 24;
 
-  private static final int SAVES_A_TURN = 4096;
+  /** Beyond this it reads every disputed record again instead. */
+  private static final int MAX_WAITING_SAVES = 100_000;
 
   private final Vault vault;
   private final SyncLoop loop;
@@ -45,10 +46,10 @@ final class Watch implements Vault.Observer, AutoCloseable {
   /** Guards the tower. It is fair, so that a new block gets in between two reviews. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
-  /** Keys of disputed objects that were saved since the tower last looked. */
-  private final Set<Blob> saved = ConcurrentHashMap.newKeySet();
+  /** Writes that beat a dispute. The rest, nearly all, are dropped where they are saved. */
+  private final BlockingQueue<Write> saves = new LinkedBlockingQueue<>(MAX_WAITING_SAVES);
 
-  private final AtomicBoolean copied = new AtomicBoolean();
+  private final AtomicBoolean missedSaves = new AtomicBoolean();
   private final AtomicLong answers = new AtomicLong();
   private final Semaphore news = new Semaphore(0);
   private final ForkJoinPool readers = new ForkJoinPool(READERS);
@@ -88,7 +89,13 @@ final class Watch implements Vault.Observer, AutoCloseable {
     boolean any = false;
     for (Writes each = new Writes(entry.writes()); each.next(); ) {
       byte[] key = each.key();
-      any |= tower.isDisputed(key) && saved.add(new Blob(key));
+      Write write = tower.isDisputed(key) ? new Write(key, each.value()) : null;
+      if (write != null && tower.mayAnswer(write)) {
+        any = true;
+        if (!saves.offer(write)) {
+          missedSaves.set(true);
+        }
+      }
     }
     if (any) {
       news.release();
@@ -97,7 +104,7 @@ final class Watch implements Vault.Observer, AutoCloseable {
 
   @Override
   public void onCopy() {
-    copied.set(true);
+    missedSaves.set(true);
     news.release();
   }
 
@@ -137,19 +144,18 @@ final class Watch implements Vault.Observer, AutoCloseable {
     }
   }
 
-  /** Does a share of each kind of work, so that neither can starve the other. */
+  /** Reviews only some disputes, so that saves and new blocks get their turns. */
   private void work() {
-    if (copied.getAndSet(false)) {
+    if (missedSaves.getAndSet(false)) {
       tower.onRecordsReplaced();
     }
     if (tower.isReviewDue()) {
       send(tower.review(new ParallelReads()));
     }
-    for (Blob key : saved.stream().limit(SAVES_A_TURN).toList()) {
-      saved.remove(key);
-      vault.values(key.bytes()).forEach(value -> send(tower.onSave(new Write(key.bytes(), value))));
+    for (int left = saves.size(); left > 0; left--) {
+      send(tower.onSave(saves.remove()));
     }
-    if (tower.isReviewDue() || !saved.isEmpty()) {
+    if (tower.isReviewDue()) {
       news.release();
     }
   }

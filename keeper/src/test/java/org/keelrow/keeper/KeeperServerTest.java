@@ -110,7 +110,7 @@ class KeeperServerTest {
     keepers.stop(0, 1);
     keepers.rollBack(0, backup);
     keepers.start(0, 2);
-    Thread.sleep(1000); // Time for many probes.
+    Thread.sleep(1500); // Time for many probes, and for a pledge.
     assertThat(keepers.counts(0) || keepers.counts(2)).isFalse();
 
     keepers.start(1);

@@ -34,13 +34,19 @@ final class Keepers implements AutoCloseable {
   final Identity otherNode = Identity.generate();
 
   private final Path folder;
+  private final Limits limits;
   private final List<Identity> identities = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Map<Integer, KeeperServer> running = new HashMap<>();
-  private int quotaMb = 1000;
+  private int quotaMb = 100_000;
 
   Keepers(Path folder) throws IOException {
+    this(folder, SMALL);
+  }
+
+  Keepers(Path folder, Limits limits) throws IOException {
     this.folder = folder;
+    this.limits = limits;
     for (int keeper = 0; keeper < 3; keeper++) {
       identities.add(Identity.generate());
       endpoints.add(launch(keeper, freeAddress(), List.of()));
@@ -155,7 +161,7 @@ final class Keepers implements AutoCloseable {
 
   private Endpoint launch(int keeper, Address address, List<Served> nodes) throws IOException {
     Transport transport = new Transport(identities.get(keeper), null, 1);
-    running.put(keeper, new KeeperServer(transport, address, data(keeper), nodes, SMALL));
+    running.put(keeper, new KeeperServer(transport, address, data(keeper), nodes, limits));
     return get(keeper).endpoint();
   }
 

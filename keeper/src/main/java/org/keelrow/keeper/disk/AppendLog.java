@@ -34,7 +34,7 @@ final class AppendLog implements AutoCloseable {
   private final Path folder;
   private final Limits limits;
   private final TreeSet<Integer> segments = new TreeSet<>();
-  private final LogFile file;
+  private final LogFile file = new LogFile();
   private @Nullable CompletableFuture<FileChannel> next;
   private long end;
   private long neededFrom;
@@ -43,7 +43,7 @@ final class AppendLog implements AutoCloseable {
   AppendLog(Path folder, Limits limits) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.limits = limits;
-    this.file = new LogFile(folder);
+
     try (Stream<Path> files = Files.list(folder)) {
       files
           .map(path -> path.getFileName().toString())
@@ -176,7 +176,7 @@ final class AppendLog implements AutoCloseable {
       for (Path old : surplus) {
         Files.move(old, path, ATOMIC_MOVE); // Each takes the place of the one before.
       }
-      FileChannel prepared = file.prepare(path, limits.segmentBytes());
+      FileChannel prepared = LogFile.prepare(path, limits.segmentBytes());
       names.force(true);
       return prepared;
     } catch (IOException e) {

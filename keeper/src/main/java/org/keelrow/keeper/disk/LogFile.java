@@ -1,48 +1,44 @@
 package org.keelrow.keeper.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file of the {@link AppendLog} that is being written. Writes go straight to the disk in whole
- * blocks, and return once they are durable, which takes a quarter less CPU than a write and a sync.
+ * The file of the {@link AppendLog} that is being written. It is written in whole pages, so that
+ * the system never has to read one first.
  */
 final class LogFile implements AutoCloseable {
-  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int PAGE_BYTES = 4096;
 
-  private final int blockBytes;
-  private final ByteBuffer buffer;
-  private final ByteBuffer zeros;
+  /** Small, since the system caches a file in the pieces that it was written in, and syncs them. */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(16 * PAGE_BYTES);
+
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(256 * PAGE_BYTES);
   private @Nullable FileChannel file;
 
   /** Where the buffer starts in the file. */
   private long position;
 
-  LogFile(Path folder) throws IOException {
-    blockBytes = Math.toIntExact(Files.getFileStore(folder).getBlockSize());
-    buffer = aligned();
-    zeros = aligned();
-  }
-
   /**
    * Opens a file and writes zeros up to this size, so that later writes change nothing that the
-   * file system would have to put in its journal. Any thread may call it.
+   * file system would have to put in its journal.
    */
-  FileChannel prepare(Path path, long size) throws IOException {
-    FileChannel opened = FileChannel.open(path, CREATE, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
-    for (long at = roundUp(opened.size()); at < size; ) {
-      at += opened.write(zeros.slice(0, (int) Math.min(zeros.capacity(), roundUp(size - at))), at);
+  static FileChannel prepare(Path path, long size) throws IOException {
+    FileChannel opened = FileChannel.open(path, CREATE, WRITE);
+    for (long at = opened.size(); at < size; ) {
+      at += opened.write(ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - at)), at);
+      if (at % (2 << 20) == 0) {
+        opened.force(false); // A long queue of writes would hold up a save.
+      }
     }
+    opened.force(false);
     return opened;
   }
 
@@ -61,7 +57,7 @@ final class LogFile implements AutoCloseable {
   void put(byte[] bytes) throws IOException {
     for (int at = 0; at < bytes.length; ) {
       if (!buffer.hasRemaining()) {
-        sync();
+        write();
       }
       int length = Math.min(buffer.remaining(), bytes.length - at);
       buffer.put(bytes, at, length);
@@ -70,16 +66,8 @@ final class LogFile implements AutoCloseable {
   }
 
   void sync() throws IOException {
-    int filled = buffer.position();
-    int padded = (int) roundUp(filled);
-    buffer.put(filled, zeros, 0, padded - filled);
-    for (buffer.position(0).limit(padded); buffer.hasRemaining(); ) {
-      Objects.requireNonNull(file).write(buffer, position + buffer.position());
-    }
-    // The last block stays, to be written again with what follows.
-    int whole = filled - filled % blockBytes;
-    buffer.limit(filled).position(whole).compact();
-    position += whole;
+    write();
+    Objects.requireNonNull(file).force(false);
   }
 
   @Override
@@ -89,12 +77,16 @@ final class LogFile implements AutoCloseable {
     }
   }
 
-  private long roundUp(long bytes) {
-    return Math.ceilDiv(bytes, blockBytes) * blockBytes;
-  }
-
-  private ByteBuffer aligned() {
-    int size = (int) roundUp(BUFFER_BYTES);
-    return ByteBuffer.allocateDirect(size + blockBytes - 1).alignedSlice(blockBytes);
+  private void write() throws IOException {
+    int filled = buffer.position();
+    int padded = Math.ceilDiv(filled, PAGE_BYTES) * PAGE_BYTES;
+    buffer.put(filled, ZEROS, 0, padded - filled);
+    for (buffer.position(0).limit(padded); buffer.hasRemaining(); ) {
+      Objects.requireNonNull(file).write(buffer, position + buffer.position());
+    }
+    // The last page stays, to be written again with what follows.
+    int whole = filled - filled % PAGE_BYTES;
+    buffer.limit(filled).position(whole).compact();
+    position += whole;
   }
 }

@@ -70,9 +70,16 @@ public final class Watchtower {
     return open.size();
   }
 
-  /** Whether a record's object is in dispute. Unlike the rest, any thread may call it. */
+  /** Whether a record's object is in dispute. Any thread may call it. */
   public boolean isDisputed(byte[] key) {
     return open.containsKey(subject(key));
+  }
+
+  /** False if {@link #onSave} would have nothing to submit. Any thread may call it. */
+  public boolean mayAnswer(Write write) {
+    Dispute dispute = open.get(subject(write.key()));
+    Answer answer = dispute == null || write.value() == null ? null : answerIn(write.value());
+    return dispute != null && answer != null && answer.beats(dispute.status());
   }
 
   /** Notes what needs a {@link #review}. It reads no record. */
