@@ -1,5 +1,7 @@
 # A node's threads, and what waking one costs
 
+The threads here were replaced by [a crew](crew.md), and the collector by [another](collectors.md).
+
 All figures are from one 32-core virtual machine that other work kept at a load of 13 to 140. They compare CPU and
 wake-ups well enough, and latency hardly at all.
 

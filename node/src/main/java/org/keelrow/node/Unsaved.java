@@ -9,7 +9,7 @@ import org.keelrow.protocol.store.Write;
 
 /**
  * A shard's effects, from their flush until their writes and all earlier ones are saved. Only the
- * shard's thread uses it, except for {@link #sendSavedMail}.
+ * shard's turns use it, except for {@link #sendSavedMail}.
  *
  * @param <T> what the shard gets back for each
  */
