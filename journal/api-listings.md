@@ -22,8 +22,13 @@ opened through the protocol between one pair of traders. Other work kept the 32-
 | positions | 192 to 322 ms | 947 to 1,668 ms |
 | a whole statement, streamed (100,008 and 800,008 rows) | 396 to 604 ms | 2,329 to 2,749 ms |
 
-Positions grow with the book, and pass a second at about 300,000 contracts on one desk. A search with a rare filter takes
-about four pages at 400,000 leases.
+Positions grow with the book, and pass a second at about 300,000 contracts on one desk.
+
+**A filter that matches little.** On separate processes, a search of 400,000 leases that found none took three pages and 844 to
+1,111 ms in all, on a crowded machine. Answering from the party's counts would help only when the count is zero, and an index would
+cost every write. Addresses are hashes, so the book can be cut into equal parts with no lookup: after 4,096 records show that the
+page will not fill soon, four parts are read side by side. The same search then took 339 ms on six quieter cores, so the gain is
+not measured alone. It costs four cores for that time; marks beside such a search kept their median, and their worst went from 15 to 45 ms.
 
 **Statements once events have been dropped.** Running balances are sums of events, which are kept for 45 lease lengths.
 After that the opening balance is the present balance less all changes since. A channel's record and the events cannot

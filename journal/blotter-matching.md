@@ -1,7 +1,7 @@
 # Matching blotters with the messages that exist
 
 **Problem.** A trade must open exactly once when two desks have entered the same terms, in either order, through restarts
-and corrections. The protocol has an open that waits for approval, and no way to withdraw one.
+and corrections. The protocol had an open that waits for approval, and at that time no way to withdraw one.
 
 **Options.** Only the last was built, so there are no measurements to compare.
 

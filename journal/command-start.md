@@ -15,4 +15,9 @@ The guess was that the ahead-of-time cache would clearly win. It did not, so the
 first everyday command that succeeds. An archive made by `--help` or by an error would lack the client's classes.
 
 A log of class loading then showed about 0.7 s in reading every command's options, so only the named command is read now.
-About half of what is left is Armeria's client starting. JSON over the JDK's HTTP client might avoid that; it has not been tried.
+
+**The gRPC client.** A later log of one `hub capital` had 6,789 classes, of which about 2,500 were Armeria's and Netty's, and the
+command took 1.5 to 1.8 s of CPU on a crowded machine. The node also takes a call as a plain HTTP request with a protobuf body, so
+the command line now sends those with the JDK's `HttpURLConnection`, behind the same generated stubs. That command then took 0.86 s
+from start to end on quiet cores. The two were not timed side by side. The JDK also names a TLS failure, where the old client said
+"General OpenSslEngine problem". Reading the node's config with Jackson loads 600 more classes, and has not been touched.
