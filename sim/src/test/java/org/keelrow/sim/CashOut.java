@@ -41,13 +41,14 @@ final class CashOut {
     int first = traders.getFirst().account;
     int second = traders.getLast().account;
     int hub = hubs.getFirst();
-    // A command that is still being repeated could undo the policies below.
+    // A command still on its way could undo the policies below, or close a channel unseen.
     List.copyOf(clients.requests).stream()
         .filter(request -> world.plan.isHonest(request.account))
         .filter(
             request ->
                 request.command instanceof Command.SetPolicy
-                    || request.command instanceof Command.Publish)
+                    || request.command instanceof Command.Publish
+                    || request.command instanceof Command.CloseChannel)
         .forEach(this::await);
     Profile profile = world.genesis.accounts().get(hub).profile();
     for (int account : List.of(first, second, hub)) {

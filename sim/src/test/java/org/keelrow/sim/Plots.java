@@ -36,6 +36,7 @@ final class Plots {
   /** The CLOSED version that was put to a hub before each lease was armed. */
   private final Map<Hash, LeaseVersion> refunds = new HashMap<>();
 
+  private final Set<Hash> shortened = new HashSet<>();
   private final Set<Hash> closedTwice = new HashSet<>();
 
   /** By sender and receiver. */
@@ -50,7 +51,7 @@ final class Plots {
     dice = world.dice.fork();
     percent = dice.oneOf(0, 70);
     closeFirstPercent = dice.oneOf(0, 0, 0, 70);
-    shortenPercent = dice.oneOf(0, 0, 0, 70);
+    shortenPercent = dice.oneOf(0, percent);
     outlastPercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 50) : 0;
   }
 
@@ -70,7 +71,9 @@ final class Plots {
         closeAgain(letter, terms);
       }
       case LeaseMessage.Complete(var terms, var signed) -> {
-        if (signed.version().rank() == 1 && dice.percent(shortenPercent)) {
+        if (signed.version().rank() == 1
+            && dice.percent(shortenPercent)
+            && shortened.add(terms.address())) {
           after(1, () -> forgeries.shorten(terms));
         }
         if (signed.version() instanceof LeaseVersion.Active && dice.percent(outlastPercent)) {
@@ -165,7 +168,7 @@ final class Plots {
   /** Keeps the honest parties down past a deadline, closes their channels and takes what it can. */
   private void outlast(LeaseTerms terms, SignedLease term) {
     long blocks = deadline(term) + 1 - world.height();
-    if (world.height() + blocks + 1 >= world.plan.blocks()) {
+    if (blocks < 0 || world.height() + blocks + 1 >= world.plan.blocks()) {
       return;
     }
     after(blocks / 3, () -> world.honest().forEach(Host::kill));
