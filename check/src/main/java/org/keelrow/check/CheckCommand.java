@@ -65,7 +65,8 @@ public final class CheckCommand implements Callable<Integer> {
     if (earlier != null) {
       return judge(earlier) ? 0 : 1;
     }
-    require(seconds >= 1 && seconds <= 900, "--seconds must be from 1 to 900");
+    // The clients repeat marks of any age, and a node may forget one after 15 minutes.
+    require(seconds >= 1 && seconds <= 600, "--seconds must be from 1 to 600");
     require(work == null || !Files.exists(work), "--work: " + work + " already exists");
     Path folder =
         work == null ? Files.createTempDirectory("keelrow-check-") : Files.createDirectories(work);

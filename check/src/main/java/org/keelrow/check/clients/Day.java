@@ -57,6 +57,7 @@ public final class Day {
         start(trading, office::runHub);
       } else {
         start(watching, office::decide);
+        start(trading, office::withdrawAsks);
       }
     }
     start(trading, new Office(floor, floor.publisher())::postFixings);

@@ -11,9 +11,11 @@ import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.WithdrawAsk;
 
 /** What a party does apart from trading: it decides, moves money and reads its books. */
 final class Office {
@@ -45,6 +47,28 @@ final class Office {
       }
 
       Tasks.sleep(150);
+    }
+  }
+
+  /** Takes back asks and approvals of opens, unwinds and collateral, often as they are signed. */
+  void withdrawAsks(Random random) {
+    var query =
+        ContractQuery.newBuilder().addPhases(Contract.Phase.OPENING).addPhases(Contract.Phase.LIVE);
+    while (floor.pause(random, 1000)) {
+      for (Contract contract : party.contracts(query).orElse(List.of())) {
+        for (ContractAsk ask : contract.getAsksList()) {
+          Operation asked = ask.getOperation();
+          boolean suits =
+              contract.getPhase() == Contract.Phase.OPENING
+                  || asked.hasUnwind()
+                  || asked.hasCollateral();
+          if (suits && !ask.getNeedsDecision() && random.nextInt(3) == 0) {
+            var withdraw =
+                WithdrawAsk.newBuilder().setContract(contract.getId()).setAsk(ask.getId());
+            party.run(Request.newBuilder().setWithdrawAsk(withdraw), random);
+          }
+        }
+      }
     }
   }
 

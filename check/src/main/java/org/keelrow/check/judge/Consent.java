@@ -11,6 +11,7 @@ import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.WithdrawAsk;
 
 /** Checks that the other end approved each step that its default policy does not allow. */
 final class Consent {
@@ -64,6 +65,24 @@ final class Consent {
                           && isFor(
                               asks.get(approval.request().getDecide().getAsk()), order.request()));
       verdict.that(Promise.CONSENT, approved, order, "was done with no approval");
+    }
+  }
+
+  /** An ask is known by its operation, whose numbers are random, or else it is the open. */
+  static void checkWithdrawals(History history, Verdict verdict) {
+    Map<Long, Operation> operations = new HashMap<>();
+    history.contracts.stream()
+        .flatMap(seen -> seen.value().getAsksList().stream())
+        .forEach(ask -> operations.put(ask.getId(), ask.getOperation()));
+    for (Order withdrawal : history.done(Request::hasWithdrawAsk)) {
+      WithdrawAsk ask = withdrawal.request().getWithdrawAsk();
+      Operation asked = operations.getOrDefault(ask.getAsk(), Operation.getDefaultInstance());
+      List<Order> doneAnyway =
+          history.done(request -> request.getUpdate().getOperation().equals(asked)).stream()
+              .filter(order -> order.contract().equals(ask.getContract()))
+              .toList();
+      verdict.that(
+          Promise.CONSENT, doneAnyway.isEmpty(), withdrawal, "was done, and so was", doneAnyway);
     }
   }
 

@@ -10,7 +10,7 @@ public enum Promise {
   EXACTLY_ONCE("each state is that of the done requests, once each, and of no failed one"),
   KEPT("no confirmed version or setting is lost"),
   NEVER_BACK("reads never go back"),
-  CONSENT("what needs approval happens only with it"),
+  CONSENT("what needs approval happens only with it, and never once it is withdrawn"),
   EVENTS("events have no gaps and never change"),
   STATEMENTS("statements agree with the events and the balances"),
   FUNDS("deposits, withdrawals, new channels and fixings happen once if done, else never"),

@@ -22,6 +22,7 @@ public final class Verdict {
     Reads.check(history, verdict);
     Events events = new Events(history, verdict);
     Consent.check(history, events, verdict);
+    Consent.checkWithdrawals(history, verdict);
     Statements.check(history, events, verdict);
     Funds.check(history, verdict);
     Moves.check(history, events, verdict);

@@ -159,6 +159,15 @@ class VerdictTest {
   }
 
   @Test
+  void anOpenThatWasWithdrawnAndYetDone() {
+    Order open = done(Request::hasOpen);
+    Request.Builder withdraw = Request.newBuilder().setParty(open.party()).setRequestId("w");
+    withdraw.getWithdrawAskBuilder().setContract(open.contract());
+    Result done = Result.newBuilder().setOutcome(Result.Outcome.DONE).build();
+    breaks(Promise.CONSENT, plus(new Entry("Execute", 1, 1, withdraw.build(), done, "")));
+  }
+
+  @Test
   void aSettlementThatWasNotApproved() {
     List<Entry> undecided =
         honest.stream()
