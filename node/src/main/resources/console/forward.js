@@ -49,7 +49,7 @@ export function describeCollateral({ own, theirs }) {
 
 /** All that a person must know in order to approve an ask. */
 export function describeAsk(contract, ask) {
-  if (contract.state.version !== '0') return describeStep(contract, ask);
+  if (contract.state.lease) return describeStep(contract, ask);
   const terms = contract.terms.forward;
   const open = terms
     ? `Open: you ${describe(contract)} a ${words(terms.unit)}; collateral ${describeCollateral(positionOf(contract))}`

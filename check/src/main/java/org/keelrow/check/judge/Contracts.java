@@ -72,10 +72,15 @@ final class Contracts {
             contract ->
                 verdict.that(
                     Promise.EXACTLY_ONCE,
-                    contract.getState().getVersion() == 0,
+                    isEmpty(contract.getState()) && contract.getPayout() == 0,
                     "no open was done, yet there is",
                     contract));
     return gains;
+  }
+
+  /** An open that was signed and then refused is overruled by a version with nothing in it. */
+  private static boolean isEmpty(ContractState state) {
+    return state.toBuilder().clearVersion().build().equals(ContractState.getDefaultInstance());
   }
 
   /** For each contract that was claimed on the ledger, the version that it ended with. */

@@ -157,7 +157,7 @@ final class ContractText {
     if (ask.getKind() == ContractAsk.Kind.SETTLE) {
       return "settle, with your gain at "
           + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain());
-    } else if (contract.getState().getVersion() == 0) {
+    } else if (contract.getState().getLease().isEmpty()) {
       return "open; " + trade(contract);
     }
     return operation(contract, ask.getOperation());

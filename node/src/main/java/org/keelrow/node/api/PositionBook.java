@@ -50,10 +50,7 @@ final class PositionBook {
   private boolean add(ContractView view) {
     ForwardTerms terms = TermsMapping.forwardOf(view.terms());
     ContractVersion version = view.version();
-    if (terms != null
-        && OPEN.contains(view.phase())
-        && version.number() > 0
-        && !version.settled()) {
+    if (terms != null && OPEN.contains(view.phase()) && view.isOpened() && !version.settled()) {
       Key key =
           new Key(terms.index(), TermsMapping.monthOf(terms), terms.publisher(), terms.unit());
       sums.computeIfAbsent(key, _ -> new Sum()).add(view, terms, ForwardState.of(version.state()));

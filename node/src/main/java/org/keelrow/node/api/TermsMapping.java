@@ -144,9 +144,9 @@ final class TermsMapping {
     }
   }
 
-  /** A contract's state, which before version 1 is the one that it would open in. */
+  /** A contract's state, which until it opens is the one that it would open in. */
   static Blob stateOf(ContractView view) {
-    return view.version().number() > 0
+    return view.isOpened()
         ? view.version().state()
         : StandardRules.BOOK.named(view.terms().rules()).start(view.terms().params());
   }

@@ -41,7 +41,7 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
   /** The contracts are those with the row's counterparty and reference, and the row's own. */
   Move next(TradeNote note, List<ContractView> contracts) {
     for (ContractView contract : contracts) {
-      if (contract.version().number() > 0 && contract.phase() != Phase.FAILED) {
+      if (contract.isOpened() && contract.phase() != Phase.FAILED) {
         return Move.to(opened(note, contract));
       }
     }
@@ -191,7 +191,7 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
     if (terms.step() != 1) {
       found.add("a rounding step of " + terms.step() + " cents");
     }
-    if (contract.version().number() > 0) {
+    if (contract.isOpened()) {
       // The estimate of a far height drifts, so an open contract's cut-off is not judged again.
       return found;
     }

@@ -22,6 +22,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
@@ -126,6 +127,12 @@ class TradeMatchingTest {
   }
 
   @Test
+  void aRefusedOpenShowsTheStateThatItWouldHaveHad() {
+    Blob state = TermsMapping.stateOf(contract(Side.FIRST, Phase.FAILED, agreed));
+    assertThat(ForwardState.of(state).lots()).isEqualTo(agreed.lots());
+  }
+
+  @Test
   void aRowIsReadBackAsItWasSaved() {
     TradeNote note = sell.with(State.DIFFERS, Hash.of(new byte[1]), "détail");
     assertThat(TradeNote.of(new Blob(note.encode()))).isEqualTo(note);
@@ -166,8 +173,9 @@ class TradeMatchingTest {
   private ContractView contract(Side side, Phase phase, ForwardTerms forward, Blob operation) {
     Hash nonce = Hash.of(new byte[++made]);
     var terms = new ContractTerms(BUYER, SELLER, ForwardRules.NAME, forward.toBlob(), nonce);
-    long number = phase == Phase.LIVE ? 1 : 0;
-    var version = new ContractVersion(terms.address(), number, 0, Hash.ZERO, false, 0, Blob.EMPTY);
+    // Version 3 with no lease is what is left of an open that was signed and refused.
+    Hash lease = phase == Phase.LIVE ? nonce : Hash.ZERO;
+    var version = new ContractVersion(terms.address(), 3, 0, lease, false, 0, Blob.EMPTY);
     var open = new Step(Side.FIRST, ASK, Step.Kind.MOVE, operation, 0, Hash.ZERO);
     List<Ask> asks = List.of(new Ask(open, Route.ANY, 1000, Ask.Stage.WAITING));
     return new ContractView(

@@ -38,6 +38,11 @@ public record ContractView(
     long payout,
     String reason) {
 
+  /** Its number does not tell: an open that was signed and refused leaves an empty version. */
+  public boolean isOpened() {
+    return !version.lease().isZero();
+  }
+
   /** Where a contract is in its life. */
   public enum Phase {
     /** This end has been asked to open it, and has not approved. */
