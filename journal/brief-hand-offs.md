@@ -29,6 +29,12 @@ deadline. Neither depends on the channel being open. A stale hand-off from a clo
 answered, as one in a claim's last block always could, and costs its sender the bond. The proof is needed only to lift the
 deadline. The new rule is tied to the new form, so old logs replay as they did.
 
+**Fallbacks emptied the transactions.** A small drill with a long exit (10,000 leases, 6 places a block of 0.5 s) took 70 blocks
+where its bytes need about 36. A third of a window in, each lease's other neighbour handed off too, in other groups. From then on most
+transactions took a whole place for the few leases that were not done yet: blocks fell from 245 hand-offs to under 50. A fallback now
+waits up to a window more while blocks are busy with hand-offs, and the same drill took 39 blocks: repaid in 21 s, from 35.5 (one run each).
+Dropping the second copy at the ledger was rejected on paper, since a cheat's queued hand-off could then keep out an honest one.
+
 **Checked** by the simulator, whose parties send this form and whose cheats send it from open and closed channels.
 
 **12,000 contracts** (`batched-exit.toml`, one run on a machine with a load average near 85):

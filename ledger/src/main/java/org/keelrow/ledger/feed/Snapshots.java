@@ -17,7 +17,7 @@ import org.keelrow.protocol.chain.Block;
 /** Takes followers' snapshots one at a time, and bounds how many are held while being sent. */
 public final class Snapshots implements AutoCloseable {
   private static final int MAX_HELD = 16;
-  private static final int MAX_HELD_BY_A_HOST = 4;
+
   private static final long SENDING_LIMIT_S = 60;
 
   /** The state at this moment, for a follower of some accounts or, with null, of all. */
@@ -64,11 +64,10 @@ public final class Snapshots implements AutoCloseable {
     }
   }
 
+  /** A host gets another place only while it holds fewer than are free. */
   private boolean mayGo(Wanted wanted) {
-    return wanted.done.isDone()
-        || (!thread.isShutdown()
-            && hostsHolding.size() < MAX_HELD
-            && Collections.frequency(hostsHolding, wanted.client.host()) < MAX_HELD_BY_A_HOST);
+    int held = Collections.frequency(hostsHolding, wanted.client.host());
+    return wanted.done.isDone() || (!thread.isShutdown() && held < MAX_HELD - hostsHolding.size());
   }
 
   private void start(Wanted wanted) {

@@ -40,11 +40,14 @@ public final class Directory implements Keyring {
   /** The other usable channels of an account and a peer, for when the newest closes. */
   private final Map<List<Integer>, NavigableSet<Integer>> olderLinks = new HashMap<>();
 
+  private volatile int handOffPlaces;
+
   public Directory(Scheme scheme) {
     this.scheme = scheme;
   }
 
   public void apply(Block block) {
+    handOffPlaces = block.byLane().isEmpty() ? 0 : block.byLane().get(Lane.HAND_OFFS.ordinal());
     for (Status status : block.statuses()) {
       if (status instanceof Status.Listing listing) {
         list(listing);
@@ -154,5 +157,10 @@ public final class Directory implements Keyring {
   private static NavigableMap<Integer, Integer> of(
       Map<Integer, NavigableMap<Integer, Integer>> index, int account) {
     return index.computeIfAbsent(account, _ -> new ConcurrentSkipListMap<>());
+  }
+
+  /** How many transactions of hand-offs the latest block had. */
+  public int handOffPlaces() {
+    return handOffPlaces;
   }
 }

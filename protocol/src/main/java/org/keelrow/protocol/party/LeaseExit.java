@@ -98,11 +98,21 @@ final class LeaseExit {
             lease.isHub()
                 ? hop == lease.position || hop <= 1
                 : lease.position == 0 && lease.terms.hubs() == 1;
-        long wait = first ? 0 : (lease.isHub() ? 1L : 2L) * c.margins.window() / 3;
-        due = Math.min(due, channel.troubleAt + wait);
+        long wait = (lease.isHub() ? 1L : 2L) * c.margins.window() / 3;
+        due = Math.min(due, first ? channel.troubleAt : outOfTheRush(c, channel.troubleAt + wait));
       }
     }
     return due;
+  }
+
+  /**
+   * In a rush the first in line is most likely still in the ledger's queue. A second hand-off would
+   * leave both senders' transactions half empty, so a fallback waits on, for at most a window.
+   */
+  private static long outOfTheRush(Context c, long due) {
+    boolean rush = c.directory.handOffPlaces() > c.params.blockCap() / 10;
+    int window = c.margins.window();
+    return rush && c.height >= due ? Math.min(c.height + window / 3, due + window) : due;
   }
 
   private static void handOff(Context c, LeaseState lease, LeaseVersion.Active term) {
