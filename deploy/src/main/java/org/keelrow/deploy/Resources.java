@@ -31,12 +31,12 @@ public record Resources(int threads, int heapMb, List<String> flags) {
 
   /**
    * For a busy node on several cores. Little outlives a request, so the collector with the cheapest
-   * barriers also has short pauses. It uses the given heap, and as much again in a burst.
+   * barriers also has short pauses. It fills its heap before it collects old objects.
    */
   public static Resources busyNode(int threads, int heapMb) {
     return new Resources(
         threads,
-        2 * heapMb,
+        heapMb,
         List.of("-XX:+UseParallelGC", "-Xms" + heapMb + "m", "-Xmn" + YOUNG_MB + "m"));
   }
 
