@@ -69,3 +69,34 @@ Finding 7 is a race that showed once in all these runs, so seed 11 holding prove
 Seeds 903, 904 and 907 to 911 held, on machines of 8 cores. Seed 903 had failed once before that: a node could not start
 again, because a client had connected to itself on the node's port while it was down. Those machines hand out ephemeral
 ports from 16,384, and local networks took theirs from 12,000 to 32,000. They now take them below 16,000.
+
+## After 0.1.0
+
+The API now promises that no repeat acts twice and that `FAILED` is final, so a second model took the check's
+exceptions away. Every kind of request is held up and repeated at any age, also after the cash-out, and a repeat must
+keep its code. Asks are withdrawn, nodes run twice, and keepers are replaced. That closes the three points under "Left as it is".
+
+| | seed | what a client saw | cause | fix |
+|---|---|---|---|---|
+| 8 | 2001 | A repeated freeze named another version. | It told what the ledger showed by then. | Its first reply is remembered. |
+| 9 | 2002 | A re-route failed with `NOT_READY`, and its repeat went on with it. | The party treats that code as "repeat", and the API did so only for `OVERLOADED`. | Both are pending. |
+| 10 | 2004 | `ListContracts` failed for good at three of four traders. | An open that is signed and then withdrawn leaves a version above 0 with no state. The API, the blotter and the positions took that for an open contract. | They ask whether it names a lease. |
+
+Two of the checker's rules were wrong, and were replaced:
+
+- Seed 2001 reported a settlement with no approval. It was asked for after a frozen contract's maturity, at the gain
+  that the rules then paid. That case alone is now allowed, by the checker's own model of the payout.
+- A contract whose open failed had to be at version 0. It must now have no lease, state or payout, as in finding 10.
+
+Two new scenarios had clean audits: `cheats-in-the-dark` (125 of 125 stale claims answered) and `stop-mid-exit` (199 of
+199 deadlines met across two full stops). The first draft of the second stopped because `half_signed` found nothing to
+try, so it got a phase of opens through the mute hub.
+
+Runs had 60 to 120 s of faults, on a machine with load averages near 100.
+
+| product | seeds | result |
+|---|---|---|
+| before 8 | 2001 | finding 8 |
+| before 9 | 2002 | finding 9 |
+| before withdrawals were sent | 2003 | held |
+| before 10 | 2004 | finding 10 |

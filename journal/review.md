@@ -55,3 +55,54 @@ These are arguments from reading. The exhaustive model covers none of the three.
 - The ledger takes any identity and rations nobody, so a flood from many addresses could keep answers
   out. It also keeps every lease and contract for good, at a cent for a transaction of claims.
 
+# Review of the changes since 0.1.0
+
+Another model, which wrote none of them, read the changes as they landed. What the promise check found at the same
+time is in [promise-check.md](promise-check.md).
+
+## Fixed
+
+| what could happen | fix | evidence |
+|---|---|---|
+| A `set_policy` or `publish` under a used id was answered as done, and changed nothing. 0.1.0 had run it. | The id is tied to what the client sent (`Command.Derived`). | by reading; `OutcomesTest` |
+| A repeat of a change that was done could fail, because it was checked against the policy as it had since become. | The party looks the id up first (`Command.Refuse`). | by reading; `OutcomesTest` |
+| A request that named an unknown party or channel failed with no record, so a late try could act once that existed. | The same, and `close_channel` is remembered. | by reading; `ResultsTest` for the party |
+| `keeper serve` and `keeper replace` dropped a node's `quota_mb`. | It is kept. | by reading; `RewiringTest` |
+
+Two constructors that only tests used, an alias and a dead method went. A search for repeated code found no logic
+written twice among its first 70 pairs.
+
+## Suspected, and found sound
+
+These are arguments from reading.
+
+- **The crew.** A seat is marked running before it reads its queues, so no wake-up is lost. Work that waits for a save
+  or a full disk is picked up by the tick. A fenced node halts before it releases anything unsaved.
+- **Held wakes and quick flushes.** A record that holds a wake is stored as due at once, and a lease's unseen status
+  is applied whenever the lease is loaded.
+- **Brief hand-offs.** The sender could have made the signature that it leaves out. Every ground for removing a proxy
+  still defeats a hand-off from a closed channel, and the answer is kept past the greatest deadline whether or not
+  the channel is open, also by 0.1.0. Old logs hold no brief item, so they replay in the same order.
+- **The keeper's sorted files.** Records may be ahead of their checkpoint, but only by saved entries, which every later
+  log holds. The move from the old layout deletes last, so it can be cut short.
+- **Pledges and the lazy third keeper.** No way was found to save under two epochs, or with fewer than two syncs.
+
+RocksDB's ingestion and Netty's event loop were read only from our side this time. Ratis and the signature library
+are used as before.
+
+## Tests that others changed
+
+| test | as strict? |
+|---|---|
+| `LeasesTest.refusesAnIncompleteVersion` | Yes. Its old case is now the brief form, and a new test tries each other omission. |
+| Three in `KeeperServerTest` and `WatchTest`, which now wait for a pledge or start both peers | In what must never happen, yes. They ask for less availability: of two keepers that stop together, both must return. |
+
+## Left
+
+- After a stop of everything with one keeper still down, a save that only it and one other held is not shown by the
+  watchtower. With the lazy third keeper that can be the last 20 ms.
+- A node that is over its quota on two keepers can neither restart nor hand off until the quota is raised.
+- A mark that is repeated after 15 minutes with no `age_ms` is applied again, and `TOO_OLD` is a failure that says
+  nothing about the first try. The id of a mark that is not filed can be used again unnoticed.
+- A 0.1.0 ledger with a stranger's bare hand-off still open does not start under the new rules. It stops, changes
+  nothing and gives the steps.
