@@ -42,7 +42,7 @@ final class Tuning implements AutoCloseable {
           .setBytesPerSync(MIB)
           .setRateLimiter(own(new RateLimiter(128 * MIB, 8_000)))
           .setAllowFAllocate(false)
-          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL) // It warns of every file that it is given.
           .setKeepLogFileNum(2);
 
   /** For the families that hold no records. */

@@ -56,8 +56,8 @@ public final class Watchtower {
   /** The disputes to look at now, by the end of their window. */
   private final TreeMap<Long, SequencedSet<Blob>> due = new TreeMap<>();
 
-  /** The disputes to look at again, by height. Those that have ended by then are skipped. */
-  private final TreeMap<Long, Set<Blob>> calendar = new TreeMap<>();
+  /** By height, the disputes to look at again, each with the highest rank that was answered. */
+  private final TreeMap<Long, Map<Blob, Long>> calendar = new TreeMap<>();
 
   private long height;
 
@@ -105,7 +105,7 @@ public final class Watchtower {
       open.keySet().retainAll(shown);
     }
     while (!calendar.isEmpty() && calendar.firstKey() <= height) {
-      calendar.pollFirstEntry().getValue().forEach(this::makeDue);
+      calendar.pollFirstEntry().getValue().forEach(this::repeatUnlessShown);
     }
   }
 
@@ -163,6 +163,13 @@ public final class Watchtower {
     return beating(status, values);
   }
 
+  private void repeatUnlessShown(Blob subject, long answered) {
+    Dispute dispute = open.get(subject);
+    if (dispute != null && shownRank(dispute.status()) < answered) {
+      makeDue(subject);
+    }
+  }
+
   private void makeDue(Blob subject) {
     Dispute dispute = open.get(subject);
     if (dispute != null) {
@@ -190,7 +197,10 @@ public final class Watchtower {
     List<Answer> answers = beating(dispute.status(), values);
     if (!answers.isEmpty()) {
       boolean endIsNear = dispute.window().end() - height <= 2L * repeatBlocks;
-      remind(subject, height + (endIsNear ? 1 : repeatBlocks));
+      calendar
+          .computeIfAbsent(height + (endIsNear ? 1 : repeatBlocks), _ -> new LinkedHashMap<>())
+          .merge(
+              subject, answers.stream().mapToLong(Watchtower::rank).max().orElseThrow(), Math::max);
     }
     return answers;
   }
@@ -210,8 +220,21 @@ public final class Watchtower {
     return List.copyOf(answers.values());
   }
 
-  private void remind(Blob subject, long at) {
-    calendar.computeIfAbsent(at, _ -> new LinkedHashSet<>()).add(subject);
+  private static long rank(Answer answer) {
+    return switch (answer) {
+      case Answer.OnChannel channel -> channel.version().body().number();
+      case Answer.OnContract contract -> contract.version().body().number();
+      case Answer.OnLease lease -> lease.version().version().rank();
+    };
+  }
+
+  private static long shownRank(Status status) {
+    return switch (status) {
+      case Status.Channel channel -> channel.shown();
+      case Status.Contract contract -> contract.shown().number();
+      case Status.Lease lease -> lease.shownRank();
+      default -> throw new IllegalArgumentException("it has no window");
+    };
   }
 
   /** A keeper is honest to its party, so it does not overturn that party's own claim. */

@@ -127,6 +127,15 @@ class WatchtowerTest {
   }
 
   @Test
+  void aRepeatReadsNothingOnceTheLedgerShowsTheAnswer() {
+    hold(VICTIM, channel(4, WINDOW), onChannel(9));
+    block(100, channel(4, WINDOW));
+    tower.onBlock(new Block(103, false, List.of(), List.of(channel(9, WINDOW))));
+
+    assertThat(tower.isReviewDue()).isFalse();
+  }
+
+  @Test
   void theWindowThatEndsFirstIsAnsweredFirst() {
     Status urgent = channel(4, new Status.Window(CLAIMANT, 75, 105));
     hold(VICTIM, urgent, onChannel(9));
