@@ -111,10 +111,16 @@ public final class KeeperServer implements AutoCloseable {
         "1 once it has caught up for a node",
         replica.counts() ? 1 : 0,
         label);
+    Quotas.Excess excess = quotas.excess(node);
+    scrape.gauge(
+        "keeper.node.over.quota",
+        "1 while a node has stored too much",
+        excess == null ? 0 : 1,
+        label);
     scrape.gauge(
         "keeper.node.refused",
-        "1 while a node has stored too much",
-        quotas.refusal(node) == null ? 0 : 1,
+        "1 while nothing more is saved for it",
+        excess != null && excess.refused() ? 1 : 0,
         label);
     scrape.gauge(
         "keeper.node.entry", "The last entry of a node's log", replica.head().seq(), label);

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -15,19 +17,29 @@ import org.keelrow.net.Fingerprint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stops a node that has stored too much before it fills the disk for all the others. */
+/**
+ * Keeps one node from filling the disk for all the others. A node that is over its limit is told to
+ * open nothing, and still has room to restart and hand off. One that is far over it is refused.
+ */
 final class Quotas implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Quotas.class);
   private static final long MB = 1_000_000;
 
-  /** No node may hold more than this many times the free space, so a fifth of a disk stays free. */
+  /** A node is over its limit when it holds this many times the free space. */
   private static final int TIMES_FREE = 4;
+
+  private static final int TIMES_FREE_TO_REFUSE = 19;
+  private static final int QUOTAS_TO_REFUSE = 2;
+
+  /** How a node stands that has stored too much. */
+  record Excess(boolean refused, String reason) {}
 
   private final Vault vault;
   private final SyncLoop loop;
   private final Supplier<Roster> roster;
   private final File data;
-  private final Map<Fingerprint, String> refusals = new HashMap<>(); // On the loop.
+  private final Map<Fingerprint, Excess> excesses = new HashMap<>(); // On the loop.
+  private final Set<Fingerprint> untold = new HashSet<>(); // On the loop.
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("quotas").factory());
 
@@ -39,20 +51,28 @@ final class Quotas implements AutoCloseable {
     var _ = thread.scheduleWithFixedDelay(this::check, 0, 1, SECONDS);
   }
 
-  /** Why a node that holds so many bytes may store no more, or null if it may. */
-  static @Nullable String judge(long held, @Nullable Integer quotaMb, long free) {
-    if (quotaMb != null && held > quotaMb * MB) {
-      return "its records take " + held / MB + " MB, and its quota_mb is " + quotaMb;
+  /** Null if a node may hold so many bytes. */
+  static @Nullable Excess judge(long held, @Nullable Integer quotaMb, long free) {
+    long quota = quotaMb == null ? Long.MAX_VALUE : quotaMb * MB;
+    if (held <= quota && held <= TIMES_FREE * free) {
+      return null;
     }
-    if (held > TIMES_FREE * free) {
-      return "its records take " + held / MB + " MB, and only " + free / MB + " MB are free";
-    }
-    return null;
+    boolean refused = held / QUOTAS_TO_REFUSE > quota || held > TIMES_FREE_TO_REFUSE * free;
+    String limit =
+        held > quota ? "its quota_mb is " + quotaMb : "only " + free / MB + " MB are free";
+    String outcome = refused ? "nothing more is saved" : "it should open nothing";
+    return new Excess(
+        refused, "its records take " + held / MB + " MB and " + limit + ", so " + outcome);
   }
 
-  /** On the loop: why this node's entries are refused, if they are. */
-  @Nullable String refusal(Fingerprint node) {
-    return refusals.get(node);
+  /** On the loop. */
+  @Nullable Excess excess(Fingerprint node) {
+    return excesses.get(node);
+  }
+
+  /** On the loop: the node's excess, at most once a second. */
+  @Nullable Excess takeNotice(Fingerprint node) {
+    return untold.remove(node) ? excess(node) : null;
   }
 
   long freeBytes() {
@@ -68,17 +88,19 @@ final class Quotas implements AutoCloseable {
     Roster now = roster.get();
     long free = freeBytes();
     for (Fingerprint node : now.peersByNode().keySet()) {
-      String reason = judge(vault.bytes(node), now.quotasMb().get(node), free);
-      loop.execute(() -> apply(node, reason));
+      Excess excess = judge(vault.bytes(node), now.quotasMb().get(node), free);
+      loop.execute(() -> apply(node, excess));
     }
   }
 
-  private void apply(Fingerprint node, @Nullable String reason) {
-    if (reason == null && refusals.remove(node) != null) {
-      LOG.info("Saving for node {} again", node.brief());
-    } else if (reason != null && refusals.put(node, reason) == null) {
-      LOG.error("Saving nothing more for node {}: {}", node.brief(), reason);
+  private void apply(Fingerprint node, @Nullable Excess excess) {
+    Excess before = excess == null ? excesses.remove(node) : excesses.put(node, excess);
+    if (excess == null && before != null) {
+      LOG.info("Node {} is within its limit again", node.brief());
+    } else if (excess != null && (before == null || before.refused() != excess.refused())) {
+      LOG.error("Node {} has stored too much: {}", node.brief(), excess.reason());
     }
-    vault.replica(node).setRefusing(reason != null);
+    untold.add(node);
+    vault.replica(node).setRefusing(excess != null && excess.refused());
   }
 }

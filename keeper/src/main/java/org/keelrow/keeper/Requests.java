@@ -92,9 +92,9 @@ final class Requests implements FrameHandler {
     if (latest != null) {
       to.send(new Packet(to.peer(), latest).encode());
     }
-    String refusal = quotas.refusal(to.peer());
-    if (refusal != null) {
-      to.send(new Packet(to.peer(), new Message.Refusal(refusal)).encode());
+    Quotas.Excess excess = quotas.takeNotice(to.peer());
+    if (excess != null) {
+      to.send(new Packet(to.peer(), new Message.OverQuota(excess.reason())).encode());
     }
   }
 }

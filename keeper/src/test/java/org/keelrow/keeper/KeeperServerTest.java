@@ -150,7 +150,7 @@ class KeeperServerTest {
   }
 
   @Test
-  void aNodeOverItsQuotaIsRefusedUntilItIsRaisedAndOthersGoOn() throws Exception {
+  void aNodeOverItsQuotaIsToldAndOneFarOverItIsRefusedWhileOthersGoOn() throws Exception {
     byte[] large = new byte[2_000_000];
     new Random(1).nextBytes(large);
     try (TestNode node = node(new MapCache());
@@ -159,6 +159,10 @@ class KeeperServerTest {
         node.append(List.of(new Write(Records.key(1, Records.Kind.NOTE, note), large)));
         node.awaitSaved();
       }
+      keepers.setQuotaMb(3);
+      Keepers.await("the node is told", node.log::isOverQuota);
+      node.save(1);
+
       keepers.setQuotaMb(1);
       Keepers.await("all refuse", () -> node.log.keepersInStep() == 0);
       node.write(1);
@@ -178,9 +182,14 @@ class KeeperServerTest {
   }
 
   @Test
-  void withNoQuotaANodeMustLeaveAFifthOfTheDisk() {
+  void withNoQuotaANodeIsToldAtFourFifthsOfTheDiskAndRefusedBeforeItIsFull() {
     assertThat(Quotas.judge(79_000_000, null, 21_000_000)).isNull();
-    assertThat(Quotas.judge(81_000_000, null, 19_000_000)).contains("only 19 MB are free");
+    assertThat(Quotas.judge(81_000_000, null, 19_000_000))
+        .isEqualTo(
+            new Quotas.Excess(
+                false,
+                "its records take 81 MB and only 19 MB are free, so it should open nothing"));
+    assertThat(Quotas.judge(96_000_000, null, 4_000_000)).returns(true, Quotas.Excess::refused);
   }
 
   @Test

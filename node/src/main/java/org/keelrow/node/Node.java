@@ -175,6 +175,9 @@ public final class Node implements Host, AutoCloseable {
     try {
       shard = shardOf(account);
       Refusal.OVERLOADED.unless(!saver.isFull(), "the node waits for its keepers or its disk");
+      Refusal.OVERLOADED.unless(
+          !(command instanceof Command.Open && saver.isOverQuota()),
+          "the node is over its quota at its keepers");
     } catch (Refused refused) {
       if (refused.code() == Refusal.OVERLOADED) {
         tally.commandsOverloaded.increment();

@@ -101,6 +101,11 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     Objects.requireNonNull(log).useKeepers(keepers);
   }
 
+  boolean isOverQuota() {
+    KeeperLog open = log;
+    return open != null && open.isOverQuota();
+  }
+
   int keepersInStep() {
     KeeperLog open = log;
     return open == null ? 0 : open.keepersInStep();

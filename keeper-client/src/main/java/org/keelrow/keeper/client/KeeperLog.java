@@ -55,6 +55,9 @@ public interface KeeperLog extends AutoCloseable {
   /** Whether so much waits to be saved that the node must refuse new work for now. */
   boolean isFull();
 
+  /** Whether two keepers say that the node has stored too much, so that it should open nothing. */
+  boolean isOverQuota();
+
   /** How many of the three keepers count for saves now. With fewer than two nothing is saved. */
   int keepersInStep();
 

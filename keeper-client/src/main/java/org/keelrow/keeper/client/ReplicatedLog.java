@@ -52,6 +52,9 @@ final class ReplicatedLog implements KeeperLog {
   /** Nothing is held back once an entry has waited this long to be saved. */
   private static final long LATE_NANOS = 4_000_000;
 
+  /** A keeper repeats its notice every second or two. */
+  private static final long NOTICE_NANOS = 4_000_000_000L;
+
   private record Unsaved(long seq, long lastTicket, long sinceNanos) {}
 
   private final Transport transport;
@@ -104,6 +107,12 @@ final class ReplicatedLog implements KeeperLog {
   @Override
   public boolean isFull() {
     return full;
+  }
+
+  @Override
+  public synchronized boolean isOverQuota() {
+    long now = System.nanoTime();
+    return keepers.stream().filter(keeper -> keeper.overQuotaUntil - now > 0).count() > 1;
   }
 
   @Override
@@ -284,6 +293,7 @@ final class ReplicatedLog implements KeeperLog {
     final int index;
     final Link link;
     @Nullable Connection connection;
+    volatile long overQuotaUntil = System.nanoTime();
 
     KeeperLink(int index, Endpoint endpoint) {
       this.index = index;
@@ -303,9 +313,10 @@ final class ReplicatedLog implements KeeperLog {
     @Override
     public void onFrame(Connection from, byte[] frame) {
       Message message = Packet.decode(frame).message();
-      if (message instanceof Message.Refusal refusal) {
+      if (message instanceof Message.OverQuota notice) {
+        overQuotaUntil = System.nanoTime() + NOTICE_NANOS;
         WARNINGS.warn(
-            "Keeper {} saves nothing more for this node: {}", link.endpoint(), refusal.reason());
+            "Keeper {} holds too much of this node: {}", link.endpoint(), notice.reason());
       }
       synchronized (ReplicatedLog.this) {
         if (isInUse() && from.equals(connection) && message instanceof Message.State state) {

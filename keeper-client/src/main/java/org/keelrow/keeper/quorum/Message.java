@@ -69,8 +69,8 @@ public sealed interface Message {
   /** Node to a keeper that does not count, when it needs it: the last entry sent to any keeper. */
   record Sent(Position last) implements Message {}
 
-  /** Keeper to node: why it takes no entries for now. */
-  record Refusal(String reason) implements Message {}
+  /** Keeper to node: once a second while the node has stored too much. */
+  record OverQuota(String reason) implements Message {}
 
   /**
    * Node or keeper to keeper: asks for the {@link Entries} after the first of these positions that

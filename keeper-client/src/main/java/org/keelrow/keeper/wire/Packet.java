@@ -9,9 +9,9 @@ import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Fetch;
 import org.keelrow.keeper.quorum.Message.NextPart;
+import org.keelrow.keeper.quorum.Message.OverQuota;
 import org.keelrow.keeper.quorum.Message.Pledge;
 import org.keelrow.keeper.quorum.Message.Probe;
-import org.keelrow.keeper.quorum.Message.Refusal;
 import org.keelrow.keeper.quorum.Message.Sent;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
@@ -96,7 +96,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
           out.flag(summary.holdsPledge()).flag(summary.pledgedToThird()).i64(summary.view());
         }
       }
-      case Refusal refusal -> out.u8(12).text(refusal.reason());
+      case OverQuota notice -> out.u8(12).text(notice.reason());
       case Sent sent -> put(out.u8(13), sent.last());
       case Fetch fetch -> {
         out.u8(6).count(fetch.after().size());
@@ -125,7 +125,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case 9 -> new NextPart();
       case 10 -> readLongProbe(in);
       case 11 -> readLongSummary(in);
-      case 12 -> new Refusal(in.text(MAX_REASON));
+      case 12 -> new OverQuota(in.text(MAX_REASON));
       case 13 -> new Sent(readPosition(in));
       default -> throw new Malformed("unknown message");
     };

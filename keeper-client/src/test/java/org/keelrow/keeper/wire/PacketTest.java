@@ -30,7 +30,7 @@ class PacketTest {
           new Message.State(1, -5, true, 2, AT, Message.State.NO_MATCH),
           new Message.Probe(-9, AT, Message.Pledge.KEEP, 0),
           new Message.Probe(-9, AT, Message.Pledge.GIVE, -3),
-          new Message.Refusal("full"),
+          new Message.OverQuota("full"),
           new Message.Summary(4, AT, Position.START, false, false, 0),
           new Message.Summary(4, AT, AT, true, false, -3),
           new Message.Sent(AT),
