@@ -20,11 +20,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} of its 3 keepers, and needs 2 to save"
-      - alert: KeelrowNodeOverQuota
-        expr: keelrow_keeper_node_over_quota > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "Node {{ $labels.node }} holds too much at keeper {{ $labels.instance }}"
       - alert: KeelrowFeeReserveLow
         expr: keelrow_fee_shortfall_cents > 0
         for: 1m
