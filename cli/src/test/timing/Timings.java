@@ -52,7 +52,7 @@ void main(String[] args) throws Exception {
     row(party.name + ": statement", "", "", time(PROCESSES, _ -> command(party, "statement")));
   }
   whileRead(desk, hub, leaving);
-  System.exit(0);
+  Runtime.getRuntime().halt(0); // The readers never end.
 }
 
 void commands(Party desk) throws Exception {

@@ -166,6 +166,20 @@ try {
     await see(desk.locator('h1'), /disputed|frozen/);
   });
 
+  await step('an open is rejected with a reason, and another is withdrawn', async () => {
+    for (const reference of [`no-${run}`, `back-${run}`]) {
+      await follow(desk, 'Desk');
+      await act(desk, 'New trade', trade('miller', reference), 'Open');
+      await press(desk.locator('.notice.warn'), 'Close');
+    }
+    await act(miller.getByRole('row', { name: `no-${run}` }), 'Reject', { reason: 'not our price' });
+    await openContract(desk, `no-${run}`);
+    await see(desk, 'not our price');
+    await openContract(desk, `back-${run}`);
+    await act(desk, 'Withdraw');
+    await see(desk.locator('h1'), 'failed');
+  });
+
   await step('blotters: a bad row, a dry run, a match and a difference', async () => {
     const choose = (page, ...rows) => page.locator('dialog [name=file]').setInputFiles({
       name: 'blotter.csv',
@@ -188,6 +202,7 @@ try {
     await choose(miller, 'a,charterer,sell,2400', 'b,charterer,sell,2415');
     await submit(miller, 'Import');
     await see(miller, 'charterer has price $2410.00, not $2415.00');
+    await see(desk, 'miller has price $2415.00, not $2410.00');
     await look(miller, 'blotter');
     await act(card(desk, 'Blotter').getByRole('row', { name: `${run}-b` }), 'Cancel', {}, 'Cancel the trade');
     await openContract(desk, `${run}-a`);
@@ -221,7 +236,7 @@ try {
     await see(hub, 'Draining: it takes no new lease');
     await see(hub, 'not listed as a hub');
     await act(hub, 'Stop draining', { rate: '9%', most: '20,000,000' }, 'Lend again');
-    await see(hub, '9% a year');
+    await see(hub, '9.00% a year');
   });
 
   await step('the ledger shows a dispute counting down', async () => {

@@ -69,8 +69,9 @@ export async function list(name, field, query, most, from = '') {
 /** A command under a new request id. Calling the function again repeats that same request. */
 export function request(party, command) {
   const whole = { party, request_id: crypto.randomUUID(), wait_ms: WAIT_MS, ...command };
+  const first = Date.now();
   return () =>
-    call('Execute', whole).catch((error) =>
+    call('Execute', { ...whole, age_ms: Math.max(0, Date.now() - first) }).catch((error) =>
       // A refusal of the call is certain. After a lost answer the command may still happen.
       error instanceof ApiError && ['INVALID', 'UNAUTHENTICATED'].includes(error.code)
         ? Promise.reject(error)

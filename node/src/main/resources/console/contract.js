@@ -79,12 +79,20 @@ export function asksTable(party, asks) {
       fields: approve ? [] : [{ name: 'reason', label: 'Reason', hint: 'for the other end to read', optional: true }],
       command: (read) => ({ decide: { contract: row.contract.id, ask: row.id, approve, reason: approve ? '' : read('reason') } }),
     }), approve && 'primary');
+  const withdraw = (row) =>
+    (row.by === row.contract.end || row.stage === 'GRANTED') &&
+    action('TRADING', 'Withdraw', () => ask(party, {
+      title: `Withdraw ${nameOf(row.contract)}`,
+      verb: 'Withdraw',
+      about: `Takes back your part in this: ${describeAsk(row.contract, row)}.`,
+      command: () => ({ withdraw_ask: { contract: row.contract.id, ask: row.id } }),
+    }));
   return table(asks, {
     Contract: ({ contract }) => link(nameOf(contract), 'contract', party, { id: contract.id }),
     From: (row) => (row.by === row.contract.end ? 'you' : peerOf(row.contract)),
     Ask: (row) => html('span', { class: 'wrap' }, describeAsk(row.contract, row)),
     Expires: (row) => clock.relative(row.expiry),
-    '>': (row) => (row.needs_decision ? [decide(row, 'Reject', false), decide(row, 'Approve', true)] : badge(row.stage)),
+    '>': (row) => (row.needs_decision ? [decide(row, 'Reject', false), decide(row, 'Approve', true)] : [badge(row.stage), withdraw(row)]),
   }, 'Nothing waits.');
 }
 

@@ -95,6 +95,12 @@ class OnANetworkTest {
         .contains("line 2: 'B1' is already agreed");
     assertThat(as("miller", "blotter unmatched").done()).contains("B5").doesNotContain("B4");
     as("miller", "blotter cancel B5").done();
+
+    // An offer that the seller has no row for is taken back with the buyer's row.
+    enter("miller", "B7 buy 700");
+    await("contract list --waiting --as tanker-pool", "B7");
+    as("miller", "blotter cancel B7").done();
+    await("contract list --phase failed --as tanker-pool", "B7");
     assertThat(as("miller", "blotter unmatched").done()).contains("Nothing is unmatched");
   }
 

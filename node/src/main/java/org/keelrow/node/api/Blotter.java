@@ -90,7 +90,7 @@ final class Blotter {
       throw new ApiError(ErrorCode.WRONG_STATE, "it is already agreed, so settle its contract");
     }
     String detail =
-        note.contract().isZero() ? "" : "its last offer can be accepted until that expires";
+        note.contract().isZero() ? "" : "its last offer may be accepted before it is withdrawn";
     TradeNote cancelled = note.with(State.CANCELLED, note.contract(), detail);
     dueAt = 0;
     save(List.of(cancelled));
@@ -142,9 +142,9 @@ final class Blotter {
         break;
       }
       TradeMatching.Move move = matching.next(note, contracts.getOrDefault(note.id(), List.of()));
-      for (Command.Decide decision : move.decisions()) {
-        host.submit(
-            account, "blotter-decision/" + height + "/" + decision.contract(), decision, _ -> {});
+      for (Command.Once decision : move.decisions()) {
+        String requestId = "blotter-decision/" + height + "/" + Hash.of(decision.encode());
+        host.submit(account, requestId, decision, _ -> {});
       }
       commands += move.decisions().size();
       TradeNote after = move.note();

@@ -32,7 +32,7 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
   private static final String DIFFERS = "its blotter has ";
 
   /** The row afterwards, the decisions to make, and whether an offer should be sent. */
-  record Move(TradeNote note, List<Command.Decide> decisions, boolean offer) {
+  record Move(TradeNote note, List<Command.Once> decisions, boolean offer) {
     static Move to(TradeNote note) {
       return new Move(note, List.of(), false);
     }
@@ -84,21 +84,29 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
   private Move underWay(TradeNote note, ContractView contract, List<ContractView> contracts) {
     Hash address = contract.address();
     if (note.state() == State.CANCELLED) {
-      return Move.to(note.with(State.CANCELLED, address, note.detail()));
+      return withdraw(note.with(State.CANCELLED, address, note.detail()), contract);
     }
     if (contract.side() == Side.SECOND
         || contract.asks().stream().allMatch(ask -> ask.stage() == Ask.Stage.GRANTED)) {
       return Move.to(note.with(State.OPENING, address, ""));
     }
-    TradeNote standing;
     if (!differences(note.trade(), contract).isEmpty()) {
-      String detail = "the offer from before it was amended stands until it is answered or expires";
-      standing = note.with(State.WAITING, address, detail);
-    } else {
-      standing =
-          hasNews(note) ? note.with(note.state(), address, note.detail()) : waiting(note, address);
+      String detail = "the offer from before it was amended is being withdrawn";
+      return withdraw(note.with(State.WAITING, address, detail), contract);
     }
+    TradeNote standing =
+        hasNews(note) ? note.with(note.state(), address, note.detail()) : waiting(note, address);
     return answer(standing, contracts, false);
+  }
+
+  /** If it is too late for that, the contract opens and the row says so. */
+  private static Move withdraw(TradeNote note, ContractView contract) {
+    List<Command.Once> withdrawals = new ArrayList<>();
+    contract
+        .asks()
+        .forEach(
+            ask -> withdrawals.add(new Command.WithdrawAsk(contract.address(), ask.step().id())));
+    return new Move(note, withdrawals, false);
   }
 
   /** The row when it has no contract under way, with the reason if one has just failed. */
@@ -118,7 +126,7 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
 
   /** Rejects the offers that differ and, if the row is free, takes one that does not. */
   private Move answer(TradeNote note, List<ContractView> contracts, boolean free) {
-    List<Command.Decide> decisions = new ArrayList<>();
+    List<Command.Once> decisions = new ArrayList<>();
     TradeNote next = note;
     boolean matched = false;
     for (ContractView offer : contracts) {

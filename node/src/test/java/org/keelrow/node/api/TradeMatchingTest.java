@@ -56,8 +56,9 @@ class TradeMatchingTest {
   @Test
   void anAmendedRowWaitsForItsOldOfferToDie() {
     TradeNote amended = row(true, 101);
-    TradeMatching.Move standing =
-        matching.next(amended, List.of(contract(Side.FIRST, Phase.OPENING, agreed)));
+    ContractView old = contract(Side.FIRST, Phase.OPENING, agreed);
+    TradeMatching.Move standing = matching.next(amended, List.of(old));
+    assertThat(standing.decisions()).containsExactly(new Command.WithdrawAsk(old.address(), ASK));
     assertThat(standing.offer()).isFalse();
     assertThat(standing.note().detail()).contains("before it was amended");
     assertThat(matching.next(amended, List.of(contract(Side.FIRST, Phase.FAILED, agreed))).offer())
@@ -99,7 +100,7 @@ class TradeMatchingTest {
   void aRejectionWordsTheDifferencesForTheBuyer() {
     var offered = new Trade(SELLER, true, "C5", 2, MONTH, 5, LotUnit.DAY, 101, 31, 30);
     assertThat(matching.next(sell, List.of(invitation(offered.terms(cutOff)))).decisions())
-        .map(Command.Decide::reason)
+        .map(decision -> ((Command.Decide) decision).reason())
         .containsExactly(
             "its blotter has price $1.00, not $1.01; own_collateral $0.30, not $0.31;"
                 + " their_collateral $0.40, not $0.30");
@@ -141,6 +142,7 @@ class TradeMatchingTest {
   private void assertRejected(ContractView offer, String difference) {
     TradeMatching.Move move = matching.next(sell, List.of(offer));
     assertThat(move.decisions())
+        .map(Command.Decide.class::cast)
         .extracting(Command.Decide::contract, Command.Decide::ask, Command.Decide::approve)
         .containsExactly(tuple(offer.address(), ASK, false));
     assertThat(move.note().state()).isEqualTo(State.DIFFERS);
