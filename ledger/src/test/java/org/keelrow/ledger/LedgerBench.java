@@ -33,7 +33,10 @@ import org.keelrow.protocol.rules.Refusal;
 @Execution(ExecutionMode.SAME_THREAD)
 class LedgerBench {
   private static final int LEASES = Integer.getInteger("leases", 400_000);
-  private static final int FOLLOWERS = Integer.getInteger("followers", 1000);
+
+  /** Each has up to two connections to a replica, which takes 256 from one address. */
+  private static final int FOLLOWERS = Integer.getInteger("followers", 100);
+
   private static final int HUBS = TestNetwork.MAX_CHANNELS;
   private static final int TRADERS = 3000;
   private static final int SENDERS = 20;
@@ -107,8 +110,13 @@ class LedgerBench {
           leader,
           () -> {
             long exit = System.nanoTime();
-            submitAll("hand-off transactions", clients, handOffs);
-            Await.until("all hand-offs", () -> handedOff.get() >= LEASES);
+            // They are more than the ledger's queue holds, so they are repeated, as parties do.
+            while (handedOff.get() < LEASES) {
+              submitAll("hand-off transactions", clients, handOffs);
+              for (int waited = 0; waited < 200 && handedOff.get() < LEASES; waited++) {
+                Thread.sleep(100);
+              }
+            }
             report("hand-offs seen in blocks", exit);
           });
       System.out.printf("oldest view of any follower: %d ms%n", oldest.get() / 1_000_000);
