@@ -1,6 +1,6 @@
 # Many machines: what broke at each size
 
-The figures are in [docs/performance-cluster.md](../docs/performance-cluster.md).
+The figures are in [many-machines-runs.md](many-machines-runs.md). What came after them is [at the end](#after-010).
 
 ## The design
 
@@ -79,3 +79,25 @@ machine's measured speed, and give a node one thread for its parties and its soc
 
 250 and 1,000 machines, and the mass exit with cheating neighbours. The exit, the pile-up and the torn
 installs ran at a quarter to a third of their target rates.
+
+## After 0.1.0
+
+No machines could be had: six requests for 13 or 26 were refused over 80 minutes. So nothing below has
+run on real machines, and the misses above stand.
+
+**The book.** `Bulk` now keeps a window for each node, and an open waits until every node on its path has
+room. The slowest node sees all of its opens come late, so its window shrinks, however few paths cross it.
+`BulkTest` has one slow hub on a tenth of the paths. The full book has not been opened on many machines since.
+
+**Several drivers.** The leader opens the book, lends each assistant a part, and takes in its raw record.
+I first meant each driver to do every kind of request. But the audit orders a contract's requests and notes the
+height of each open, and a record that arrives late would then show false violations. With marks alone, on
+contracts that no other driver touches, lateness does not matter. The price is a flatter skew: each driver has a
+busiest contract of its own.
+
+**operations.md**, followed as printed from the release archive, on loopback: plan, join with an own key, a keeper and a
+replica replaced while running, an emptied disk, a node run twice and a new operator token. Three steps were wrong. Both
+replacements need `--invitation`, a machine with several parties needs `--as`, and a fenced copy stays down until `run`
+is restarted. Under heavy load `status` also showed a replica that had caught up as `starting` once; it allows an answer one second.
+
+**The one-core tail** is in [one-core.md](one-core.md).
