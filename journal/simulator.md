@@ -20,7 +20,8 @@ documents, and do not compare internal states. The audit therefore survives chan
 |---|---|---|---|
 | uniformly random moves | 43 | 10 | 3,000 |
 | a random half of the moves in each schedule; strikes while the victim is blind or cannot save; blind acceptances and refusals | 9 of those 10, and 7 others | 6 | 5,000 |
-| also three attacks of several steps (`Plots`), and cheats that keep their answers for the last block | all 45 | 3 | see below |
+| also three attacks of several steps (`Plots`), and cheats that keep their answers for the last block | all 45 | 3 | 2,500 for the survivors |
+| also five more plots, keepers that answer alone, and a check that a hub is out by its deadline | all 52 | 1, harmless | see below |
 
 After the first row we also widened two edits, `r2-pending-move` and `r5-hand-off`, to take out a
 second guard that covered for the first.
@@ -49,72 +50,99 @@ owes a party nothing may stay, or that a repeated command can undo a later one.
 
 **What it missed.** After 300,000 clean schedules, a model review of the party found further bugs
 that need messages which these cheats do not make, such as a path that names no account.
-`CraftedMessagesTest` has them. The cheats vary timing and documents far more than field values.
+`CraftedMessagesTest` has them. The cheats varied timing and documents far more than field values.
+They now also alter single fields (`Replays`), which found nothing in its first 15,000 schedules.
+
+**What stricter checks found.** Two million schedules had passed over these, because nothing looked.
+
+| new check | failure | schedules | fix |
+|---|---|---|---|
+| Clients repeat ended requests, and outcomes are compared with the signed versions | An old mark was applied twice, or reported as failed. A mark or a `NOT_FOUND` that had failed took effect. | 192 of 6,000 | Marks and refusals are remembered. |
+| No channel between honest parties is claimed, also with cheats about | A first end sent CLOSED to every hub but one. That hub had to refuse its neighbour's removal, and the neighbour closed their channel. | 3 of 10,000 | A party passes CLOSED to a neighbour that has not paid out. |
+| A withdrawn ask is in no later version | A party that trusts anyone confirmed the withdrawal, and signed the proposal that crossed it. | 9 of 10,000 | Policy does not overrule a rejection. |
+| The quick seeds must reach each `Situation` | None reached a window longer than usual, so that ledger rule went unsimulated. | | A flood books the budget as a hand-off arrives. |
+| Decoders outside `protocol` and stored records are fuzzed | Four kinds of damage threw something other than `Malformed`. | | Each is checked. |
 
 ## Mutations
 
-Run with `sim/mutate` on the code before that review's fixes. Of 45, 39 lose money or an
-answer, 3 fail only the progress check, and 3 survive.
+Run with `sim/mutate` at `e00451e`. Of 52, 45 lose money or an answer, 3 stop progress, 1 keeps a hub
+past its deadline, 2 give a false reply, and 1 is harmless and was given 2,500 seeds. Each seed passes
+without its mutation.
 
 | mutation | what it does | check that fails | first seed |
 |---|---|---|---|
-| `r1-send-unsaved` | the host lets a signature leave before it is saved | NO_BOND_LOST | 64 |
-| `r1-rely-unsaved` | relies on a complete version before it is saved | CONTRACT_OUTLIVES_LOCKS | 8609 |
-| `r1-keeper-unsaved` | a keeper answers with a version that only it holds | PROGRESS | 2279 |
-| `r1-twice` | reuses the number of a refused proposal | END_PAID | 47 |
-| `r2-dead` | forgets a refused channel proposal | END_PAID | 59 |
-| `r2-pending-move` | refunds a lease that a pending contract version names | END_PAID | 379 |
-| `r3-channel` | a channel version counts during a claim | HUB_REPAID | 285 |
-| `r3-overtaken` | forgets its proposals once a higher version is complete, before that counts | END_PAID | 838 |
-| `r3-lease` | a lease version counts during a window | NO_BOND_LOST | 722 |
-| `r3-contract` | a contract version counts during a claim | END_PAID | 1125 |
-| `r4-unsigned` | refunds a lease that it signed and never got back | HUB_REPAID | 326 |
-| `r4-closed` | pays by a CLOSED version that it has only signed | NO_BOND_LOST | 614 |
-| `r4-highest` | pays by a pending hand-off that shows less than it signed | HUB_REPAID | 1415 |
-| `r4-active` | pays by a pending hand-off after it signed CLOSED | END_PAID | 532 |
-| `r5-one` | signs a second CLOSED version | HUB_REPAID | 9985 |
-| `r5-hand-off` | goes on signing a lease after a hand-off | END_PAID | 5 |
-| `r5-arm-by` | adds proxies and signs version 1 after arm-by | PROGRESS | 17 |
-| `r5-unarmed` | a hub signs any CLOSED version of a lease that it never signed | HUB_REPAID | 1266 |
-| `r6-refund` | an end signs CLOSED at the stakes while the contract lives | END_PAID | 87 |
-| `r6-split` | an end releases a pot at any split | END_PAID | 57 |
-| `r6-any-lease` | an end signs a contract version that names a lease which does not count | CONTRACT_OUTLIVES_LOCKS | 4697 |
-| `r7-claim` | goes on signing a contract after it has made or seen a claim | NO_BOND_LOST | 40 |
-| `r7-own-claim` | goes on signing a channel while its own claim is on its way | NO_BOND_LOST | 13 |
-| `r7-stale` | acts on a stale view of the ledger | HUB_REPAID | 2509 |
-| `r8-no-keeper` | keepers answer nothing | HUB_REPAID | 1279 |
-| `r8-early` | forgets a closed lease as soon as its proxies are gone | CHANNEL_PAYS | 197 |
-| `open-early` | signs a lease before its proxies are in place | END_PAID | 0 |
-| `late-arm` | takes a lease whose arm-by is as late as its first deadline | survives |  |
-| `no-reserve` | signs a term that its left reserve does not cover | HUB_REPAID | 545 |
+| `r1-send-unsaved` | the host lets a signature leave before it is saved | NO_BOND_LOST | 169 |
+| `r1-rely-unsaved` | relies on a complete version before it is saved | END_PAID | 4419 |
+| `r1-keeper-unsaved` | a keeper answers with a version that only it holds | PROGRESS | 10719 |
+| `r1-twice` | reuses the number of a refused proposal | HUB_REPAID | 165 |
+| `r2-dead` | forgets a refused channel proposal | HUB_REPAID | 7 |
+| `r2-pending-move` | refunds a lease that a pending contract version names | END_PAID | 609 |
+| `r3-channel` | a channel version counts during a claim | END_PAID | 2779 |
+| `r3-overtaken` | forgets its proposals once a higher version is complete, before that counts | END_PAID | 19 |
+| `r3-lease` | a lease version counts during a window | NO_BOND_LOST | 303 |
+| `r3-contract` | a contract version counts during a claim | END_PAID | 1227 |
+| `r4-unsigned` | refunds a lease that it signed and never got back | CHANNEL_PAYS | 279 |
+| `r4-closed` | pays by a CLOSED version that it has only signed | NO_BOND_LOST | 2644 |
+| `r4-highest` | pays by a pending hand-off that shows less than it signed | HUB_REPAID | 11493 |
+| `r4-active` | pays by a pending hand-off after it signed CLOSED | END_PAID | 427 |
+| `r5-one` | signs a second CLOSED version | HUB_REPAID | 155 |
+| `r5-hand-off` | goes on signing a lease after a hand-off | END_PAID | 4 |
+| `r5-arm-by` | adds proxies and signs version 1 after arm-by | PROGRESS | 8 |
+| `r5-unarmed` | a hub signs any CLOSED version of a lease that it never signed | HUB_REPAID | 185 |
+| `r6-refund` | an end signs CLOSED at the stakes while the contract lives | END_PAID | 6 |
+| `r6-split` | an end releases a pot at any split | END_PAID | 18 |
+| `r6-any-lease` | an end signs a contract version that names a lease which does not count | CONTRACT_OUTLIVES_LOCKS | 997 |
+| `r6-higher` | an end signs a contract version above a settled one | END_PAID | 214 |
+| `r7-claim` | goes on signing a contract after it has made or seen a claim | NO_BOND_LOST | 31 |
+| `r7-own-claim` | goes on signing a channel while its own claim is on its way | NO_BOND_LOST | 93 |
+| `r7-stale` | acts on a stale view of the ledger | END_PAID | 13089 |
+| `r8-no-keeper` | keepers answer nothing | CHANNEL_PAYS | 6 |
+| `r8-early` | forgets a closed lease as soon as its proxies are gone | CHANNEL_PAYS | 47 |
+| `r8-arm-by` | a hub closes a lease that it never armed, and forgets it before arm-by | HUB_REPAID | 148 |
+| `r8-greatest` | signs an earlier deadline, and keeps the lease only until that one | CHANNEL_PAYS | 1765 |
+| `r8-window` | forgets a closed lease at its deadline, although a hand-off's window is open | CHANNEL_PAYS | 687 |
+| `open-early` | signs a lease before its proxies are in place | END_PAID | 1 |
+| `late-arm` | takes a lease whose arm-by is as late as its first deadline | LEAVES_ALONE | 435 |
+| `no-reserve` | signs a term that its left reserve does not cover | HUB_REPAID | 435 |
 | `no-paid-field` | a proxy's payout ignores the interest that has already moved | END_PAID | 0 |
 | `unlock-handed` | unlocks the stakes that a hand-off took out of the channel | CHANNEL_PAYS | 0 |
 | `one-cent` | a hand-off pays each hub one cent too little interest | HUB_REPAID | 0 |
-| `closing-is-closed` | a channel with a pending claim takes a late hand-off | CHANNEL_PAYS | 2056 |
-| `no-late-hand-off` | a closed channel takes no hand-off | PROGRESS | 45 |
-| `partial-pot` | a short channel hands off what it has | MONEY_CONSERVED | 45 |
-| `early-pot` | a pot pays before the verdict | MONEY_CONSERVED | 155 |
-| `hand-off-after-verdict` | a hand-off is taken after a verdict | HUB_REPAID | 19 |
-| `alias-hop` | a hand-off draws on the sender's other channel | CHANNEL_PAYS | 5 |
-| `highest-deadline` | a hand-off is judged by the highest version on the ledger, not the one that it shows | survives |  |
-| `no-deadline` | an open channel takes a hand-off after the deadline | CHANNEL_PAYS | 2056 |
-| `no-wait` | a payment that a channel is short of is dropped | END_PAID | 5 |
-| `no-cap` | a channel pays more than it holds | MONEY_CONSERVED | 5 |
-| `no-expiry` | an expired release is taken | survives |  |
-| `settled-at-once` | a settled version pays with no window | END_PAID | 5395 |
-| `no-budget` | a block opens more windows than one can answer, and answers have no priority | ANSWERS_LAND | 213 |
+| `retry-acts-twice` | forgets the ids of old marks | REPLIES_TRUE | 44 |
+| `failure-not-final` | forgets that it refused a request | REPLIES_TRUE | 13 |
+| `closing-is-closed` | a channel with a pending claim takes a late hand-off | CHANNEL_PAYS | 5596 |
+| `no-late-hand-off` | a closed channel takes no hand-off | PROGRESS | 634 |
+| `partial-pot` | a short channel hands off what it has | MONEY_CONSERVED | 115 |
+| `early-pot` | a pot pays before the verdict | MONEY_CONSERVED | 177 |
+| `hand-off-after-verdict` | a hand-off is taken after a verdict | CHANNEL_PAYS | 56 |
+| `alias-hop` | a hand-off draws on the sender's other channel | CHANNEL_PAYS | 4 |
+| `highest-deadline` | a hand-off is judged by the highest version on the ledger, not the one that it shows | harmless |  |
+| `no-deadline` | an open channel takes a hand-off after the deadline | CHANNEL_PAYS | 5118 |
+| `no-wait` | a payment that a channel is short of is dropped | HUB_REPAID | 1728 |
+| `no-cap` | a channel pays more than it holds | MONEY_CONSERVED | 48 |
+| `no-expiry` | an expired release is taken | END_PAID | 197 |
+| `settled-at-once` | a settled version pays with no window | END_PAID | 347 |
+| `naive` | each proxy has its own deadline and refund | HUB_REPAID | 25219 |
+| `no-budget` | a block opens more windows than one can answer, and answers have no priority | ANSWERS_LAND | 19 |
 
-Each survivor was given 2,500 seeds. The reasons are our reading, and not proofs:
+**`highest-deadline` changes nothing here.** It differs from the real ledger only when a hand-off
+shows a lower version than the ledger holds, and then uses the held version's deadline.
 
-- `highest-deadline` needs a renewal with an earlier deadline, which our party never signs.
-- `late-arm` should cost a hub a channel claim and no money, and the audit does not count claims.
-- `no-expiry` is a real gap, and also survived 6,000 seeds. It needs a frozen contract, a release at
-  a worse split than the outcome, and a cheat that keeps it until it expires but not until maturity.
-  `PayoutsTest` tests the expiry directly.
+- If that is later, it takes a hand-off that the real ledger refuses. But the same sender could have
+  shown no version, which the real ledger judges by the held one, with the same pot and verdict.
+- If it is earlier, it refuses a timely hand-off, which is the model's failure. That needs a higher
+  version with an earlier deadline, signed by the whole path. Rule 5 forbids it, `DEADLINES_GROW` checks
+  that in every schedule, and `r8-greatest` shows the loss without it.
 
-The model's `naive` mutation, a deadline in each proxy, is another design and not an edit, so it was
-not tried. Nor were the four that the model itself does not catch, or its variants of rule 8 on how
-long to keep a CLOSED version, other than `r8-early`.
+`LeasesTest.aHandOffIsJudgedByTheDeadlineThatItShows` tests the rule itself.
+
+Some edits are wider than the model's, because our party has a second or third guard. `r8-arm-by`
+also lets a hub close a lease that it never armed, as the model's hub may and ours does not.
+`r8-window` takes out three guards and `r3-contract` three; each survived with two edits. `naive` is a
+refund of a closed channel's proxy once its deadline has passed, with no verdict.
+
+We had guessed that `late-arm` costs a hub a channel claim, and that we would have to count claims. It
+was simpler to check the deadline. The four mutations that the model itself does not catch were not
+tried, nor its `r5after` and `r6highest`.
 
 ## Long runs
 
@@ -147,4 +175,4 @@ The second million lost no money. Its three failures were all of progress, in st
 | seed | cause | state |
 |---|---|---|
 | 2760509 | A draining hub declined a renewal while the ledger was still at height 0, which also meant "has not failed". It never scheduled the hand-off. | Fixed, and the seed passes. |
-| 2169529, 2615319 | A contract froze below a version that an end had already recorded as complete. The party no longer knows whether its step is in the version that stood, and answers "pending" for good. The contract's own state is right. | Open. It needs the overtaken proposals kept, as a channel keeps them. |
+| 2169529, 2615319 | A contract froze below a version that an end had already recorded as complete. The party no longer knows whether its step is in the version that stood, and answers "pending" for good. The contract's own state is right. | Fixed by keeping the overtaken proposals, as a channel does. `OutcomesTest` has the cases. |
