@@ -92,7 +92,7 @@ Two new scenarios had clean audits: `cheats-in-the-dark` (125 of 125 stale claim
 199 deadlines met across two full stops). The first draft of the second stopped because `half_signed` found nothing to
 try, so it got a phase of opens through the mute hub.
 
-Runs had 60 to 120 s of faults, on a machine with load averages near 100.
+Runs had 60 to 120 s of faults, on a machine with load averages from 50 to 180.
 
 | product | seeds | result |
 |---|---|---|
@@ -100,3 +100,7 @@ Runs had 60 to 120 s of faults, on a machine with load averages near 100.
 | before 9 | 2002 | finding 9 |
 | before withdrawals were sent | 2003 | held |
 | before 10 | 2004 | finding 10 |
+| with all three fixes | 2004 (which met the empty version again), 2005, 2006, 2007 | held |
+| 62ad513 | 2008 | held |
+
+Both scenarios were clean again afterwards: `stop-mid-exit` at a1a900e, and `cheats-in-the-dark` at 62ad513.

@@ -68,6 +68,8 @@ time is in [promise-check.md](promise-check.md).
 | A repeat of a change that was done could fail, because it was checked against the policy as it had since become. | The party looks the id up first (`Command.Refuse`). | by reading; `OutcomesTest` |
 | A request that named an unknown party or channel failed with no record, so a late try could act once that existed. | The same, and `close_channel` is remembered. | by reading; `ResultsTest` for the party |
 | `keeper serve` and `keeper replace` dropped a node's `quota_mb`. | It is kept. | by reading; `RewiringTest` |
+| A node over its quota on two keepers could neither restart nor hand off. | It only opens nothing, until twice the quota. | by reading |
+| The keeper's direct writes are refused by some file systems. | The log goes through the cache. | by reading |
 
 Two constructors that only tests used, an alias and a dead method went. A search for repeated code found no logic
 written twice among its first 70 pairs.
@@ -101,7 +103,6 @@ are used as before.
 
 - After a stop of everything with one keeper still down, a save that only it and one other held is not shown by the
   watchtower. With the lazy third keeper that can be the last 20 ms.
-- A node that is over its quota on two keepers can neither restart nor hand off until the quota is raised.
 - A mark that is repeated after 15 minutes with no `age_ms` is applied again, and `TOO_OLD` is a failure that says
   nothing about the first try. The id of a mark that is not filed can be used again unnoticed.
 - A 0.1.0 ledger with a stranger's bare hand-off still open does not start under the new rules. It stops, changes
