@@ -32,9 +32,11 @@ class AppendLogTest {
     byte[] whole = Files.readAllBytes(file);
     int intact = 0;
     int end = HEADER + records.getFirst().length;
-    for (int at = 0; at < whole.length; at++) {
-      if (at == end) {
-        end += HEADER + records.get(++intact).length;
+    int written = records.stream().mapToInt(record -> HEADER + record.length).sum();
+    // Zeros follow the records to the end of a block, and damage there must cost none of them.
+    for (int at = 0; at < written + 2 * HEADER; at++) {
+      if (at == end && ++intact < records.size()) {
+        end += HEADER + records.get(intact).length;
       }
       byte[] damaged = Arrays.copyOf(whole, random.nextInt(4) == 0 ? at : whole.length);
       if (at < damaged.length) {
