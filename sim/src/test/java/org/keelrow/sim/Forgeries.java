@@ -203,7 +203,7 @@ final class Forgeries {
 
   private Optional<LeaseVersion.Active> latestTerm(LeaseTerms terms) {
     return loot.seen.versionsOfLease(terms.address()).stream()
-        .filter(LeaseVersion.Active.class::isInstance)
+        .filter(version -> version instanceof LeaseVersion.Active && version.fits(terms))
         .map(LeaseVersion.Active.class::cast)
         .reduce((_, later) -> later);
   }

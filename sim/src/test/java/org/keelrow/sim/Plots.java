@@ -168,7 +168,8 @@ final class Plots {
   /** Keeps the honest parties down past a deadline, closes their channels and takes what it can. */
   private void outlast(LeaseTerms terms, SignedLease term) {
     long blocks = deadline(term) + 1 - world.height();
-    if (blocks < 0 || world.height() + blocks + 1 >= world.plan.blocks()) {
+    // By the clock, which a paused ledger falls behind.
+    if (blocks < 0 || world.clock.now() / Clock.BLOCK + blocks + 1 >= world.plan.blocks()) {
       return;
     }
     after(blocks / 3, () -> world.honest().forEach(Host::kill));

@@ -88,7 +88,9 @@ final class ReplyAudit {
     Status.Contract frozen = world.chain.ledger.contract(contract);
     ContractView view = world.host(account).views().contract(contract);
     long number =
-        frozen != null ? frozen.shown().number() : view == null ? 0 : view.version().number();
+        frozen != null && frozen.window() == null
+            ? frozen.shown().number()
+            : view == null ? 0 : view.version().number();
     List<Step> steps = new ArrayList<>();
     while (number > 0) {
       ContractVersion version = signed(contract, number);
