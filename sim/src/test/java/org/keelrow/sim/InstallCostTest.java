@@ -11,20 +11,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.StandardRules;
@@ -59,6 +65,37 @@ public final class InstallCostTest {
     } finally {
       Security.removeProvider(counting.getName());
     }
+  }
+
+  /** The keepers take a batch only up to a limit, and a snapshot can bring any number of claims. */
+  @Test
+  void manyClaimedContractsAreSavedInSeveralBatches() {
+    start();
+    openUpTo(500);
+    List<Status> claims = new ArrayList<>();
+    byte[] contracts = Records.prefix(0, Records.Kind.CONTRACT);
+    disks
+        .getFirst()
+        .scan(
+            contracts,
+            contracts,
+            (key, _) -> {
+              Hash address = In.decode(Records.id(key), Hash::read);
+              Status.Window window = new Status.Window(1, 1, 31);
+              return claims.add(
+                  new Status.Contract(address, 0, 1, ContractVersion.initial(address), window));
+            });
+    Party party = parties.getFirst();
+    party.onBlock(1, claims);
+    int answers = 0;
+    while (party.hasWork()) {
+      Effects effects = party.flush(true);
+      assertThat(effects.writes()).hasSizeLessThan(claims.size() / 2);
+      disks.getFirst().apply(effects.writes());
+      party.onSaved(effects.batch());
+      answers += (int) effects.submissions().stream().filter(Answer.class::isInstance).count();
+    }
+    assertThat(answers).isEqualTo(500);
   }
 
   private void start() {

@@ -222,7 +222,7 @@ final class Commands {
   }
 
   private static Hash leaseOf(Context c, Command.HandOff handOff) {
-    ContractState contract = c.contracts.get(handOff.leaseOrContract());
+    ContractState contract = c.contract(handOff.leaseOrContract());
     return contract == null ? handOff.leaseOrContract() : contract.standing().lease();
   }
 

@@ -55,8 +55,10 @@ final class Context {
   /** Channels with something to repeat or to check at each block. */
   final Set<ChannelState> busyChannels = new LinkedHashSet<>();
 
-  /** Statuses that their leases have not taken in yet. A block may bring many thousands. */
+  /** Statuses that their records have not taken in yet. A block may bring many thousands. */
   final Map<Hash, Status.Lease> unseen = new LinkedHashMap<>();
+
+  final Map<Hash, Status.Contract> unseenContracts = new LinkedHashMap<>();
 
   /**
    * Claimed contracts that this party has no record of, and must never open. The snapshot at each
@@ -151,6 +153,19 @@ final class Context {
     return lease;
   }
 
+  /** A contract, likewise. */
+  @Nullable ContractState contract(Hash address) {
+    Status.Contract status = unseenContracts.isEmpty() ? null : unseenContracts.remove(address);
+    if (status != null) {
+      ContractClaims.onStatus(this, status);
+    }
+    return contracts.get(address);
+  }
+
+  boolean hasUnseen() {
+    return !unseen.isEmpty() || !unseenContracts.isEmpty();
+  }
+
   /** The channel of one of this party's hops. */
   ChannelState channelOf(LeaseState lease, int hop) {
     return requireNonNull(channels.get(lease.terms.channels().get(hop)));
@@ -158,7 +173,7 @@ final class Context {
 
   /** The contract of a lease at whose end this party is, until the lease has paid it. */
   ContractState contractOf(LeaseState lease) {
-    return requireNonNull(contracts.get(lease.terms.contract()));
+    return requireNonNull(contract(lease.terms.contract()));
   }
 
   ContractRules rulesOf(ContractState contract) {

@@ -59,7 +59,7 @@ final class ContractAsks {
         || !step.lease().isZero()) {
       return;
     }
-    ContractState contract = c.contracts.get(request.contract());
+    ContractState contract = c.contract(request.contract());
     ContractState.StepId id = ContractState.StepId.of(step);
     Ask known = contract == null ? null : contract.ask(id);
     if (contract != null && known != null) {
@@ -269,7 +269,7 @@ final class ContractAsks {
     Refusal.WRONG_STATE.unless(
         contract.isOpened() || contract.asks.isEmpty(), "the contract is not open yet");
     tryOut(c, contract, step);
-    if (c.contracts.get(contract.address) == null) {
+    if (c.contract(contract.address) == null) {
       c.contracts.add(contract);
     }
     Ask ask = asked.at(Ask.Stage.WAITING);

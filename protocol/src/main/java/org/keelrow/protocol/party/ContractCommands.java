@@ -26,7 +26,7 @@ final class ContractCommands {
         "a reference is at most 120 bytes");
     ContractState fresh =
         ContractState.unopened(open.terms(c.account, requestId), Side.FIRST, open.reference());
-    ContractState known = c.contracts.get(fresh.address);
+    ContractState known = c.contract(fresh.address);
     if (known == null) {
       c.requests.begin(id, open);
       Step step = ContractMoves.plainMove(Side.FIRST, id);
@@ -109,7 +109,7 @@ final class ContractCommands {
   }
 
   static ContractState find(Context c, Hash address) {
-    ContractState contract = c.contracts.get(address);
+    ContractState contract = c.contract(address);
     if (contract == null) {
       throw Refusal.NOT_FOUND.because("no such contract");
     }

@@ -87,7 +87,7 @@ final class ContractMoves {
 
   /** Refuses a lease unless the second end has agreed to put up exactly these stakes. */
   static void expect(Context c, LeaseState lease) {
-    ContractState contract = c.contracts.get(lease.terms.contract());
+    ContractState contract = c.contract(lease.terms.contract());
     if (contract == null || contract.side != Side.SECOND || contract.peer() != lease.partyAt(0)) {
       throw Refusal.NOT_FOUND.because("no such contract");
     }

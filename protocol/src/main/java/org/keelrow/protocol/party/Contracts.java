@@ -20,7 +20,7 @@ final class Contracts {
       ContractAsks.onRequest(c, from, request);
       return;
     }
-    ContractState contract = c.contracts.get(message.contract());
+    ContractState contract = c.contract(message.contract());
     if (contract == null || contract.peer() != from) {
       return;
     }

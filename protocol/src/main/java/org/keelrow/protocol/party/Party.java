@@ -76,7 +76,7 @@ public final class Party {
       switch (status) {
         case Status.Balance balance -> Errands.onBalance(c, balance);
         case Status.Channel channel -> ChannelClaims.onStatus(c, channel);
-        case Status.Contract contract -> ContractClaims.onStatus(c, contract);
+        case Status.Contract contract -> c.unseenContracts.put(contract.address(), contract);
         case Status.Lease _, Status.Listing _, Status.Fixing _ -> {}
       }
     }
@@ -171,6 +171,9 @@ public final class Party {
   }
 
   private Effects flush(boolean fresh, int mostDue) {
+    for (int i = 0; i < mostDue && !c.unseenContracts.isEmpty(); i++) {
+      c.contract(c.unseenContracts.keySet().iterator().next());
+    }
     for (int i = 0; i < mostDue && !c.unseen.isEmpty(); i++) {
       c.lease(c.unseen.keySet().iterator().next());
     }
@@ -282,7 +285,7 @@ public final class Party {
   }
 
   private void advanceContract(Hash address, boolean repeat) {
-    ContractState contract = c.contracts.get(address);
+    ContractState contract = c.contract(address);
     if (contract != null) {
       Contracts.advance(c, contract, repeat);
     }
@@ -311,9 +314,7 @@ public final class Party {
   }
 
   private boolean hasBacklog() {
-    return !c.unseen.isEmpty()
-        || c.leaseAgenda.hasDue(c.height)
-        || c.contractAgenda.hasDue(c.height);
+    return c.hasUnseen() || c.leaseAgenda.hasDue(c.height) || c.contractAgenda.hasDue(c.height);
   }
 
   private boolean isStirred() {

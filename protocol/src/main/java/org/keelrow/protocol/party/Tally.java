@@ -140,7 +140,7 @@ final class Tally {
   }
 
   void noteIfComplete(Context c) {
-    if (c.unseen.isEmpty() && !c.leases.hasChanges()) {
+    if (!c.hasUnseen() && !c.leases.hasChanges()) {
       height = c.height;
       counted = true;
     }
