@@ -177,11 +177,11 @@ The second million lost no money. Its three failures were all of progress, in st
 | 2760509 | A draining hub declined a renewal while the ledger was still at height 0, which also meant "has not failed". It never scheduled the hand-off. | Fixed, and the seed passes. |
 | 2169529, 2615319 | A contract froze below a version that an end had already recorded as complete. The party no longer knows whether its step is in the version that stood, and answers "pending" for good. The contract's own state is right. | Fixed by keeping the overtaken proposals, as a channel does. `OutcomesTest` has the cases. |
 
-A later run from seed 10,000,000 at `c63ba8e`, with the stricter checks, was stopped after about 370,000
+A later run from seed 10,000,000 at `c63ba8e`, with the stricter checks, was stopped after about 430,000
 schedules to mend three faults of the simulator: a plot killed hosts after the faults had stopped, the audit
 read a contract whose window was still open, and a forgery tripped over an altered version. It reported no
 loss. It found one fault of the party, which is open.
 
 | seed | cause | state |
 |---|---|---|
-| 10146239, 10181289 | An end held a version that calls off an open, and a cheat froze the contract at the version that opens it. The end was paid, but shows the contract as frozen for good. | Open. `Contracts.end` should also ask whether the version that stood names a lease. |
+| 10146239, 10181289, 10431469 | An end held a version that calls off an open, and a cheat froze the contract at the version that opens it. The end was paid, but shows the contract as frozen for good. | Open. `Contracts.end` should also ask whether the version that stood names a lease. |
