@@ -184,4 +184,4 @@ loss. It found one fault of the party, which is open.
 
 | seed | cause | state |
 |---|---|---|
-| 10146239, 10181289, 10431469 | An end held a version that calls off an open, and a cheat froze the contract at the version that opens it. The end was paid, but shows the contract as frozen for good. | Open. `Contracts.end` should also ask whether the version that stood names a lease. |
+| 10146239, 10181289, 10431469 | An end held a version that calls off an open, and a cheat froze the contract at the version that opens it. The end was paid, but shows the contract as frozen for good. | `Contracts.end` now also asks whether the version that stood names a lease. |

@@ -126,7 +126,9 @@ final class Contracts {
 
   private static void end(Context c, ContractState contract, long maturity) {
     if (contract.endedAt == 0) {
-      if (contract.failure == null && !contract.isOpened()) {
+      if (contract.failure == null
+          && !contract.isOpened()
+          && contract.standing().lease().isZero()) {
         return;
       }
       contract.endedAt = Math.max(1, c.height);
