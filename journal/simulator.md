@@ -180,7 +180,7 @@ The second million lost no money. Its three failures were all of progress, in st
 A later run from seed 10,000,000 at `c63ba8e`, with the stricter checks, was stopped after about 430,000
 schedules to mend three faults of the simulator: a plot killed hosts after the faults had stopped, the audit
 read a contract whose window was still open, and a forgery tripped over an altered version. It reported no
-loss. It found one fault of the party, which is open.
+loss. It found one fault of the party.
 
 | seed | cause | state |
 |---|---|---|

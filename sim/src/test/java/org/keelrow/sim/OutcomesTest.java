@@ -54,7 +54,7 @@ class OutcomesTest {
   private final World world = scene.world;
 
   @ParameterizedTest
-  @ValueSource(longs = {2169529, 2615319})
+  @ValueSource(longs = {2169529, 2615319, 10146239, 10181289})
   void anOpenEndsThoughItsContractFreezesBelowTheVersionThatCompletedIt(long seed) {
     assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
   }
