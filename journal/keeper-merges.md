@@ -17,7 +17,7 @@ rewriting contracts rewrote every lease.
 - There is no memtable. Writes gather in a hash table of reused arrays, and go to RocksDB as sorted files.
 - One thread reads, syncs and replies. Everything that costs time for each write is on another.
 - The next log file is renamed or filled in the background, so a sync never waits for the file system's journal.
-- The third keeper gets its entries every 20 ms while the other two keep up.
+- The third keeper gets its entries every 20 ms while the other two keep up. This was [later undone](short-waits.md).
 
 We did not build the alternative of making the log the store. Its index would have taken about 16 bytes of memory for
 each of some 18 million records.

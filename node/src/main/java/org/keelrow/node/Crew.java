@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * spread over time and does not take every core at once.
  */
 final class Crew {
-  private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos() / 2;
+  private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos() / 5;
 
   private enum State {
     RESTING,

@@ -25,7 +25,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private static final Duration PACE = Duration.ofMillis(ONE_CORE ? 8 : 1);
 
   /** How long one shard's writes wait for another that is still at work. */
-  private static final long GATHER_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long GATHER_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
   private final WriteBehindStore store;
   private final Tally tally;

@@ -46,16 +46,10 @@ final class ReplicatedLog implements KeeperLog {
   /** A group this large gains nothing by waiting. */
   private static final int GROUP_BYTES = 512 << 10;
 
-  /** The longest that the third keeper's copy of an entry is held back. */
-  private static final long HOLD_NANOS = 20_000_000;
-
-  /** Nothing is held back once an entry has waited this long to be saved. */
-  private static final long LATE_NANOS = 4_000_000;
-
   /** A keeper repeats its notice every second or two. */
   private static final long NOTICE_NANOS = 4_000_000_000L;
 
-  private record Unsaved(long seq, long lastTicket, long sinceNanos) {}
+  private record Unsaved(long seq, long lastTicket) {}
 
   private final Transport transport;
   private final Listener listener;
@@ -72,7 +66,7 @@ final class ReplicatedLog implements KeeperLog {
   private long lastTicket;
   private long nextCommitNanos = System.nanoTime();
   private boolean commitScheduled;
-  private boolean releaseScheduled;
+
   private boolean closed;
   private volatile boolean full;
 
@@ -235,24 +229,9 @@ final class ReplicatedLog implements KeeperLog {
     group.forEach(writes::put);
     group.clear();
     groupBytes = 0;
-    long now = System.nanoTime();
-    // Two keepers save an entry, and a frame costs far more than its bytes, so the third gets many
-    // at a time. Only the next entry notices that this one is late, so they must come often.
-    boolean busy = now - nextCommitNanos < LATE_NANOS - paceNanos;
-    boolean thrifty =
-        busy && (unsaved.isEmpty() || now - unsaved.element().sinceNanos() < LATE_NANOS);
-    nextCommitNanos = now + paceNanos;
-    unsaved.add(new Unsaved(writer.append(writes.array(), thrifty), lastTicket, now));
+    nextCommitNanos = System.nanoTime() + paceNanos;
+    unsaved.add(new Unsaved(writer.append(writes.array()), lastTicket));
     full = writer.unsavedBytes() > FULL_BYTES;
-    if (thrifty && !releaseScheduled) {
-      releaseScheduled = true;
-      var _ = transport.scheduler().schedule(this::sendHeld, HOLD_NANOS, NANOSECONDS);
-    }
-  }
-
-  private synchronized void sendHeld() {
-    releaseScheduled = false;
-    writer.sendHeld();
   }
 
   private synchronized void tick() {

@@ -63,7 +63,6 @@ public final class Writer {
   private Backlog backlog = new Backlog(0, Position.START);
   private long saved;
   private long furthestSent;
-  private boolean holding;
 
   /**
    * Starts fencing.
@@ -102,27 +101,15 @@ public final class Writer {
     return keepers[index].silentTicks < SILENT_TICKS && keepers[index].state.matched() >= saved;
   }
 
-  /**
-   * Adds an entry and returns its number.
-   *
-   * @param thrifty whether, if all is well, the last keeper's copy may wait for {@link #sendHeld}
-   */
-  public long append(byte[] writes, boolean thrifty) {
+  /** Adds an entry and returns its number. */
+  public long append(byte[] writes) {
     if (phase != Phase.WRITING) {
       throw new IllegalStateException("cannot append while " + phase);
     }
     backlog.add(writes);
-    holding = thrifty;
+
     streamToAll();
     return backlog.head().seq();
-  }
-
-  /** Sends the last keeper the entries that were held back. */
-  public void sendHeld() {
-    holding = false;
-    if (phase == Phase.WRITING) {
-      streamToAll();
-    }
   }
 
   public void onConnected(int index) {
@@ -133,7 +120,6 @@ public final class Writer {
 
   public void onDisconnected(int index) {
     keepers[index] = new Keeper();
-    sendHeld();
   }
 
   public void onState(int index, State state) {
@@ -248,13 +234,8 @@ public final class Writer {
         && (keeper.sent >= adopted.seq() || keeper.state.head().equals(adopted));
   }
 
-  private boolean keepsUp(int index) {
-    return isInStep(index) && holdsSaved(index);
-  }
-
   private void streamToAll() {
-    boolean twoSuffice = holding && keepsUp(0) && keepsUp(1);
-    for (int index = 0; index < (twoSuffice ? QUORUM : KEEPERS); index++) {
+    for (int index = 0; index < KEEPERS; index++) {
       stream(index);
     }
   }

@@ -51,9 +51,9 @@ final class SimNode {
     writer.onConnected(index);
   }
 
-  void append(boolean thrifty) {
+  void append() {
     if (writer.phase() == Phase.WRITING) {
-      appended = writer.append(new byte[8], thrifty);
+      appended = writer.append(new byte[8]);
     }
   }
 

@@ -73,7 +73,7 @@ final class Simulation {
       if (!nodes.getLast().alive) {
         startNode();
       } else if (nodes.getLast().appended <= before) {
-        nodes.getLast().append(false);
+        nodes.getLast().append();
       }
       work(false);
     }
@@ -102,10 +102,9 @@ final class Simulation {
     for (SimNode node : nodes) {
       if (node.alive && random.nextInt(6) == 0) {
         node.writer.tick();
-        node.writer.sendHeld();
       }
       if (node.alive && appending && random.nextInt(6) == 0) {
-        node.append(random.nextBoolean());
+        node.append();
       }
     }
   }
