@@ -51,16 +51,7 @@ final class ContractState extends Stored {
   record Unconfirmed(long batch, long number, long id, Reply reply) {}
 
   /** A proposal of this end's that could still stand, until the batch that overtook it counts. */
-  record Overtaken(long batch, Proposal<ContractVersion, Step> proposal) implements Writable {
-    static Overtaken read(In in) {
-      return new Overtaken(0, Proposal.read(in, ContractVersion::read, Step::read));
-    }
-
-    @Override
-    public void write(Out out) {
-      out.put(proposal);
-    }
-  }
+  record Overtaken(long batch, Proposal<ContractVersion, Step> proposal) {}
 
   static final int MOST_RECENT = 8;
 
@@ -190,7 +181,11 @@ final class ContractState extends Stored {
     k.reason = in.text(Event.MAX_TEXT);
     if (!in.isDone()) {
       k.filesMarks = in.flag();
-      k.overtaken = in.list(Integer.MAX_VALUE, Overtaken::read);
+      // Whatever is read is saved, so its batch counts.
+      k.overtaken =
+          in.list(
+              Integer.MAX_VALUE,
+              i -> new Overtaken(0, Proposal.read(i, ContractVersion::read, Step::read)));
     }
     for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
       signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
@@ -212,7 +207,7 @@ final class ContractState extends Stored {
     }
     out.count(endedAt).count(since).count(firstVisit()).count(payout).text(reason);
     if (filesMarks || !overtaken.isEmpty()) {
-      out.flag(filesMarks).list(overtaken);
+      out.flag(filesMarks).list(overtaken.stream().map(Overtaken::proposal).toList());
     }
     return out.toBytes();
   }
