@@ -38,9 +38,15 @@ final class LedgerChecks {
   /** Every simulated answer has good signatures, so no refusal excuses the ledger. */
   void onAnswer(Answer answer) {
     Status status = Subject.status(ledger, answer);
-    if (status != null && answer.beats(status)) {
+    if (status != null && answer.beats(status) && fitsItsTerms(answer)) {
       answered.merge(Subject.of(answer), Subject.rank(answer), Math::max);
     }
+  }
+
+  /** Cheats who hold a whole path can sign a split of more than its total, which is no version. */
+  private boolean fitsItsTerms(Answer answer) {
+    return !(answer instanceof Answer.OnLease shown)
+        || shown.version().version().fits(world.archive.terms(shown.lease()));
   }
 
   void onBlock(Block block) {
