@@ -33,7 +33,7 @@ During a hub's exit, updates took up to 1.9 s in traders whose longest turn was 
 and timed every step of a turn to find them; there were none. A party with any input did up to 192 records of its
 backlog in the same flush, and each save counted as input. So a thousand parties with backlogs stood in the clients' queue.
 
-Now a flush for input leaves the backlog alone (`Party.flushInput`). The backlog gets half as long as the input took, and
+Now a flush for input leaves the backlog alone (`Party.flushInput`). The backlog gets half as long as those flushes took, and
 at most a quarter of the threads when they are free. Without that cap, each block set every thread of every node to
 work at the same moment. Hubs and replicas also run at a lower priority in a drill, since no update waits for them.
 

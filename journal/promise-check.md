@@ -102,5 +102,6 @@ Runs had 60 to 120 s of faults, on a machine with load averages from 50 to 180.
 | before 10 | 2004 | finding 10 |
 | with all three fixes | 2004 (which met the empty version again), 2005, 2006, 2007 | held |
 | 62ad513 | 2008 | held |
+| 2691dde, run by a model that had written none of the code or the check | 3001, 3002 | held |
 
-Both scenarios were clean again afterwards: `stop-mid-exit` at a1a900e, and `cheats-in-the-dark` at 62ad513.
+Both scenarios were clean again at 2691dde.

@@ -185,3 +185,13 @@ loss. It found one fault of the party.
 | seed | cause | state |
 |---|---|---|
 | 10146239, 10181289, 10431469 | An end held a version that calls off an open, and a cheat froze the contract at the version that opens it. The end was paid, but shows the contract as frozen for good. | `Contracts.end` now also asks whether the version that stood names a lease. |
+
+**The third million**, from seed 12,000,000 at `ac3a351`, had all the stricter checks. Seven schedules failed, and one
+did not finish. No principal was lost.
+
+| seed | cause | state |
+|---|---|---|
+| 12402315 | The first end withheld its signature on a renewal, agreed a later one, and then showed the first on the ledger. The later one counts interest from the term before, whose rate was lower, so the hub got 155 cents and not 171. | **Open**, and in the protocol's known limits. The hub would have to demand the greater of two accruals, and the first end to remember drafts that it gave up. The seed still fails. |
+| 12058046, 12331578, 12605668, 12709546, 12963719 | Cheats who held a whole path signed a CLOSED version that does not fit its lease. The ledger refused it, and the audit took that for an answer that missed its window. | The audit's fault. It now expects only answers that fit, and the seeds pass. |
+| 12542556 | A cheat sent one version under two step ids, and it was signed as a plain move, which needs no approval. The audit took that for the withdrawn ask. | The audit's fault, by our reading of the trace. Not mended. |
+| 12608019 | The cheats' invented releases multiplied, to 375,000 refused transactions by block 29. We stopped it. | The simulator's fault. Not mended. |

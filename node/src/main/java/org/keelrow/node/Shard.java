@@ -290,7 +290,7 @@ final class Shard {
       hosted.queued = false;
       flush(hosted, Party::flushInput);
     }
-    // The backlog has deadlines, so no load of input leaves it less than a third of the time.
+    // The backlog has deadlines, so it earns time in step with the input.
     long now = System.nanoTime();
     backlogCreditNanos =
         atLeisure ? LEISURE_NANOS_PER_TURN : backlogCreditNanos + (now - began) / 2;
