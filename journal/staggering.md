@@ -14,7 +14,18 @@ tenth of the block, so it also needs 134 blocks out of 200. One run each.
 
 Without staggering the 1,000 contracts that had nothing to do with the pile-up were handed off too,
 because their channels closed. No contract was killed and the audit found no loss, as the design says:
-a missed deadline closes only the cheap way out. We did not run that side at full size.
+a missed deadline closes only the cheap way out.
+
+We then ran the side without staggering at full size, twice, with few updates beside it:
+
+| `scenarios/pile-up.toml` | in time | missed | hand-offs | channels closed | principal lost |
+|---|---|---|---|---|---|
+| 2 s blocks, stopped 7 minutes after the deadline | 9,000 | 31,000 | 60,297 so far | 1,520 so far | not known |
+| blocks of 200 ms, and 1,800 of them after the deadline | 8,468 | 31,532 | 119,317 | 36,436 | none |
+
+The first audit gave up while the ledger was still full, and counted what was still in proxies as lost. The second ran
+the same blocks ten times as fast, to the end. One missed pile-up closed 36,436 channels and handed off nearly all 120,000
+contracts, in 481,000 transactions: nearly an hour of 2 s blocks. Missed deadlines were its only violations.
 
 **Choice.** The hashed slot. At full size all 40,000 were in time, with 40,000 hand-offs, 40,020
 transactions and no channel closed, so the fallback parties added nothing to the ledger.
