@@ -69,7 +69,7 @@ final class Hosting {
   }
 
   Resources keeper() {
-    return resources(Math.min(cores, 4), 512);
+    return resources(Math.min(cores, 4), 768);
   }
 
   Resources node(String name) {
