@@ -1,0 +1,24 @@
+# What the full market showed that smaller ones did not
+
+`scenarios/peak.toml` on one virtual machine with 32 cores, whose speed varies by up to a factor of two. One run each,
+and not alternated, so a difference between two rows is not a measured gain or loss.
+
+| build | beside it | book, s | even updates: cores, p99 ms | done of 100,000 a second | memory, GB | repaid, s | audit |
+|---|---|---|---|---|---|---|---|
+| 0.1.0, nearly | a build | 196 | 10.9, 51 | 89,000 | 22.8 | 123 | clean |
+| 0.1.0 | many builds and drills | 259 | 16.8, 125 | 45,000 | 23.1 | | stopped by us |
+| `3308e86` | many builds and drills | 344 | 10.7, 161 | 52,000 | 24.9 | 103 | clean |
+| `2691dde` | nothing | 243 | 12.7, 69 | 74,000 | 22.5 | | **a keeper ran out of heap** |
+
+**The keeper.** A keeper's heap held about 200 MB of live data in a benchmark, so we cut it from 768 to 512 MB to meet
+the goal for memory, and did not try that at full size first. In the last run, the keeper that had been killed fell behind during
+the exit, began to copy one node's records from a peer, and ran out of heap. The drill stops when a process ends by itself.
+The heap is 768 MB again. We did not find out what filled it, so a keeper that copies during a mass exit may have little to spare.
+
+**The gains did not show.** On 80,000 to 120,000 contracts, in alternating runs, CPU fell by a quarter and the p99 of even updates
+was 19 to 27 ms. The one quiet run at full size is worse than 0.1.0's best on every line but memory. The host may have been slower,
+or the work on small books may have missed what matters on a large one: reads from RocksDB are 14% of a trader's process there, and
+each mark now makes one more. Only alternating runs at full size can tell, and we have none.
+
+**Memory.** The parallel collector grows its old generation to the limit before it collects, so a limit meant for bursts
+became the usual size: 3.5 GB for a hubs' process with 0.75 GB live. The limits are now what the processes should use.
