@@ -9,9 +9,10 @@ and not alternated, so a difference between two rows is not a measured gain or l
 | 0.1.0 | many builds and drills | 259 | 16.8, 125 | 45,000 | 23.1 | | stopped by us |
 | `3308e86` | many builds and drills | 344 | 10.7, 161 | 52,000 | 24.9 | 103 | clean |
 | `2691dde` | nothing | 243 | 12.7, 69 | 74,000 | 22.5 | | **a keeper ran out of heap** |
+| `abff889`, with the keepers' heap restored | the test suite | 280 | 12.8, 65 | 69,000 | 22.5 | 93 | clean |
 
 **The keeper.** A keeper's heap held about 200 MB of live data in a benchmark, so we cut it from 768 to 512 MB to meet
-the goal for memory, and did not try that at full size first. In the last run, the keeper that had been killed fell behind during
+the goal for memory, and did not try that at full size first. In the run of `2691dde`, the keeper that had been killed fell behind during
 the exit, began to copy one node's records from a peer, and ran out of heap. The drill stops when a process ends by itself.
 The heap is 768 MB again. We did not find out what filled it, so a keeper that copies during a mass exit may have little to spare.
 
