@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.keelrow.drill.acts.Acts;
 import org.keelrow.drill.audit.Audit;
-import org.keelrow.drill.crew.Crew;
+import org.keelrow.drill.crew.Drivers;
 import org.keelrow.drill.load.CashOut;
 import org.keelrow.drill.load.Opening;
 import org.keelrow.drill.load.Publisher;
@@ -29,13 +29,14 @@ public final class Drill {
 
   private final Scenario scenario;
   private final Testbed network;
-  private final Crew crew;
+  private final Drivers crew;
   private final Run run;
   private final Publisher publisher;
   private final List<Hooks> hooks;
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
 
-  private Drill(Market market, Testbed network, Crew crew, Threads threads, Consumer<String> log) {
+  private Drill(
+      Market market, Testbed network, Drivers crew, Threads threads, Consumer<String> log) {
     this.scenario = market.scenario();
     this.network = network;
     this.crew = crew;
@@ -55,12 +56,13 @@ public final class Drill {
     Market market = new Market(scenario);
     try (LocalNetwork network = new LocalNetwork(market, folder, cores)) {
       log.accept("starting " + network.processes() + " processes in " + folder);
-      return runOn(network, new Crew(1), market, log).put("cores", cores);
+      return runOn(network, new Drivers(1), market, log).put("cores", cores);
     }
   }
 
   /** The same on a new network that already runs on other machines, laid out in the folder. */
-  public static ObjectNode attach(Scenario scenario, Path folder, Crew crew, Consumer<String> log) {
+  public static ObjectNode attach(
+      Scenario scenario, Path folder, Drivers crew, Consumer<String> log) {
     Market market = new Market(scenario);
     try (RemoteNetwork network = new RemoteNetwork(market, folder)) {
       log.accept("attaching to " + network.processes() + " processes");
@@ -68,7 +70,7 @@ public final class Drill {
     }
   }
 
-  static ObjectNode runOn(Testbed network, Crew crew, Market market, Consumer<String> log) {
+  static ObjectNode runOn(Testbed network, Drivers crew, Market market, Consumer<String> log) {
     try (Threads threads = new Threads()) {
       return threads.supervise(
           () -> {

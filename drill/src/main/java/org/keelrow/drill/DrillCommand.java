@@ -17,7 +17,7 @@ import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Machine;
 import org.keelrow.drill.crew.Assistant;
-import org.keelrow.drill.crew.Crew;
+import org.keelrow.drill.crew.Drivers;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.remote.RemoteNetwork;
 import org.keelrow.drill.remote.Spread;
@@ -141,7 +141,7 @@ public final class DrillCommand implements Callable<Integer> {
 
   private boolean runThere(Scenario scenario, Path folder) throws IOException {
     if (leader == null) {
-      return conclude(Drill.attach(scenario, folder, new Crew(1), this::log));
+      return conclude(Drill.attach(scenario, folder, new Drivers(1), this::log));
     }
     Address address;
     try {
@@ -149,7 +149,7 @@ public final class DrillCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), "--leader: " + e.getMessage(), e);
     }
-    try (Transport transport = Crew.transport(folder)) {
+    try (Transport transport = Drivers.transport(folder)) {
       if (drivers == 1) {
         Market market = new Market(scenario);
         try (RemoteNetwork network = new RemoteNetwork(market, folder)) {
@@ -157,7 +157,7 @@ public final class DrillCommand implements Callable<Integer> {
         }
         return true;
       }
-      Crew crew = new Crew(drivers);
+      Drivers crew = new Drivers(drivers);
       crew.listen(transport, address);
       return conclude(Drill.attach(scenario, folder, crew, this::log));
     }

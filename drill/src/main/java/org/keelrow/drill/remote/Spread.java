@@ -15,7 +15,7 @@ import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Placement;
 import org.keelrow.deploy.Site;
-import org.keelrow.drill.crew.Crew;
+import org.keelrow.drill.crew.Drivers;
 import org.keelrow.drill.market.Founders;
 import org.keelrow.drill.market.Market;
 import org.keelrow.net.Address;
@@ -58,7 +58,7 @@ public final class Spread {
     Blueprint blueprint = blueprint();
     Layout.write(
         blueprint, server -> new Site(folder.resolve(placement.machineOf(server.name()).name())));
-    Crew.writeKey(folder);
+    Drivers.writeKey(folder);
     return blueprint.servers().stream()
         .map(server -> server.name() + " " + server.address())
         .toList();

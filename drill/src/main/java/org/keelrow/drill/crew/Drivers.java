@@ -20,7 +20,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 
 /** The leading driver's {@link Assistant}s, of which there may be none. Methods come in order. */
-public final class Crew {
+public final class Drivers {
   private static final String KEY_FILE = "drivers.pem";
   private static final int CONTRACTS_A_FRAME = 10_000;
 
@@ -31,7 +31,7 @@ public final class Crew {
   private final List<Thread> listeners = new ArrayList<>();
   private final Queue<In> meters = new ConcurrentLinkedQueue<>();
 
-  public Crew(int drivers) {
+  public Drivers(int drivers) {
     this.share = new Share(0, drivers);
   }
 

@@ -10,14 +10,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.deploy.Ports;
 import org.keelrow.drill.crew.Assistant;
-import org.keelrow.drill.crew.Crew;
+import org.keelrow.drill.crew.Drivers;
 import org.keelrow.drill.local.LocalNetwork;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.scenario.ScenarioFile;
 import org.keelrow.net.Address;
 import org.keelrow.net.Transport;
 
-class CrewTest {
+class DriversTest {
   private static final String SCENARIO =
       """
       [ledger]
@@ -36,19 +36,19 @@ class CrewTest {
   @Test
   void twoDriversMakeOneReportAndOneAudit(@TempDir Path folder) {
     Market market = new Market(ScenarioFile.parse(SCENARIO, "crew", 1));
-    Crew.writeKey(folder);
+    Drivers.writeKey(folder);
     ObjectNode report;
     CompletableFuture<Void> assisting;
     try (Ports ports = Ports.reserve();
         LocalNetwork network = new LocalNetwork(market, folder.resolve("net"), 2);
-        Transport assistants = Crew.transport(folder)) {
+        Transport assistants = Drivers.transport(folder)) {
       Address address = ports.next();
       assisting =
           CompletableFuture.runAsync(
               () -> new Assistant(market, network, _ -> {}).serve(assistants, address),
               Thread::startVirtualThread);
-      try (Transport leaders = Crew.transport(folder)) {
-        Crew crew = new Crew(2);
+      try (Transport leaders = Drivers.transport(folder)) {
+        Drivers crew = new Drivers(2);
         crew.listen(leaders, address);
         report = Drill.runOn(network, crew, market, _ -> {});
       }
