@@ -21,6 +21,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.deploy.Ports;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
@@ -52,9 +55,17 @@ import org.keelrow.protocol.store.Store;
 import org.keelrow.rules.BalanceState;
 import org.keelrow.rules.ForwardState;
 
-/** Every later release must open these folders, which {@link WriteFolders} wrote in format 1. */
+/** Every later release must open these folders, which {@link WriteFolders} wrote in its day. */
 @Timeout(120)
+@ParameterizedClass(name = "written by {0}")
+@CsvSource({"0.1.0, /folders-1.zip", "0.2.0, /folders-2.zip"})
 class KeptFoldersTest {
+  @Parameter(0)
+  String release = "";
+
+  @Parameter(1)
+  String resource = "";
+
   @TempDir Path folder;
   private Genesis genesis;
   private Network network;
@@ -196,8 +207,8 @@ class KeptFoldersTest {
             null));
   }
 
-  private static void unpack(Path into) throws IOException {
-    var archive = requireNonNull(KeptFoldersTest.class.getResourceAsStream("/folders-1.zip"));
+  private void unpack(Path into) throws IOException {
+    var archive = requireNonNull(KeptFoldersTest.class.getResourceAsStream(resource), release);
     try (ZipInputStream zip = new ZipInputStream(archive)) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         Path file = into.resolve(entry.getName());

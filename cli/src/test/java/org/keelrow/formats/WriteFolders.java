@@ -25,6 +25,7 @@ import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.KeeperMain;
 import org.keelrow.ledger.LedgerServer;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Node;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
@@ -66,33 +67,55 @@ public final class WriteFolders {
   }
 
   private static void run(Site site) throws Exception {
-    List<AutoCloseable> servers = new ArrayList<>();
+    List<AutoCloseable> replicas = new ArrayList<>();
     for (Home home : site.homes()) {
-      switch (home.config().role()) {
-        case LEDGER -> servers.add(new LedgerServer(home.config(), ENTRIES_PER_SNAPSHOT));
-        case KEEPER -> servers.add(new KeeperMain(home.configFile(), home.config()));
-        case NODE -> {}
+      if (home.config().role() == ProcessConfig.Role.LEDGER) {
+        replicas.add(new LedgerServer(home.config(), ENTRIES_PER_SNAPSHOT));
       }
     }
-    // The restart leaves the node's records partly in a table and partly in RocksDB's log.
-    try (Node node = new Node(site.home("node").config())) {
-      node.start();
-      trade(node);
-    }
-    try (Node node = new Node(site.home("node").config())) {
-      node.start();
-      ask(node, ALICE, "hand off", new Command.HandOff(Sample.HANDED_OFF.address()));
-      ask(node, BOB, "freeze", new Command.Freeze(Sample.CLAIMED.address()));
-      Thread.sleep(5000); // For the hubs to repay each other, and the replicas to take a snapshot.
-    }
-    for (AutoCloseable server : servers) {
-      server.close();
+    // The restart leaves a node's and a keeper's records partly in tables and partly in a log.
+    withNodeAndKeepers(site, WriteFolders::trade);
+    withNodeAndKeepers(
+        site,
+        node -> {
+          ask(node, ALICE, "hand off", new Command.HandOff(Sample.HANDED_OFF.address()));
+          ask(node, BOB, "freeze", new Command.Freeze(Sample.CLAIMED.address()));
+          Thread.sleep(5000); // For the hubs to repay each other, and for the replicas' snapshot.
+          // Only a later entry tells a keeper's log that those before it are saved.
+          postFixing(node, Sample.DATE - 1);
+        });
+    for (AutoCloseable replica : replicas) {
+      replica.close();
     }
   }
 
+  private interface Work {
+    void on(Node node) throws InterruptedException;
+  }
+
+  private static void withNodeAndKeepers(Site site, Work work) throws Exception {
+    List<KeeperMain> keepers = new ArrayList<>();
+    for (Home home : site.homes()) {
+      if (home.config().role() == ProcessConfig.Role.KEEPER) {
+        keepers.add(new KeeperMain(home.configFile(), home.config()));
+      }
+    }
+    try (Node node = new Node(site.home("node").config())) {
+      node.start();
+      work.on(node);
+    }
+    for (KeeperMain keeper : keepers) {
+      keeper.close();
+    }
+  }
+
+  private static void postFixing(Node node, int date) {
+    var fixing = new Command.PostFixings.Value(Sample.INDEX, date, Sample.FIXING);
+    ask(node, HUBS.getFirst(), "fixing " + date, new Command.PostFixings(List.of(fixing)));
+  }
+
   private static void trade(Node node) {
-    var fixing = new Command.PostFixings.Value(Sample.INDEX, Sample.DATE, Sample.FIXING);
-    ask(node, HUBS.getFirst(), "fixing", new Command.PostFixings(List.of(fixing)));
+    postFixing(node, Sample.DATE);
     for (Sample sample : Sample.values()) {
       ask(node, ALICE, sample.name(), sample.open());
       Blob operation =
