@@ -67,7 +67,7 @@ final class Audit {
         owed += principalGain(account, terms, verdict);
         owed +=
             (position > 0 ? verdict.interestOn(position - 1) : 0) - verdict.interestOn(position);
-        new InterestAudit(world, account, terms).check(verdict);
+        new InterestAudit(world, clients, account, terms).check(verdict);
       }
     }
     long start = world.genesis.accounts().get(account).balance();

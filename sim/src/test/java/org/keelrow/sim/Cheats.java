@@ -34,6 +34,7 @@ final class Cheats {
   private final Forgeries forgeries;
   private final Plots plots;
   private final Replays replays;
+  private final Underpayments underpayments;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -65,6 +66,7 @@ final class Cheats {
     quietAt = goneAt + (dice.percent(15) ? world.plan.params().lease() * Clock.BLOCK : 0);
     plots = new Plots(world, loot, claims, forgeries, quietAt);
     replays = new Replays(world, forgeries);
+    underpayments = new Underpayments(world, loot, forgeries);
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -157,7 +159,7 @@ final class Cheats {
       return true;
     }
     replays.onLetter(letter);
-    if (!plots.passes(letter)) {
+    if (!underpayments.passes(letter) || !plots.passes(letter)) {
       return false;
     }
     if (letter.message() instanceof LeaseMessage.Offer offer && dice.percent(forgePercent / 5)) {

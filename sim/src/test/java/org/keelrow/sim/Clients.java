@@ -19,10 +19,15 @@ final class Clients {
     final String id;
     final Command command;
     final long sentAt;
+
+    /** The ledger's height then. */
+    final long sentIn;
+
     @Nullable Reply outcome;
 
-    Request(int account, String id, Command command, long sentAt) {
+    Request(int account, String id, Command command, long sentAt, long sentIn) {
       this.sentAt = sentAt;
+      this.sentIn = sentIn;
       this.account = account;
       this.id = id;
       this.command = command;
@@ -64,7 +69,8 @@ final class Clients {
   }
 
   Request ask(int account, Command command) {
-    Request request = new Request(account, "r" + requests.size(), command, world.clock.now());
+    Request request =
+        new Request(account, "r" + requests.size(), command, world.clock.now(), world.height());
     requests.add(request);
     if (command instanceof Command.Open open) {
       world.archive.note(open.terms(account, request.id));

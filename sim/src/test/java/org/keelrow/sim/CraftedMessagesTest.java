@@ -146,7 +146,7 @@ class CraftedMessagesTest {
     LeaseTerms terms = lease(HUB).terms();
     LeaseVersion.Active first = term();
     LeaseVersion.Active second = continuation(terms, first);
-    List<LeaseVersion.Loan> free = List.of(first.loans().getFirst(), new LeaseVersion.Loan(0, 0));
+    List<LeaseVersion.Loan> free = List.of(second.loans().getFirst(), new LeaseVersion.Loan(0, 0));
     LeaseVersion.Active third = new LeaseVersion.Active(3, first.from(), first.deadline(), free);
     for (LeaseVersion version : List.of(second, third)) {
       offer(terms, version);

@@ -25,6 +25,7 @@ final class Defences {
   private final World world;
   private final Map<Holding, NavigableMap<Long, Answer>> held = new HashMap<>();
   private final Map<Hash, NavigableMap<Long, LeaseVersion.Active>> shown = new HashMap<>();
+  private final Map<Holding, NavigableMap<Long, LeaseVersion.Active>> saved = new HashMap<>();
 
   Defences(World world) {
     this.world = world;
@@ -35,6 +36,10 @@ final class Defences {
 
   void onSaved(int account, Answer answer) {
     world.archive.note(answer);
+    if (answer instanceof Answer.OnLease lease
+        && lease.version().version() instanceof LeaseVersion.Active term) {
+      termsSaved(account, lease.lease()).put(term.rank(), term);
+    }
     Subject.Dispute dispute = Subject.dispute(Subject.status(world.chain.ledger, answer));
     if (dispute == null || (dispute.window() == null && !dispute.decided())) {
       of(account, Subject.of(answer)).put(Subject.rank(answer), answer);
@@ -54,6 +59,11 @@ final class Defences {
   /** The terms of a lease that the ledger has shown, by rank. Every party signed them. */
   NavigableMap<Long, LeaseVersion.Active> termsShown(Hash lease) {
     return shown.computeIfAbsent(lease, _ -> new TreeMap<>());
+  }
+
+  /** The complete terms of a lease that a party saved, also during a dispute, by rank. */
+  NavigableMap<Long, LeaseVersion.Active> termsSaved(int account, Hash lease) {
+    return saved.computeIfAbsent(new Holding(account, lease), _ -> new TreeMap<>());
   }
 
   private void noteTerm(Status status) {

@@ -101,6 +101,11 @@ final class Errands {
     Refusal.OVERLOADED.unless(
         !any(c, Item.Publish.class::isInstance), "another change is under way");
     start(c, id, List.of(new Item.Publish(listing.revision() + 1, profile)));
+    Profile.Offer before = listing.profile().offer();
+    if (profile.offer() != null
+        && (before == null || profile.offer().ratePpm() < before.ratePpm())) {
+      c.self.cheaperFrom = c.height;
+    }
   }
 
   static void postFixings(Context c, long id, List<Command.PostFixings.Value> values) {

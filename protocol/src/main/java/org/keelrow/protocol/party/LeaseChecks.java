@@ -73,21 +73,20 @@ final class LeaseChecks {
         || draft.deadline() > c.height + c.params.lease()) {
       return false;
     }
-    for (int hub = 0; hub < draft.loans().size(); hub++) {
-      long earned = term.fineBy(hub, draft.from(), lease.terms.total(), c.params.blockMs());
-      if (draft.loans().get(hub).accrued() != earned) {
-        return false;
-      }
-    }
-    return true;
+    return (!lease.isHub() || lease.hasRoomForARenewal())
+        && LeaseInterest.isRight(c, lease, term, draft);
   }
 
-  /** Whether a hub's published price is met. An end is paid nothing. */
+  /**
+   * Whether a hub's published price is met, from when it has had that price. An end is paid
+   * nothing.
+   */
   static boolean paysEnough(Context c, LeaseState lease, LeaseVersion.Active draft) {
     Profile.Offer offer = c.directory.offer(c.account);
     return !lease.isHub()
         || offer == null
-        || draft.loans().get(lease.position - 1).ratePpm() >= offer.ratePpm();
+        || (draft.loans().get(lease.position - 1).ratePpm() >= offer.ratePpm()
+            && !LeaseInterest.isBackdated(c, lease, draft));
   }
 
   static boolean declinesRenewal(Context c, LeaseState lease) {
@@ -132,7 +131,8 @@ final class LeaseChecks {
         && Grounds.counts(c, lease)
         && switch (version) {
           case LeaseVersion.Active active -> maySignTerm(c, lease, active);
-          case LeaseVersion.Closed closed -> agreesToClose(c, lease, closed);
+          case LeaseVersion.Closed closed ->
+              agreesToClose(c, lease, closed) && isReserved(lease, closed);
         };
   }
 
@@ -144,10 +144,17 @@ final class LeaseChecks {
         && closed.asOf()
             >= (lease.isHub() ? Math.max(term.from(), asked - c.margins.window()) : term.from())
         && (lease.position > 0 || closed.asOf() <= c.height)
-        && closed
-            .interest()
-            .equals(term.earnedBy(closed.asOf(), lease.terms.total(), c.params.blockMs()))
+        && LeaseInterest.isRight(c, lease, term, closed)
         && (lease.isHub() || Objects.equals(Endings.leftShare(c, lease), closed.leftShare()));
+  }
+
+  /** A close after a torn renewal may owe more than the held term's reserve. */
+  private static boolean isReserved(LeaseState lease, LeaseVersion.Closed closed) {
+    if (!lease.isHub()) {
+      return true;
+    }
+    Proxy left = lease.proxy(lease.position - 1);
+    return (left == null ? 0 : left.funded()) >= closed.verdict().interestOn(lease.position - 1);
   }
 
   private static boolean maySignTerm(Context c, LeaseState lease, LeaseVersion.Active version) {

@@ -101,7 +101,7 @@ final class LeaseDrafts {
     }
     lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
     return new LeaseVersion.Closed(
-        share, c.height, term.earnedBy(c.height, lease.terms.total(), c.params.blockMs()));
+        share, c.height, LeaseInterest.centsOwed(c, lease, term, c.height));
   }
 
   /** The draft under way or, if prices have changed or it has grown old, a new one. */
@@ -118,13 +118,13 @@ final class LeaseDrafts {
         LeaseRounds.decline(c, lease, number, hub + 1, Refusal.RATE_TOO_LOW);
         return null;
       }
-      current = current && requireNonNull(draft).loans().get(hub).ratePpm() >= rate;
-      loans.add(
-          new LeaseVersion.Loan(
-              term.fineBy(hub, from, lease.terms.total(), c.params.blockMs()), rate));
+      current = current && requireNonNull(draft).loans().get(hub).ratePpm() == rate;
+      loans.add(new LeaseVersion.Loan(LeaseInterest.owed(c, lease, term, hub, from), rate));
     }
     long deadline = Math.max(lease.greatestDeadline, c.margins.deadline(c.height, lease.address));
-    return current ? draft : new LeaseVersion.Active(number, from, deadline, loans);
+    return current || !lease.hasRoomForARenewal()
+        ? draft
+        : new LeaseVersion.Active(number, from, deadline, loans);
   }
 
   /** A hub's published rate, or -1 if it has none that this party will pay. */

@@ -121,6 +121,8 @@ final class LeaseProxies {
     long paid = proxy == null ? 0 : proxy.paid();
     if (lease.draft instanceof LeaseVersion.Active draft) {
       funded = Math.max(funded, lease.reserveFor(draft, hop, c.params));
+    } else if (lease.draft instanceof LeaseVersion.Closed draft) {
+      funded = Math.max(funded, draft.verdict().interestOn(hop));
     }
     // Only what the held term starts from moves, because every version signed from now on owes at
     // least that. A higher one that is signed already may not.

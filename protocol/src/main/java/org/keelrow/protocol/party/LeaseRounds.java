@@ -131,6 +131,9 @@ final class LeaseRounds {
   static void pass(Context c, LeaseState lease, LeaseVersion draft) {
     if (!draft.equals(lease.draft)) {
       lease.draft = draft;
+      if (lease.position == 0) {
+        lease.leaveUnfinished(draft);
+      }
       lease.offered = lease.isLast() ? new SignedLease(draft, List.of()) : lease.offered;
       lease.since = c.height;
       c.changed(lease);
@@ -246,6 +249,9 @@ final class LeaseRounds {
       lease.signedTerm = signed;
       lease.signedNumber = term.number();
       lease.greatestDeadline = term.deadline();
+      if (lease.isHub()) {
+        lease.leaveUnfinished(term);
+      }
     } else {
       lease.signedClose = signed;
       lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
@@ -289,6 +295,9 @@ final class LeaseRounds {
   }
 
   private static void dropPassed(LeaseState lease) {
+    lease.unfinished =
+        List.copyOf(
+            lease.unfinished.stream().filter(term -> term.rank() > lease.heldRank()).toList());
     if (lease.draft != null && lease.draft.rank() <= lease.heldRank()) {
       lease.draft = null;
     }

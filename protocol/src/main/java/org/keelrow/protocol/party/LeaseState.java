@@ -2,11 +2,13 @@ package org.keelrow.protocol.party;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
@@ -30,6 +32,7 @@ final class LeaseState extends Stored {
 
   static final int NOBODY = -1;
   static final int MOST_REQUESTS = 64;
+  private static final int MOST_UNFINISHED = 16;
 
   final Hash address;
   final LeaseTerms terms;
@@ -51,6 +54,9 @@ final class LeaseState extends Stored {
   @Nullable SignedLease term;
 
   @Nullable SignedLease closed;
+
+  /** The renewals above the held term that it signed as a hub, or drafted as the first end. */
+  List<LeaseVersion.Active> unfinished = List.of();
 
   /** The number of the highest ACTIVE version that this party ever signed, and its deadline. */
   int signedNumber;
@@ -151,6 +157,14 @@ final class LeaseState extends Stored {
     if (!in.isDone()) {
       l.handOffRequests = in.list(MOST_REQUESTS, In::i64);
     }
+    if (!in.isDone()) {
+      l.unfinished = in.list(MOST_UNFINISHED, LeaseState::readTerm);
+    } else if (l.position == 0 && l.draft != null) {
+      // Records from before the list was kept have only the last such renewal.
+      l.leaveUnfinished(l.draft);
+    } else if (l.isHub() && l.signedTerm != null) {
+      l.leaveUnfinished(l.signedTerm.version());
+    }
     l.tallied = l.entry(params);
     return l;
   }
@@ -171,9 +185,12 @@ final class LeaseState extends Stored {
     out.count(since).count(firstVisit()).maybe(status).text(reason);
     writePlaced(out, left);
     writePlaced(out, right);
-    if (!handOffRequests.isEmpty()) {
+    if (!handOffRequests.isEmpty() || !unfinished.isEmpty()) {
       out.count(handOffRequests.size());
       handOffRequests.forEach(out::i64);
+    }
+    if (!unfinished.isEmpty()) {
+      out.list(unfinished);
     }
     return out.toBytes();
   }
@@ -199,6 +216,17 @@ final class LeaseState extends Stored {
 
   long heldRank() {
     return closed != null ? LeaseVersion.CLOSED_RANK : term == null ? 0 : term.version().rank();
+  }
+
+  boolean hasRoomForARenewal() {
+    return unfinished.size() < MOST_UNFINISHED;
+  }
+
+  /** Remembers a version, if it is a renewal, until it or a higher one is complete. */
+  void leaveUnfinished(LeaseVersion version) {
+    if (version instanceof LeaseVersion.Active renewal && renewal.number() > 1) {
+      unfinished = Stream.concat(unfinished.stream(), Stream.of(renewal)).toList();
+    }
   }
 
   boolean hasSignedClose() {
@@ -311,6 +339,13 @@ final class LeaseState extends Stored {
     LeaseView.Stage stage =
         atRisk || leaving || closingSince > 0 ? LeaseView.Stage.LEAVING : LeaseView.Stage.ACTIVE;
     return new Tally.Entry(stage, principal, reserve, active.deadline(), atRisk);
+  }
+
+  private static LeaseVersion.Active readTerm(In in) {
+    if (LeaseVersion.read(in) instanceof LeaseVersion.Active term) {
+      return term;
+    }
+    throw new Malformed("not a term");
   }
 
   private Placed readPlaced(In in) {

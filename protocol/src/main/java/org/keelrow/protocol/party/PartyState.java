@@ -25,6 +25,10 @@ final class PartyState extends Stored {
   @Nullable Policy policy;
   Status.Balance balance;
   long eventsNoted;
+
+  /** The height at which it last set out to lower its price as a hub. */
+  long cheaperFrom;
+
   List<Errand> errands = new ArrayList<>();
 
   private PartyState(Status.Balance balance) {
@@ -45,6 +49,7 @@ final class PartyState extends Stored {
         in.list(
             Integer.MAX_VALUE,
             i -> new Errand(i.i64(), i.list(Integer.MAX_VALUE, Item::read), i.count(), i.count()));
+    self.cheaperFrom = in.isDone() ? 0 : in.count();
     return self;
   }
 
@@ -55,11 +60,7 @@ final class PartyState extends Stored {
 
   @Override
   byte[] encode() {
-    return Records.begin(null)
-        .put(balance)
-        .maybe(policy)
-        .count(eventsNoted)
-        .list(errands)
-        .toBytes();
+    Out out = Records.begin(null).put(balance).maybe(policy).count(eventsNoted).list(errands);
+    return (cheaperFrom == 0 ? out : out.count(cheaperFrom)).toBytes();
   }
 }

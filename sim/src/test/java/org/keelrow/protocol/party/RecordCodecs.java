@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
@@ -24,6 +25,13 @@ public final class RecordCodecs {
       case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();
       case NOTE -> throw new IllegalArgumentException("a note's layout is its host's");
     };
+  }
+
+  /** A lease's record as releases wrote it that kept no list of unfinished renewals. */
+  public static byte[] withoutUnfinishedRenewals(byte[] key, byte[] value, Params params) {
+    LeaseState lease = LeaseState.decode(Records.account(key), Views.address(key), value, params);
+    lease.unfinished = List.of();
+    return lease.encode();
   }
 
   public static Records.Kind kindOf(byte[] key) {
