@@ -102,13 +102,25 @@ final class LeaseBook {
         shown instanceof LeaseVersion.Closed onLedger ? onLedger : lease.closed();
     if (closed != null && !(verdict instanceof Verdict.HandedOff)) {
       return new Ending(
-          closed.leftShare(), Ending.NO_POT, earned(lease, term, closed.asOf()), closed.asOf());
+          closed.leftShare(), Ending.NO_POT, earnedAt(lease, term, closed), closed.asOf());
     }
     if (pot == null) {
       return null;
     }
     LeaseVersion.Active stands = shown instanceof LeaseVersion.Active active ? active : term;
     return new Ending(0, pot.hop(), earned(lease, stands, pot.height()), pot.height());
+  }
+
+  /** A close after a torn renewal also pays for the blocks since the held term's deadline. */
+  private List<Long> earnedAt(
+      LeasePapers lease, LeaseVersion.Active term, LeaseVersion.Closed closed) {
+    long deadline = Math.max(term.deadline(), closed.asOf());
+    List<Long> renewed =
+        earned(
+            lease,
+            new LeaseVersion.Active(term.number(), term.from(), deadline, term.loans()),
+            closed.asOf());
+    return renewed.equals(closed.interest()) ? renewed : earned(lease, term, closed.asOf());
   }
 
   /** Each hub's cents by a height, or by the term's deadline if that is sooner. */
