@@ -37,7 +37,7 @@ public final class KeeperMain implements AutoCloseable {
     ledger = new LedgerClient(transport, config.ledger(), network);
     // The watchtower repeats an answer until a block shows it, so receipts tell it nothing.
     watch = new Watch(server, network.params(), ledger::submit);
-    watch.start(ledger.follow(List.of(), watch::onBlock)::add);
+    watch.start(ledger.follow(List.of(), watch)::add);
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.
     reloader = new ConfigWatch(configFile, edited -> server.serve(edited.serves()));
     monitor =

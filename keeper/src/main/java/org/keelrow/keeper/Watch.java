@@ -17,10 +17,12 @@ import java.util.function.Consumer;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.ledger.client.Follower;
 import org.keelrow.net.Scrape;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.protocol.watch.Watchtower;
 
@@ -28,7 +30,7 @@ import org.keelrow.protocol.watch.Watchtower;
  * Runs the {@link Watchtower} on a keeper's records. It never waits for the thread that saves them,
  * and its work grows with the disputes and not with the writes.
  */
-final class Watch implements Vault.Observer, AutoCloseable {
+final class Watch implements Follower, Vault.Observer, AutoCloseable {
   /** Each change of accounts costs the ledger a snapshot, so they are gathered. */
   private static final long FOLLOW_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -36,7 +38,7 @@ final class Watch implements Vault.Observer, AutoCloseable {
   private static final int READERS = 24;
 
   /** Beyond this it reads every disputed record again instead. */
-  private static final int MAX_WAITING_SAVES = 100_000;
+  private static final int MAX_WAITING_BYTES = 16 << 20;
 
   private final Vault vault;
   private final SyncLoop loop;
@@ -47,8 +49,9 @@ final class Watch implements Vault.Observer, AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock(true);
 
   /** Writes that beat a dispute. The rest, nearly all, are dropped where they are saved. */
-  private final BlockingQueue<Write> saves = new LinkedBlockingQueue<>(MAX_WAITING_SAVES);
+  private final BlockingQueue<Write> saves = new LinkedBlockingQueue<>();
 
+  private final Semaphore roomForSaves = new Semaphore(MAX_WAITING_BYTES);
   private final AtomicBoolean missedSaves = new AtomicBoolean();
   private final AtomicLong answers = new AtomicLong();
   private final Semaphore news = new Semaphore(0);
@@ -74,7 +77,14 @@ final class Watch implements Vault.Observer, AutoCloseable {
     Thread.ofPlatform().name("watch").start(() -> run(follow));
   }
 
-  void onBlock(Block block) {
+  @Override
+  public boolean takeEarly(long height, List<Status> statuses) {
+    locked(() -> tower.onStatuses(height, statuses));
+    return true;
+  }
+
+  @Override
+  public void onBlock(Block block) {
     locked(() -> tower.onBlock(block));
     height = block.height();
     news.release();
@@ -92,7 +102,9 @@ final class Watch implements Vault.Observer, AutoCloseable {
       Write write = tower.isDisputed(key) ? new Write(key, each.value()) : null;
       if (write != null && tower.mayAnswer(write)) {
         any = true;
-        if (!saves.offer(write)) {
+        if (roomForSaves.tryAcquire(size(write))) {
+          saves.add(write);
+        } else {
           missedSaves.set(true);
         }
       }
@@ -153,11 +165,17 @@ final class Watch implements Vault.Observer, AutoCloseable {
       send(tower.review(new ParallelReads()));
     }
     for (int left = saves.size(); left > 0; left--) {
-      send(tower.onSave(saves.remove()));
+      Write write = saves.remove();
+      roomForSaves.release(size(write));
+      send(tower.onSave(write));
     }
     if (tower.isReviewDue()) {
       news.release();
     }
+  }
+
+  private static int size(Write write) {
+    return (int) Writes.size(List.of(write));
   }
 
   private void send(List<Answer> found) {

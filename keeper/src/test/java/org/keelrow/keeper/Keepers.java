@@ -19,8 +19,10 @@ import org.keelrow.keeper.disk.Limits;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Genesis;
 
 /** Three keepers on real sockets and disks, which a test can stop, wipe and roll back. */
 final class Keepers implements AutoCloseable {
@@ -152,6 +154,29 @@ final class Keepers implements AutoCloseable {
     identities.set(keeper, Identity.generate());
     endpoints.set(keeper, launch(keeper, freeAddress(), List.of()));
     running.values().forEach(server -> server.serve(served()));
+  }
+
+  /** Writes the config with which a stopped keeper can run as a process of its own. */
+  Path writeConfig(int keeper, Genesis genesis, Endpoint ledger, Address monitor)
+      throws IOException {
+    identities.get(keeper).write(folder.resolve("identity"));
+    Path file = folder.resolve("keeper.toml");
+    new ProcessConfig(
+            ProcessConfig.Role.KEEPER,
+            "keeper" + keeper,
+            endpoints.get(keeper).address(),
+            folder.resolve("identity"),
+            Files.write(folder.resolve("genesis"), genesis.encode()),
+            data(keeper),
+            null,
+            1,
+            List.of(ledger),
+            List.of(),
+            served(),
+            null,
+            monitor)
+        .write(file);
+    return file;
   }
 
   @Override

@@ -15,14 +15,24 @@ final class Intake implements AutoCloseable {
   private static final int GATHER_BYTES = 1 << 20;
 
   /** Beyond this the keeper stops taking writes, which bounds its memory. */
-  private static final int MAX_WAITING_BYTES = 32 << 20;
+  private final int mostWaiting;
 
-  private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
+  private final Semaphore room;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("intake").factory());
   private List<Runnable> gathered = new ArrayList<>();
   private int gatheredBytes;
   private long nextHandOver = System.nanoTime();
+
+  Intake(Limits limits) {
+    mostWaiting = (int) Math.max(GATHER_BYTES, limits.stageBytes() / 2);
+    room = new Semaphore(mostWaiting);
+  }
+
+  /** The bytes of the tasks that have not ended. */
+  long bytes() {
+    return (long) gatheredBytes + mostWaiting - room.availablePermits();
+  }
 
   void add(Runnable task, int bytes) {
     gathered.add(task);
@@ -40,7 +50,7 @@ final class Intake implements AutoCloseable {
 
   void handOver() {
     List<Runnable> tasks = gathered;
-    int bytes = gatheredBytes;
+    int bytes = Math.min(gatheredBytes, mostWaiting); // One large entry must fit too.
     gathered = new ArrayList<>();
     gatheredBytes = 0;
     nextHandOver = System.nanoTime() + GATHER_NANOS;
@@ -54,8 +64,8 @@ final class Intake implements AutoCloseable {
 
   void awaitIdle() {
     handOver();
-    room.acquireUninterruptibly(MAX_WAITING_BYTES);
-    room.release(MAX_WAITING_BYTES);
+    room.acquireUninterruptibly(mostWaiting);
+    room.release(mostWaiting);
   }
 
   @Override

@@ -6,9 +6,10 @@ package org.keelrow.keeper.disk;
  *
  * @param segmentBytes the size of a file of the log
  * @param segments how many files are retained
- * @param stageBytes how much is gathered on the heap for the database, up to three times over
+ * @param stageBytes how much is gathered on the heap for one write to the database. Three such can
+ *     be held, and half as much for the {@link Intake} and for each of three full copies
  */
 public record Limits(int segmentBytes, int segments, long stageBytes) {
   public static final Limits DEFAULT =
-      new Limits(16 << 20, 64, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8));
+      new Limits(16 << 20, 64, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12));
 }

@@ -42,7 +42,7 @@ public final class Vault implements AutoCloseable {
   private final AppendLog log;
   private final WriteBehind writeBehind;
   private final List<Observer> observers = new CopyOnWriteArrayList<>();
-  private final Intake intake = new Intake();
+  private final Intake intake;
   private final AtomicInteger checkpointsInIntake = new AtomicInteger();
   private final Set<Shelf> sharing = new HashSet<>();
   private final List<Integer> dropped = new ArrayList<>();
@@ -53,6 +53,7 @@ public final class Vault implements AutoCloseable {
 
   public Vault(Path folder, Limits limits) throws IOException {
     this.limits = limits;
+    intake = new Intake(limits);
     database = new Database(Files.createDirectories(folder.resolve("records")), limits);
     log = new AppendLog(folder.resolve("log"), limits);
     writeBehind = new WriteBehind(database, limits);
@@ -246,7 +247,7 @@ public final class Vault implements AutoCloseable {
   }
 
   private boolean isStageFull() {
-    return checkpointsInIntake.get() == 0 && writeBehind.isFull();
+    return checkpointsInIntake.get() == 0 && writeBehind.isFullWith(intake.bytes());
   }
 
   private Shelf shelf(Fingerprint node) {

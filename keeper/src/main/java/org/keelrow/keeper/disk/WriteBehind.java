@@ -41,8 +41,9 @@ final class WriteBehind implements AutoCloseable {
     filling.add(space, run);
   }
 
-  boolean isFull() {
-    return filling.bytes() >= limits.stageBytes();
+  /** Whether the stage is full once these bytes, which are on their way, have been added. */
+  boolean isFullWith(long bytes) {
+    return filling.bytes() + bytes >= limits.stageBytes();
   }
 
   /** The last committed value of a key. Any thread may call it. */

@@ -1,6 +1,8 @@
 package org.keelrow.ledger.client;
 
+import java.util.List;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Status;
 
 /** Hears of the ledger, on one thread of its own. It may block; the stream then waits. */
 @FunctionalInterface
@@ -11,6 +13,17 @@ public interface Follower {
    * in it concerns this follower.
    */
   void onBlock(Block block);
+
+  /**
+   * Offers statuses of a large block before its end has arrived, since a snapshot grows with the
+   * ledger's history. They are true at that height. If the replica is lost the block may never
+   * come, and the stream goes on from the last that did.
+   *
+   * @return whether it takes them now, so that the block will be without them
+   */
+  default boolean takeEarly(long height, List<Status> statuses) {
+    return false;
+  }
 
   /**
    * At {@code asOfNanos}, by {@link System#nanoTime}, no block existed beyond those delivered so

@@ -124,6 +124,7 @@ public final class Following implements AutoCloseable {
     private final Freshness freshness;
     private final CompletableFuture<Void> covering;
     private List<Status> statuses = new ArrayList<>();
+    private boolean midBlock;
     private volatile boolean followerFound;
 
     Session(int replica, Link link, Inbox inbox) {
@@ -159,13 +160,12 @@ public final class Following implements AutoCloseable {
 
     /** A block that has begun to arrive is finished first, or a large one might never be. */
     private boolean shouldMakeWay() {
-      return covering.isDone()
-          && statuses.isEmpty()
-          && (!covering.equals(covered) || followerFound);
+      return covering.isDone() && !midBlock && (!covering.equals(covered) || followerFound);
     }
 
     private void receive(In in) throws IOException {
       BlockPart part;
+      List<Status> arrived = new ArrayList<>();
       try {
         if (Frames.readId(in) == PROBE_ID) {
           onProbeAnswered(Frames.readResult(in, ReplicaState::read));
@@ -173,7 +173,7 @@ public final class Following implements AutoCloseable {
         }
         part = Frames.readResult(in, BlockPart::read);
         for (In encoded = new In(part.statuses()); !encoded.isDone(); ) {
-          statuses.add(Status.read(encoded));
+          arrived.add(Status.read(encoded));
         }
         Malformed.unless(
             part.snapshot() ? part.height() >= height : part.height() == height + 1,
@@ -184,6 +184,10 @@ public final class Following implements AutoCloseable {
           LOG.warn("Cannot follow ledger replica {}: {}", replica, e.getMessage());
         }
         throw new IOException(e.getMessage(), e);
+      }
+      midBlock = !part.last();
+      if (part.last() || !follower.takeEarly(part.height(), arrived)) {
+        statuses.addAll(arrived);
       }
       if (part.last()) {
         var block = new Block(part.height(), part.snapshot(), part.byLane(), statuses);

@@ -18,7 +18,8 @@ import org.keelrow.protocol.rules.Refused;
 
 /** Submissions of one kind of traffic, sent in batches and no faster than they are answered. */
 final class Outbox {
-  private static final int MAX_HELD_BYTES = 64 << 20;
+  private static final long MAX_HELD_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
   private static final int BATCH_BYTES = 64 << 10;
 
   /** A block holds over 4 MB, and a busy ledger takes a second to reply. */

@@ -1,25 +1,19 @@
 package org.keelrow.protocol.watch;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -27,8 +21,8 @@ import org.keelrow.protocol.store.Write;
  * Answers every dispute that shows less than a keeper's records hold, and repeats until the ledger
  * shows as much or the window ends.
  *
- * <p>It holds only the status of each open dispute. Records are read when a window opens or a
- * repeat is due, since what is saved in between comes through {@link #onSave}.
+ * <p>It holds only a {@link Dispute} for each open window. Records are read when a window opens or
+ * a repeat is due, since what is saved in between comes through {@link #onSave}.
  */
 public final class Watchtower {
   /** A keeper's records. */
@@ -46,11 +40,9 @@ public final class Watchtower {
   /** Few enough that their answers do not wait long for each other. */
   private static final int DISPUTES_A_REVIEW = 512;
 
-  private record Dispute(Status status, Status.Window window) {}
-
   private final int repeatBlocks;
 
-  /** By the part of the record key that all parties to a dispute share. */
+  /** By subject. */
   private final Map<Blob, Dispute> open = new ConcurrentHashMap<>();
 
   /** The disputes to look at now, by the end of their window. */
@@ -72,37 +64,34 @@ public final class Watchtower {
 
   /** Whether a record's object is in dispute. Any thread may call it. */
   public boolean isDisputed(byte[] key) {
-    return open.containsKey(subject(key));
+    return open.containsKey(Dispute.subjectOf(key));
   }
 
   /** False if {@link #onSave} would have nothing to submit. Any thread may call it. */
   public boolean mayAnswer(Write write) {
-    Dispute dispute = open.get(subject(write.key()));
-    Answer answer = dispute == null || write.value() == null ? null : answerIn(write.value());
-    return dispute != null && answer != null && answer.beats(dispute.status());
+    Dispute dispute = open.get(Dispute.subjectOf(write.key()));
+    byte[] value = write.value();
+    return dispute != null && value != null && dispute.answerIn(value) != null;
+  }
+
+  /** Takes some statuses of a block, which {@link #onBlock} then need not have. */
+  public void onStatuses(long height, List<Status> statuses) {
+    for (Status status : statuses) {
+      Dispute dispute = Dispute.of(status, height);
+      if (dispute != null) {
+        note(dispute);
+      } else if (Records.keyOf(0, status) instanceof byte[] key) {
+        open.remove(Dispute.subjectOf(key));
+      }
+    }
   }
 
   /** Notes what needs a {@link #review}. It reads no record. */
   public void onBlock(Block block) {
     height = block.height();
-    Set<Blob> shown = new HashSet<>();
-    for (Status status : block.statuses()) {
-      byte[] key = Records.keyOf(0, status);
-      Status.Window window = windowOf(status);
-      if (key != null && window != null) {
-        Blob subject = subject(key);
-        shown.add(subject);
-        Dispute before = open.put(subject, new Dispute(status, window));
-        // What is shown in a window only rises, so a record that did not beat it still does not.
-        if (before == null || !before.window().equals(window)) {
-          makeDue(subject);
-        }
-      } else if (key != null) {
-        open.remove(subject(key));
-      }
-    }
+    onStatuses(height, block.statuses());
     if (block.snapshot()) {
-      open.keySet().retainAll(shown);
+      open.values().removeIf(dispute -> dispute.seenAt() != height);
     }
     while (!calendar.isEmpty() && calendar.firstKey() <= height) {
       calendar.pollFirstEntry().getValue().forEach(this::repeatUnlessShown);
@@ -111,7 +100,7 @@ public final class Watchtower {
 
   /** Records have changed without {@link #onSave}, so every dispute needs a {@link #review}. */
   public void onRecordsReplaced() {
-    open.keySet().forEach(this::makeDue);
+    open.values().forEach(this::makeDue);
   }
 
   public boolean isReviewDue() {
@@ -120,149 +109,87 @@ public final class Watchtower {
 
   /** Looks at some of the disputes that need it, the most urgent first. Returns what to submit. */
   public List<Answer> review(Holdings holdings) {
-    Map<Blob, Dispute> disputes = takeDue();
-    List<byte[]> keys = new ArrayList<>();
-    for (Dispute dispute : disputes.values()) {
-      for (int account : defenders(dispute)) {
-        keys.add(Objects.requireNonNull(Records.keyOf(account, dispute.status())));
-      }
-    }
+    List<Dispute> disputes = takeDue();
+    List<byte[]> keys = disputes.stream().flatMap(dispute -> dispute.keys().stream()).toList();
     Iterator<List<byte[]>> found = holdings.valuesOfEach(keys).iterator();
     List<Answer> answers = new ArrayList<>();
-    disputes.forEach(
-        (subject, dispute) -> {
-          List<byte[]> values = new ArrayList<>();
-          defenders(dispute).forEach(_ -> values.addAll(found.next()));
-          answers.addAll(answer(subject, dispute, values));
-        });
+    for (Dispute dispute : disputes) {
+      List<byte[]> values = new ArrayList<>();
+      for (int _ : dispute.defenders()) {
+        values.addAll(found.next());
+      }
+      answers.addAll(answer(dispute, values));
+    }
     return answers;
   }
 
   /** Returns what to submit for one write, which must be among the holdings from now on. */
   public List<Answer> onSave(Write write) {
-    Blob subject = subject(write.key());
-    Dispute dispute = open.get(subject);
+    Dispute dispute = open.get(Dispute.subjectOf(write.key()));
     byte[] value = write.value();
-    if (dispute == null
-        || value == null
-        || !defenders(dispute).contains(Records.account(write.key()))) {
+    if (dispute == null || value == null || !dispute.isDefendedBy(Records.account(write.key()))) {
       return List.of();
     }
-    return answer(subject, dispute, List.of(value));
+    return answer(dispute, List.of(value));
   }
 
   /** What the holdings have against one status, for a caller that keeps its own calendar. */
   public static List<Answer> against(Status status, Holdings holdings) {
-    Status.Window window = windowOf(status);
-    List<byte[]> values = new ArrayList<>();
-    if (window != null) {
-      for (int account : defenders(new Dispute(status, window))) {
-        values.addAll(holdings.values(Objects.requireNonNull(Records.keyOf(account, status))));
-      }
+    Dispute dispute = Dispute.of(status, 0);
+    if (dispute == null) {
+      return List.of();
     }
-    return beating(status, values);
+    List<byte[]> values = new ArrayList<>();
+    dispute.keys().forEach(key -> values.addAll(holdings.values(key)));
+    return dispute.answersIn(values);
+  }
+
+  private void note(Dispute seen) {
+    Dispute before = open.get(seen.subject());
+    Dispute dispute = before == null ? seen : seen.after(before);
+    open.put(dispute.subject(), dispute);
+    // What is shown in a window only rises, so a record that did not beat it still does not. It can
+    // seem to fall when the statuses of a snapshot were taken and its replica was then lost.
+    if (before == null || before.end() != dispute.end() || before.shown() > dispute.shown()) {
+      makeDue(dispute);
+    }
   }
 
   private void repeatUnlessShown(Blob subject, long answered) {
     Dispute dispute = open.get(subject);
-    if (dispute != null && shownRank(dispute.status()) < answered) {
-      makeDue(subject);
+    if (dispute != null && dispute.shown() < answered) {
+      makeDue(dispute);
     }
   }
 
-  private void makeDue(Blob subject) {
-    Dispute dispute = open.get(subject);
-    if (dispute != null) {
-      due.computeIfAbsent(dispute.window().end(), _ -> new LinkedHashSet<>()).add(subject);
-    }
+  private void makeDue(Dispute dispute) {
+    due.computeIfAbsent(dispute.end(), _ -> new LinkedHashSet<>()).add(dispute.subject());
   }
 
-  private Map<Blob, Dispute> takeDue() {
+  private List<Dispute> takeDue() {
     Map<Blob, Dispute> taken = new LinkedHashMap<>();
     while (taken.size() < DISPUTES_A_REVIEW && !due.isEmpty()) {
       SequencedSet<Blob> soonest = due.firstEntry().getValue();
-      Blob subject = soonest.removeFirst();
-      Dispute dispute = open.get(subject);
+      Dispute dispute = open.get(soonest.removeFirst());
       if (dispute != null) {
-        taken.put(subject, dispute);
+        taken.put(dispute.subject(), dispute);
       }
       if (soonest.isEmpty()) {
         due.pollFirstEntry();
       }
     }
-    return taken;
+    return List.copyOf(taken.values());
   }
 
-  private List<Answer> answer(Blob subject, Dispute dispute, List<byte[]> values) {
-    List<Answer> answers = beating(dispute.status(), values);
+  private List<Answer> answer(Dispute dispute, List<byte[]> values) {
+    List<Answer> answers = dispute.answersIn(values);
     if (!answers.isEmpty()) {
-      boolean endIsNear = dispute.window().end() - height <= 2L * repeatBlocks;
+      boolean endIsNear = dispute.end() - height <= 2L * repeatBlocks;
+      long highest = answers.stream().mapToLong(Dispute::rankOf).max().orElseThrow();
       calendar
           .computeIfAbsent(height + (endIsNear ? 1 : repeatBlocks), _ -> new LinkedHashMap<>())
-          .merge(
-              subject, answers.stream().mapToLong(Watchtower::rank).max().orElseThrow(), Math::max);
+          .merge(dispute.subject(), highest, Math::max);
     }
     return answers;
-  }
-
-  /**
-   * Gives every different answer that beats the dispute, not only the highest: a keeper checks no
-   * signatures, so one party's forged record must not hide another's true one.
-   */
-  private static List<Answer> beating(Status status, List<byte[]> values) {
-    Map<Blob, Answer> answers = new LinkedHashMap<>();
-    for (byte[] value : values) {
-      Answer answer = answerIn(value);
-      if (answer != null && answer.beats(status)) {
-        answers.put(new Blob(answer.encode()), answer);
-      }
-    }
-    return List.copyOf(answers.values());
-  }
-
-  private static long rank(Answer answer) {
-    return switch (answer) {
-      case Answer.OnChannel channel -> channel.version().body().number();
-      case Answer.OnContract contract -> contract.version().body().number();
-      case Answer.OnLease lease -> lease.version().version().rank();
-    };
-  }
-
-  private static long shownRank(Status status) {
-    return switch (status) {
-      case Status.Channel channel -> channel.shown();
-      case Status.Contract contract -> contract.shown().number();
-      case Status.Lease lease -> lease.shownRank();
-      default -> throw new IllegalArgumentException("it has no window");
-    };
-  }
-
-  /** A keeper is honest to its party, so it does not overturn that party's own claim. */
-  private static List<Integer> defenders(Dispute dispute) {
-    List<Integer> parties = dispute.status().accounts();
-    return dispute.status() instanceof Status.Lease
-        ? parties
-        : parties.stream().filter(party -> party != dispute.window().sender()).toList();
-  }
-
-  private static @Nullable Answer answerIn(byte[] value) {
-    try {
-      return Records.answer(value);
-    } catch (Malformed notARecord) {
-      return null; // One node's bad record must not stop the defence of the others.
-    }
-  }
-
-  private static Status.@Nullable Window windowOf(Status status) {
-    return switch (status) {
-      case Status.Channel channel -> channel.window();
-      case Status.Lease lease -> lease.window();
-      case Status.Contract contract -> contract.window();
-      default -> null;
-    };
-  }
-
-  private static Blob subject(byte[] key) {
-    return new Blob(Arrays.copyOfRange(key, Integer.BYTES, key.length));
   }
 }

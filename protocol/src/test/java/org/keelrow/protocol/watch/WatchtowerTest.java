@@ -36,7 +36,6 @@ class WatchtowerTest {
 
   private final Watchtower tower = new Watchtower(Params.DEFAULT);
   private final Map<Blob, List<byte[]>> records = new HashMap<>();
-  private int reads;
 
   @Test
   void aStaleClaimIsAnsweredAtOnceAndUntilTheLedgerShowsTheAnswer() {
@@ -108,6 +107,26 @@ class WatchtowerTest {
   }
 
   @Test
+  void aSnapshotKeepsTheDisputesOfItsEarlyPartsAndNoOthers() {
+    hold(VICTIM, channel(4, WINDOW), onChannel(9));
+    hold(HUB, handOff(active(1)), onLease(CLOSED));
+    tower.onStatuses(105, List.of(channel(4, WINDOW))); // Of a snapshot that broke off.
+    tower.onStatuses(110, List.of(handOff(active(1))));
+    tower.onBlock(new Block(110, true, List.of(), List.of()));
+
+    assertThat(block(111)).containsExactly(encoded(onLease(CLOSED)));
+  }
+
+  @Test
+  void aRecordOfAnotherObjectIsNoAnswer() {
+    SignedLease closed = new SignedLease(CLOSED, List.of(SIGNATURE));
+    hold(HUB, handOff(active(1)), new Answer.OnLease(Hash.ZERO, closed, List.of()));
+    hold(VICTIM, handOff(active(1)), onChannel(9));
+
+    assertThat(block(100, handOff(active(1)))).isEmpty();
+  }
+
+  @Test
   void recordsThatArriveByAFullCopyAreReviewed() {
     block(100, channel(4, WINDOW));
     hold(VICTIM, channel(4, WINDOW), onChannel(9));
@@ -162,7 +181,6 @@ class WatchtowerTest {
   }
 
   private List<byte[]> values(byte[] key) {
-    reads++;
     return records.getOrDefault(new Blob(key), List.of());
   }
 

@@ -1,0 +1,120 @@
+package org.keelrow.protocol.watch;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.store.Records;
+
+/**
+ * The little that a watchtower needs of an open window. A mass exit has hundreds of thousands, and
+ * their whole statuses would fill a keeper's heap.
+ *
+ * @param subject the part of the record key that all parties to the dispute share
+ * @param shown the rank of the version that the ledger shows
+ * @param end the window's last block
+ * @param seenAt the height of the block that it was last seen in
+ * @param defenders the accounts whose records may answer it
+ */
+record Dispute(Blob subject, long shown, long end, long seenAt, int[] defenders) {
+  /** Null if the status has no open window. */
+  static @Nullable Dispute of(Status status, long height) {
+    return switch (status) {
+      case Status.Channel channel -> of(status, channel.window(), channel.shown(), height);
+      case Status.Lease lease -> of(status, lease.window(), lease.shownRank(), height);
+      case Status.Contract contract ->
+          of(status, contract.window(), contract.shown().number(), height);
+      default -> null;
+    };
+  }
+
+  private static @Nullable Dispute of(
+      Status status, Status.@Nullable Window window, long shown, long height) {
+    byte[] key = window == null ? null : Records.keyOf(0, status);
+    if (window == null || key == null) {
+      return null;
+    }
+    // A keeper is honest to its party, so it does not overturn that party's own claim.
+    int[] defenders =
+        status.accounts().stream()
+            .mapToInt(Integer::intValue)
+            .filter(party -> status instanceof Status.Lease || party != window.sender())
+            .toArray();
+    return new Dispute(subjectOf(key), shown, window.end(), height, defenders);
+  }
+
+  static Blob subjectOf(byte[] key) {
+    return new Blob(Arrays.copyOfRange(key, Integer.BYTES, key.length));
+  }
+
+  static long rankOf(Answer answer) {
+    return switch (answer) {
+      case Answer.OnChannel channel -> channel.version().body().number();
+      case Answer.OnContract contract -> contract.version().body().number();
+      case Answer.OnLease lease -> lease.version().version().rank();
+    };
+  }
+
+  /** The same, but with an earlier one's equal subject, so that the heap holds only one. */
+  Dispute after(Dispute earlier) {
+    return new Dispute(earlier.subject, shown, end, seenAt, defenders);
+  }
+
+  boolean isDefendedBy(int account) {
+    return Arrays.stream(defenders).anyMatch(defender -> defender == account);
+  }
+
+  /** The key of each defender's record. */
+  List<byte[]> keys() {
+    List<byte[]> keys = new ArrayList<>(defenders.length);
+    for (int account : defenders) {
+      ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + subject.size());
+      keys.add(key.putInt(account).put(subject.bytes()).array());
+    }
+    return keys;
+  }
+
+  /**
+   * Gives every different answer that beats it, not only the highest: a keeper checks no
+   * signatures, so one party's forged record must not hide another's true one.
+   */
+  List<Answer> answersIn(List<byte[]> records) {
+    Map<Blob, Answer> answers = new LinkedHashMap<>();
+    for (byte[] record : records) {
+      Answer answer = answerIn(record);
+      if (answer != null) {
+        answers.put(new Blob(answer.encode()), answer);
+      }
+    }
+    return List.copyOf(answers.values());
+  }
+
+  /** The record's answer, if it beats what is shown. */
+  @Nullable Answer answerIn(byte[] record) {
+    try {
+      Answer answer = Records.answer(record);
+      return answer != null && rankOf(answer) > shown && isAbout(answer) ? answer : null;
+    } catch (Malformed notARecord) {
+      return null; // One node's bad record must not stop the defence of the others.
+    }
+  }
+
+  private boolean isAbout(Answer answer) {
+    byte[] key =
+        switch (answer) {
+          case Answer.OnChannel on ->
+              Records.key(0, Records.Kind.CHANNEL, on.version().body().channel());
+          case Answer.OnContract on ->
+              Records.key(0, Records.Kind.CONTRACT, on.version().body().contract());
+          case Answer.OnLease on -> Records.key(0, Records.Kind.LEASE, on.lease());
+        };
+    return subjectOf(key).equals(subject);
+  }
+}
