@@ -44,7 +44,11 @@ final class Requests implements FrameHandler {
   @Override
   public void onClose(Connection connection) {
     uploads.end(connection);
-    loop.execute(() -> peers.onConnectionClosed(connection.peer()));
+    loop.execute(
+        () -> {
+          vault.forgetReader(connection);
+          peers.onConnectionClosed(connection.peer());
+        });
   }
 
   private void handle(Connection from, Fingerprint node, Message message) {
@@ -66,7 +70,7 @@ final class Requests implements FrameHandler {
       // One connection carries the probes for many nodes, and configs do not change all at once.
       case Message.Probe _ -> LOG.debug("{} is not a keeper of node {}", from, node.brief());
       case Message.Fetch fetch when isNode || isPeer -> {
-        Upload upload = vault.upload(node, fetch.after());
+        Upload upload = vault.upload(from, node, fetch.after());
         loop.afterSync(() -> uploads.begin(from, node, upload));
       }
       case Message.NextPart _ when isNode || isPeer -> uploads.next(from, node);

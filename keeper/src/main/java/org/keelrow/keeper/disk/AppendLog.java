@@ -31,6 +31,9 @@ final class AppendLog implements AutoCloseable {
   private static final int HEADER = 2 * Integer.BYTES;
   private static final String SUFFIX = ".log";
 
+  /** For a reader it grows to this many times its usual size, if as much again is free. */
+  private static final int TIMES_FOR_READERS = 4;
+
   private final Path folder;
   private final Limits limits;
   private final TreeSet<Integer> segments = new TreeSet<>();
@@ -38,6 +41,7 @@ final class AppendLog implements AutoCloseable {
   private @Nullable CompletableFuture<FileChannel> next;
   private long end;
   private long neededFrom;
+  private long readFrom = Long.MAX_VALUE;
   private boolean dirty;
 
   AppendLog(Path folder, Limits limits) throws IOException {
@@ -125,6 +129,11 @@ final class AppendLog implements AutoCloseable {
     neededFrom = below;
   }
 
+  /** Keeps the records from about this address on as well, as far as the disk allows. */
+  void keepForReaders(long from) {
+    readFrom = from;
+  }
+
   /** Reads records that are synced, or throws if one has been overwritten since. */
   List<byte[]> read(long[] addresses, int enoughBytes) throws IOException {
     List<byte[]> records = new ArrayList<>();
@@ -163,12 +172,23 @@ final class AppendLog implements AutoCloseable {
 
   private CompletableFuture<FileChannel> prepare(int segment) {
     List<Path> surplus = new ArrayList<>();
-    while (segments.size() >= limits.segments() && segments.first() < segment(neededFrom)) {
+    while (segments.size() >= limits.segments() && mayGo(segments.first())) {
       surplus.add(path(segments.removeFirst()));
     }
     segments.add(segment);
     return CompletableFuture.supplyAsync(
         () -> reuse(surplus, path(segment)), Thread.ofPlatform().name("log-file")::start);
+  }
+
+  private boolean mayGo(int oldest) {
+    if (oldest >= segment(neededFrom)) {
+      return false;
+    }
+    long mostFiles = (long) TIMES_FOR_READERS * limits.segments();
+    // A checkpoint's tail can begin in the file before.
+    return oldest < segment(readFrom) - 1
+        || segments.size() >= mostFiles
+        || folder.toFile().getUsableSpace() < mostFiles * limits.segmentBytes();
   }
 
   private FileChannel reuse(List<Path> surplus, Path path) {

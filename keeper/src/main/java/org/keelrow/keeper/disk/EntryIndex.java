@@ -44,10 +44,10 @@ final class EntryIndex {
     addresses[size++] = address;
   }
 
-  /** The address of an entry, or -1 if it has none. */
-  long address(Position position) {
-    return position.seq() > before && holds(position)
-        ? addresses[(int) (position.seq() - before - 1)]
+  /** The address of the entry after this position, or -1 if it has none. */
+  long addressAfter(Position position) {
+    return position.seq() < before + size && holds(position)
+        ? addresses[(int) (position.seq() - before)]
         : -1;
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,10 @@ public final class Vault implements AutoCloseable {
   private final AtomicInteger checkpointsInIntake = new AtomicInteger();
   private final Set<Shelf> sharing = new HashSet<>();
   private final List<Integer> dropped = new ArrayList<>();
+
+  /** Where in the log each one that is catching up will go on. */
+  private final Map<Object, Long> readers = new HashMap<>();
+
   private final Limits limits;
   private boolean replaying = true;
   private boolean checkpointWanted;
@@ -68,17 +73,34 @@ public final class Vault implements AutoCloseable {
     return shelf(node).replica;
   }
 
-  public Upload upload(Fingerprint node, List<Position> after) {
+  /**
+   * Plans a reply, and keeps the log that follows it until the reader asks again or {@link
+   * #forgetReader ends}. Otherwise a copy that outlasts the log would have to be made again.
+   */
+  public Upload upload(Object reader, Fingerprint node, List<Position> after) {
     Shelf shelf = shelf(node);
     shelf.index.forgetBelow(log.start());
+    readers.put(
+        reader,
+        after.stream()
+            .mapToLong(shelf.index::addressAfter)
+            .filter(address -> address >= 0)
+            .findFirst()
+            .orElse(writeBehind.durableBelow()));
+    keepForReaders();
     return Upload.plan(shelf, after, log, database);
+  }
+
+  public void forgetReader(Object reader) {
+    readers.remove(reader);
+    keepForReaders();
   }
 
   /** Puts all changes so far on disk. */
   public void sync() {
     log.sync();
     sharing.removeIf(shelf -> !shelf.publishShared());
-    // A full copy starts at a checkpoint, and needs the log from there for as long as it takes.
+    // A full copy starts at a checkpoint, which must be well within the retained log.
     if (checkpointWanted
         || isStageFull()
         || log.filesSince(checkpointedAt) >= Math.max(1, limits.segments() / 4)) {
@@ -182,6 +204,17 @@ public final class Vault implements AutoCloseable {
     dropped.add(space);
   }
 
+  /** Waits until the checkpoints so far are in the database. */
+  void awaitStored() {
+    intake.awaitIdle();
+    writeBehind.awaitIdle();
+    log.release(writeBehind.durableBelow());
+  }
+
+  private void keepForReaders() {
+    log.keepForReaders(readers.values().stream().reduce(Long.MAX_VALUE, Math::min));
+  }
+
   private void recover() throws IOException {
     long highest = 0;
     for (Checkpoint checkpoint : database.checkpoints()) {
@@ -191,9 +224,7 @@ public final class Vault implements AutoCloseable {
     log.replay(highest, this::replay);
     replaying = false;
     checkpoint();
-    intake.awaitIdle();
-    writeBehind.awaitIdle();
-    log.release(writeBehind.durableBelow());
+    awaitStored();
     Map<Integer, List<Integer>> stored = database.accounts();
     for (Shelf shelf : shelves.values()) {
       spaces.add(shelf.space());

@@ -29,6 +29,8 @@ import org.keelrow.protocol.store.Write;
 class VaultTest {
   private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
   private static final Limits TINY = new Limits(1 << 10, 3, 1 << 20);
+  private static final Limits SHORT = new Limits(1 << 10, 8, 1 << 20);
+  private static final Object READER = new Object();
   private static final byte[] KEY = Records.key(8, Records.Kind.NOTE, 1);
 
   @TempDir Path folder;
@@ -112,6 +114,48 @@ class VaultTest {
     try (Vault vault = new Vault(folder, TINY)) {
       assertThat(vault.replica(NODE).head()).isEqualTo(copied);
       assertThat(vault.values(KEY)).containsExactly("copied".getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void theLogAfterAFullCopyIsKeptWhileItsReaderIsThere() throws IOException {
+    try (Vault vault = new Vault(folder, SHORT)) {
+      appendFiles(vault, 2 * SHORT.segments());
+      Position copied = copy(vault);
+      appendFiles(vault, 2 * SHORT.segments());
+      assertThat(fetch(vault, copied)).isInstanceOf(Message.Entries.class);
+
+      vault.forgetReader(READER);
+      appendFiles(vault, 2);
+      assertThat(fetch(vault, copied)).isInstanceOf(Message.Copy.class);
+    }
+  }
+
+  @Test
+  void aReaderThatStallsCannotFillTheDisk() throws IOException {
+    try (Vault vault = new Vault(folder, SHORT)) {
+      appendFiles(vault, 1);
+      copy(vault);
+      appendFiles(vault, 8 * SHORT.segments());
+    }
+    assertThat(folder.resolve("log").toFile().list()).hasSize(4 * SHORT.segments());
+  }
+
+  private static Position copy(Vault vault) throws IOException {
+    return ((Message.Copy) fetch(vault)).position();
+  }
+
+  private static Message fetch(Vault vault, Position... after) throws IOException {
+    try (Upload upload = vault.upload(READER, NODE, List.of(after))) {
+      return upload.read();
+    }
+  }
+
+  /** It waits for each checkpoint, so that only a reader can hold on to the log. */
+  private static void appendFiles(Vault vault, int files) {
+    for (int file = 0; file < files; file++) {
+      append(vault, 1, vault.replica(NODE).head().seq() + 1, "x".repeat(600));
+      vault.awaitStored();
     }
   }
 
