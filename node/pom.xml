@@ -41,10 +41,6 @@
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
     <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.keelrow</groupId>
       <artifactId>keelrow-ledger</artifactId>
       <scope>test</scope>

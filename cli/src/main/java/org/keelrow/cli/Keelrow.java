@@ -2,6 +2,7 @@ package org.keelrow.cli;
 
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.YearMonth;
 import java.util.LinkedHashMap;
@@ -39,6 +40,7 @@ import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
@@ -53,6 +55,7 @@ import org.keelrow.protocol.rules.Refused;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -65,6 +68,9 @@ import picocli.CommandLine.TypeConversionException;
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nExit codes: 0 done, 1 refused, 2 wrong usage, 3 pending, 4 node unavailable.")
 public final class Keelrow {
+  /** What picocli's annotation holds when it is given no name. */
+  private static final String UNNAMED = "<main class>";
+
   /** In the order of the help. A class with no name of its own gives a command for each method. */
   private static final List<Class<?>> COMMANDS =
       List.of(
@@ -103,17 +109,15 @@ public final class Keelrow {
     if (args.length == 0 || !args[0].equals("drill")) {
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
     }
+    // Looking for Groovy would open every jar, and no option is a database's.
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     System.exit(commandLine(args).execute(args));
   }
 
-  /** Reading every command's options takes most of a second, so only the one named is read. */
   static CommandLine commandLine(String... args) {
-    Map<String, Object> commands = commands();
-    if (args.length > 0 && commands.containsKey(args[0])) {
-      commands.keySet().retainAll(List.of(args[0]));
-    }
     CommandLine root = new CommandLine(new Keelrow());
-    commands.forEach(root::addSubcommand);
+    addCommands(root, args);
     keepOrder(root);
     return root.registerConverter(Dollars.class, Dollars::parse)
         .registerConverter(Percent.class, Percent::parse)
@@ -127,6 +131,7 @@ public final class Keelrow {
         .registerConverter(Lease.Stage.class, choice(Lease.Stage.values()))
         .registerConverter(AccessToken.Role.class, choice(AccessToken.Role.values()))
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOut(new Output(System.out))
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
@@ -134,16 +139,34 @@ public final class Keelrow {
         .setExecutionExceptionHandler((error, command, _) -> explain(error, command));
   }
 
-  private static Map<String, Object> commands() {
-    Map<String, Object> byName = new LinkedHashMap<>();
+  /** Reading every command's options takes most of a second, so only the one named is read. */
+  private static void addCommands(CommandLine root, String[] args) {
+    Map<String, Object> commands = new LinkedHashMap<>();
     for (Class<?> type : COMMANDS) {
       Command named = type.getAnnotation(Command.class);
-      if (named != null) {
-        byName.put(named.name(), type);
-      } else {
-        CommandLine.getCommandMethods(type, null)
-            .forEach(method -> byName.put(method.getName(), method));
+      commands.putAll(named == null ? methodsOf(type) : Map.of(named.name(), type));
+      Object found = args.length == 0 ? null : commands.get(args[0]);
+      if (found != null) {
+        root.addSubcommand(args[0], args.length > 1 ? narrowed(found, args[1]) : found);
+        return;
       }
+    }
+    commands.forEach(root::addSubcommand);
+  }
+
+  /** A group of commands with only the named one in it. Anything else stays as it is. */
+  private static Object narrowed(Object command, String name) {
+    Method method = command instanceof Class<?> group ? methodsOf(group).get(name) : null;
+    return method == null
+        ? command
+        : new CommandLine(CommandSpec.wrapWithoutInspection(command)).addSubcommand(name, method);
+  }
+
+  private static Map<String, Method> methodsOf(Class<?> type) {
+    Map<String, Method> byName = new LinkedHashMap<>();
+    for (Method method : CommandLine.getCommandMethods(type, null)) {
+      String name = method.getAnnotation(Command.class).name();
+      byName.put(name.equals(UNNAMED) ? method.getName() : name, method);
     }
     return byName;
   }

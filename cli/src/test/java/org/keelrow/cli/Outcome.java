@@ -1,23 +1,27 @@
 package org.keelrow.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import org.keelrow.cli.text.Output;
 
 /** What a command printed, and how it ended. */
 record Outcome(int exit, String out, String err) {
   /** Runs a command line whose words hold no spaces. */
   static Outcome of(String line) {
     String[] words = line.strip().split(" +");
-    StringWriter out = new StringWriter();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
     StringWriter err = new StringWriter();
     int exit =
         Keelrow.commandLine(words)
-            .setOut(new PrintWriter(out))
+            .setOut(new Output(new PrintStream(out, true, UTF_8)))
             .setErr(new PrintWriter(err))
             .execute(words);
-    return new Outcome(exit, out.toString(), err.toString());
+    return new Outcome(exit, out.toString(UTF_8), err.toString());
   }
 
   /** The output of a command that must have succeeded. */

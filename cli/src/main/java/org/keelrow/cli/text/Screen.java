@@ -3,6 +3,8 @@ package org.keelrow.cli.text;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.util.JsonFormat;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -55,6 +57,11 @@ public final class Screen {
   public void raw(String text) {
     out().print(text);
     out().flush();
+  }
+
+  /** A file's bytes, whatever the terminal's encoding. */
+  public void copy(InputStream file) throws IOException {
+    ((Output) out()).copy(file);
   }
 
   /** Goes to standard error, so that it is never taken for a result. */

@@ -1,18 +1,18 @@
 package org.keelrow.node.api;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
-import java.io.IOException;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
-import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Status;
@@ -24,30 +24,20 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** A party's events as CSV, with a running balance for each channel and for its ledger account. */
 final class Statement {
-  private static final int EVENTS_PER_CHUNK = 2000;
+  private static final int EVENTS_PER_CHUNK = 4000;
+  private static final int CHUNKS_AHEAD = 6;
   private static final int ROUNDS = 50;
+  private static final Executor ASIDE = Thread::startVirtualThread;
 
-  private static final List<String> HEADER =
-      List.of(
-          "event",
-          "height",
-          "estimated_time",
-          "account",
-          "counterparty",
-          "kind",
-          "subject",
-          "change",
-          "interest",
-          "balance",
-          "text");
+  /** Events, each with its account's balance after it. */
+  private record Chunk(List<Event> events, long[] balances) {}
 
   private final Host host;
   private final Names names;
   private final int account;
   private final Views views;
   private final BlockClock clock;
-  private final Map<Integer, Long> balances = new TreeMap<>();
-  private final List<List<String>> rows = new ArrayList<>();
+  private final Map<Integer, Long> balances = new HashMap<>();
   private long cursor;
 
   Statement(Host host, Names names, int account) {
@@ -71,28 +61,46 @@ final class Statement {
     if (cursor > 0) {
       workBackFromPresent(summary);
     }
-    advance(after, _ -> {}, () -> {});
-    rows.add(HEADER);
-    addBalances("OPENING_BALANCE");
-    advance(last, this::addEvent, () -> chunks.accept(takeRows()));
-    addBalances("CLOSING_BALANCE");
-    chunks.accept(takeRows());
+    advance(after, _ -> "", _ -> {});
+    StatementRows opening = rows(0);
+    opening.addHeader();
+    chunks.accept(withBalances(opening, "OPENING_BALANCE"));
+    advance(last, this::show, chunks);
+    chunks.accept(withBalances(rows(0), "CLOSING_BALANCE"));
   }
 
-  /** Reads in chunks, so that a slow client holds no scan open. */
-  private void advance(long last, Consumer<Event> afterEach, Runnable afterChunk) {
-    while (cursor < last) {
-      List<Event> events = read(cursor, (int) Math.min(EVENTS_PER_CHUNK, last - cursor));
-      if (events.isEmpty() || events.getFirst().number() > cursor + 1) {
-        throw EventFeed.gone(cursor + 1);
+  /**
+   * Reads in chunks, so that a slow client holds no scan open. A few are read and worded side by
+   * side, and only their sums are taken in order.
+   */
+  private void advance(long last, Function<Chunk, String> show, Consumer<String> chunks) {
+    Queue<CompletableFuture<String>> ahead = new ArrayDeque<>();
+    CompletableFuture<?> earlier = CompletableFuture.completedFuture(null);
+    while (cursor < last || !ahead.isEmpty()) {
+      if (cursor < last && ahead.size() < CHUNKS_AHEAD) {
+        long after = cursor;
+        int count = (int) Math.min(EVENTS_PER_CHUNK, last - cursor);
+        CompletableFuture<Chunk> summed =
+            CompletableFuture.supplyAsync(() -> readAll(after, count), ASIDE)
+                .thenCombine(earlier, (events, _) -> sum(events));
+        ahead.add(summed.thenApplyAsync(show, ASIDE));
+        earlier = summed;
+        cursor += count;
+      } else {
+        String csv = ahead.remove().join();
+        if (!csv.isEmpty()) {
+          chunks.accept(csv);
+        }
       }
-      for (Event event : events) {
-        balances.merge(event.channel(), event.change(), Long::sum);
-        cursor = event.number();
-        afterEach.accept(event);
-      }
-      afterChunk.run();
     }
+  }
+
+  private Chunk sum(List<Event> events) {
+    long[] after = new long[events.size()];
+    for (int i = 0; i < after.length; i++) {
+      after[i] = balances.merge(events.get(i).channel(), events.get(i).change(), Long::sum);
+    }
+    return new Chunk(events, after);
   }
 
   /**
@@ -151,74 +159,35 @@ final class Statement {
     return events;
   }
 
-  private void addEvent(Event event) {
-    boolean paidToLedger =
-        event.kind() == Event.Kind.PROXY_PAID || event.kind() == Event.Kind.POT_PAID;
-    if (event.change() != 0 || event.interest() != 0 || paidToLedger) {
-      rows.add(
-          List.of(
-              Long.toString(event.number()),
-              Long.toString(event.height()),
-              clock.timeOf(event.height()),
-              accountName(event.channel()),
-              counterparty(event.channel()),
-              event.kind().name(),
-              TermsMapping.hex(event.subject()),
-              dollars(event.change()),
-              dollars(event.interest()),
-              dollars(balances.getOrDefault(event.channel(), 0L)),
-              asText(event.text())));
+  private List<Event> readAll(long after, int count) {
+    List<Event> events = read(after, count);
+    if (events.size() < count || events.getLast().number() > after + count) {
+      throw EventFeed.gone(after + 1);
     }
+    return events;
   }
 
-  private void addBalances(String kind) {
+  private String show(Chunk chunk) {
+    StatementRows rows = rows(chunk.events.size());
+    for (int i = 0; i < chunk.balances.length; i++) {
+      rows.addEvent(chunk.events.get(i), chunk.balances[i]);
+    }
+    return rows.text();
+  }
+
+  private String withBalances(StatementRows rows, String kind) {
     balances.putIfAbsent(Event.LEDGER, 0L);
-    balances.forEach(
-        (channel, cents) ->
-            rows.add(
-                List.of(
-                    Long.toString(cursor),
-                    "",
-                    "",
-                    accountName(channel),
-                    counterparty(channel),
-                    kind,
-                    "",
-                    "",
-                    "",
-                    dollars(cents),
-                    "")));
+    new TreeMap<>(balances)
+        .forEach((channel, cents) -> rows.addBalance(kind, cursor, channel, cents));
+    return rows.text();
   }
 
-  private String takeRows() {
-    StringWriter text = new StringWriter();
-    try (CsvWriter csv = CsvWriter.builder().build(text)) {
-      rows.forEach(csv::writeRecord);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    rows.clear();
-    return text.toString();
-  }
-
-  private static String accountName(int channel) {
-    return channel == Event.LEDGER ? "ledger" : "channel " + channel;
+  private StatementRows rows(int lines) {
+    return new StatementRows(clock, this::counterparty, lines);
   }
 
   private String counterparty(int channel) {
     Status.Channel status = host.directory().channel(channel);
     return status == null ? "" : names.nameOf(status.peerOf(account));
-  }
-
-  private static String dollars(long cents) {
-    return BigDecimal.valueOf(cents, 2).toPlainString();
-  }
-
-  /**
-   * A spreadsheet would run a cell that starts like a formula, and the text may be a stranger's.
-   */
-  private static String asText(String text) {
-    String line = text.replaceAll("\\p{Cntrl}", " ");
-    return line.matches("(?s)\\s*[=+\\-@].*") ? "'" + line : line;
   }
 }
