@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Year;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +26,17 @@ import org.keelrow.net.PrivateFiles;
 class OnANetworkTest {
   private static final String FORWARD =
       " buy --with shipowner --index C5 --month 2027-03 --matures-in 30d --publisher publisher --lots 30 --unit day --price 15,000 --collateral 100,000";
+
+  private static final Map<String, String> COUNTERPARTIES =
+      Map.of(
+          "miller",
+          "tanker-pool",
+          "tanker-pool",
+          "miller",
+          "london",
+          "singapore",
+          "singapore",
+          "london");
 
   @TempDir static Path folder;
 
@@ -105,6 +117,33 @@ class OnANetworkTest {
   }
 
   @Test
+  void twoSalesOrTwoPurchasesAreUnmatchedOnBothSidesAndOpenOnceWhenCorrected() throws IOException {
+    enter("london", "S1 buy 100");
+    enter("singapore", "S1 buy 100");
+    await("blotter unmatched --as london", "singapore has you as the seller, not the buyer");
+    await("blotter unmatched --as singapore", "london has you as the seller, not the buyer");
+    enter("london", "S1 sell 100");
+    await("blotter unmatched --as singapore", "Nothing is unmatched");
+
+    // Even a desk that approves unasked opens nothing on hearing of a sale.
+    as("singapore", "policy --trust london").done();
+    enter("london", "S2 sell 200");
+    enter("singapore", "S2 sell 201");
+    String sale = " has you as the buyer, not the seller; price ";
+    await("blotter unmatched --as london", "singapore" + sale + "$201.00, not $200.00");
+    await("blotter unmatched --as singapore", "london" + sale + "$200.00, not $201.00");
+    assertThat(as("london", "contract list --waiting").done()).contains("No contracts");
+
+    enter("singapore", "S2 buy 200");
+    for (String desk : List.of("london", "singapore")) {
+      await("blotter unmatched --as " + desk, "Nothing is unmatched");
+      assertThat(as(desk, "contract list --phase live").done().lines().skip(1))
+          .map(line -> line.split(" +")[1])
+          .containsExactlyInAnyOrder("S1", "S2");
+    }
+  }
+
+  @Test
   void aDrainedHubIsNoLongerQuoted() {
     assertThat(as("dubai", "hub drain").done()).contains("7.5% a year is withdrawn");
     await("quote --as charterer" + FORWARD, "athens");
@@ -180,13 +219,11 @@ class OnANetworkTest {
     return as(desk, "blotter import --wait 0s " + blotter(desk, trades)).done();
   }
 
-  /** A file of trades between miller and tanker-pool, each given as "ID SIDE PRICE". */
+  /** A file of trades with the desk's counterparty, each given as "ID SIDE PRICE". */
   private static Path blotter(String desk, String... trades) throws IOException {
     String rest =
         ",%s,C5,%s-03,2,day,50,50,publisher\n"
-            .formatted(
-                desk.equals("miller") ? "tanker-pool" : "miller",
-                Year.now(ZoneOffset.UTC).plusYears(1));
+            .formatted(COUNTERPARTIES.get(desk), Year.now(ZoneOffset.UTC).plusYears(1));
     return Files.writeString(
         folder.resolve("blotter.csv"),
         "trade_id,side,price,counterparty,index,month,lots,unit,own_collateral,their_collateral,publisher\n"

@@ -55,6 +55,7 @@ final class Blotter {
   /** The height of the next pass if there is no news. The greatest long if no row is unfinished. */
   private long dueAt;
 
+  private boolean noticesOpen;
   private long lastEvent;
   private long restUntilNanos = System.nanoTime();
 
@@ -124,16 +125,17 @@ final class Blotter {
     long began = System.nanoTime();
     lastEvent = host.lastEvent(account);
     List<TradeNote> unfinished = unfinished();
-    if (unfinished.isEmpty()) {
+    if (unfinished.isEmpty() && !noticesOpen) {
       pauses.clear();
       return Long.MAX_VALUE;
     }
-    Map<String, List<ContractView>> contracts = contractsOf(unfinished);
+    SaleNotices notices = new SaleNotices(account, host.network().params().lease());
+    Map<String, List<ContractView>> contracts = contractsOf(unfinished, notices);
     restUntilNanos = System.nanoTime() + REST * (System.nanoTime() - began);
 
     TradeMatching matching = matching();
     long height = matching.clock().height();
-    long next = height + host.network().params().lease() / 2;
+    long next = Math.min(height + host.network().params().lease() / 2, withdraw(notices, height));
     List<TradeNote> changed = new ArrayList<>();
     int commands = 0;
     for (TradeNote note : unfinished) {
@@ -141,11 +143,9 @@ final class Blotter {
         next = height;
         break;
       }
-      TradeMatching.Move move = matching.next(note, contracts.getOrDefault(note.id(), List.of()));
-      for (Command.Once decision : move.decisions()) {
-        String requestId = "blotter-decision/" + height + "/" + Hash.of(decision.encode());
-        host.submit(account, requestId, decision, _ -> {});
-      }
+      List<ContractView> related = contracts.getOrDefault(note.id(), List.of());
+      TradeMatching.Move move = matching.next(note, related);
+      move.decisions().forEach(decision -> decide(decision, height));
       commands += move.decisions().size();
       TradeNote after = move.note();
       if (move.offer()) {
@@ -155,12 +155,52 @@ final class Blotter {
         }
         next = Math.min(next, pauseOf(note).until);
       }
+      if (after.awaitsAnOffer()) {
+        Trade theirs = notices.theirs(note, related, height).orElse(null);
+        after = theirs == null ? after : matching.bothSell(after, theirs);
+        if (notices.isOwed(note, related, height)) {
+          long at = theirs == null ? quietUntil(note, height) : height;
+          if (at <= height) {
+            giveNotice(note, matching);
+            commands++;
+          }
+          next = Math.min(next, Math.max(at, height + FIRST_PAUSE_BLOCKS));
+        }
+      }
       if (!after.equals(note)) {
         changed.add(after);
       }
     }
     save(changed);
     return next;
+  }
+
+  private void decide(Command.Once decision, long height) {
+    String requestId = "blotter-decision/" + height + "/" + Hash.of(decision.encode());
+    host.submit(account, requestId, decision, _ -> {});
+  }
+
+  /** A new sale keeps quiet for a window, since the buyer's offer usually comes first. */
+  private long quietUntil(TradeNote note, long height) {
+    int window = host.network().params().window();
+    return pauses.computeIfAbsent(note.id(), _ -> new Pause(window, height + window)).until;
+  }
+
+  private void giveNotice(TradeNote note, TradeMatching matching) {
+    long height = matching.clock().height();
+    var notice = SaleNotices.notice(note, matching.cutOff(note.trade()), height);
+    host.submit(account, "blotter-notice/" + height + "/" + note.id(), notice, _ -> {});
+    noticesOpen = true;
+  }
+
+  /** Takes back the notices that have arrived, and returns when to look at the rest again. */
+  private long withdraw(SaleNotices notices, long height) {
+    notices.withdrawals().stream().limit(COMMANDS_PER_PASS).forEach(one -> decide(one, height));
+    noticesOpen = !notices.open().isEmpty();
+    return notices.open().stream()
+        .mapToLong(sent -> height + Math.max(FIRST_PAUSE_BLOCKS, height - sent))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private List<TradeNote> unfinished() {
@@ -176,7 +216,7 @@ final class Blotter {
   }
 
   /** By trade id. It also finds a contract that was opened by hand under that reference. */
-  private Map<String, List<ContractView>> contractsOf(List<TradeNote> notes) {
+  private Map<String, List<ContractView>> contractsOf(List<TradeNote> notes, SaleNotices notices) {
     Map<String, TradeNote> byId = new HashMap<>();
     notes.forEach(note -> byId.put(note.id(), note));
     Map<String, List<ContractView>> found = new HashMap<>();
@@ -184,6 +224,7 @@ final class Blotter {
         .contracts(
             Hash.ZERO,
             view -> {
+              notices.add(view);
               TradeNote note = byId.get(view.reference());
               if (note != null
                   && (view.address().equals(note.contract())

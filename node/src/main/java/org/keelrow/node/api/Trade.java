@@ -61,10 +61,10 @@ record Trade(
         in.cents());
   }
 
-  /** With the buyer as the first end. Refuses what the rules would. */
+  /** With this desk as the first end. Refuses what the rules would. */
   ForwardTerms terms(long cutOff) {
     return new ForwardTerms(
-        Side.FIRST,
+        buying ? Side.FIRST : Side.SECOND,
         index,
         publisher,
         PricingDates.weekdaysOf(month),
@@ -115,7 +115,7 @@ record Trade(
   private static List<Column> columns(IntFunction<String> nameOf) {
     return List.of(
         new Column("counterparty", trade -> nameOf.apply(trade.peer)),
-        new Column("you", trade -> trade.buying ? "buy" : "sell"),
+        new Column("you as", trade -> trade.buying ? "the buyer" : "the seller"),
         new Column("index", Trade::index),
         new Column("publisher", trade -> nameOf.apply(trade.publisher)),
         new Column("month", trade -> trade.month.toString()),

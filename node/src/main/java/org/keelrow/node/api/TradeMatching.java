@@ -59,6 +59,11 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
     return answer(idle(note, contracts), contracts, true);
   }
 
+  /** A sale that nothing is under way for, once the counterparty is known to have a sale too. */
+  TradeNote bothSell(TradeNote note, Trade theirs) {
+    return differs(note, Hash.ZERO, String.join("; ", note.trade().differences(theirs, nameOf)));
+  }
+
   boolean isOver(Trade trade) {
     return cutOff(trade) <= clock.height();
   }

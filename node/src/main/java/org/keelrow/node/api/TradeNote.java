@@ -60,6 +60,13 @@ record TradeNote(
     return state == State.OPENING || state == State.OPENED || state == State.OPENED_DIFFERENTLY;
   }
 
+  /** Whether it is a sale with no contract under way, which only an offer can move on. */
+  boolean awaitsAnOffer() {
+    return !trade.buying()
+        && (state == State.WAITING || state == State.DIFFERS || state == State.RETRYING)
+        && contract.isZero();
+  }
+
   /** Whether nothing more can come of it. */
   boolean isFinished() {
     return switch (state) {

@@ -89,7 +89,7 @@ class TradeMatchingTest {
     assertRejected(invitation(row(true, 101).trade().terms(cutOff)), "price $1.01, not $1.00");
     assertRejected(invitation(buy.trade().terms(cutOff - 13 * BLOCKS_AN_HOUR)), "a maturity at");
     assertRejected(invitation(terms(Side.FIRST, month, 500)), "a rounding step");
-    assertRejected(invitation(terms(Side.SECOND, month, 1)), "you buy, not sell");
+    assertRejected(invitation(terms(Side.SECOND, month, 1)), "you as the buyer, not the seller");
     assertRejected(
         invitation(terms(Side.FIRST, PricingDates.of(List.of(month.first())), 1)), "pricing dates");
     Blob update = new ForwardOperation.Collateral(0, 9000).toBlob();

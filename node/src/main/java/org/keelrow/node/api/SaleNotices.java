@@ -1,0 +1,138 @@
+package org.keelrow.node.api;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardTerms;
+
+/**
+ * How two blotters find out that both have entered a sale, when neither would offer.
+ *
+ * <p>A notice is an open that carries a seller's row. Its path does not exist, so it cannot open
+ * whoever approves it, and it is withdrawn once it has arrived. Both ends keep it as a failed
+ * contract, where a row that is entered later finds it. The party with the lower account speaks
+ * first, and the other only answers.
+ */
+final class SaleNotices {
+  private static final Pattern REFERENCE =
+      Pattern.compile("notice at (\\d{1,18}) of the sale (.*)", Pattern.DOTALL);
+
+  private record Key(int peer, String tradeId) {}
+
+  private record Notice(long height, ContractView contract, Trade trade) {}
+
+  private final int account;
+  private final long lease;
+  private final Map<Key, List<Notice>> byTrade = new HashMap<>();
+  private final List<Notice> onTheWay = new ArrayList<>();
+
+  /** The lease length is in blocks. */
+  SaleNotices(int account, long lease) {
+    this.account = account;
+    this.lease = lease;
+  }
+
+  static boolean isNotice(ContractView contract) {
+    return !contract.isOpened() && REFERENCE.matcher(contract.reference()).matches();
+  }
+
+  static Command.Open notice(TradeNote note, long cutOff, long height) {
+    Trade trade = note.trade();
+    return new Command.Open(
+        trade.peer(),
+        ForwardRules.NAME,
+        trade.terms(cutOff).toBlob(),
+        "notice at " + height + " of the sale " + note.id(),
+        Route.via(List.of(trade.peer())));
+  }
+
+  /** Takes note of any of the party's contracts that is a notice. */
+  void add(ContractView contract) {
+    Matcher reference = REFERENCE.matcher(contract.reference());
+    ForwardTerms terms =
+        reference.matches() && !contract.isOpened()
+            ? TermsMapping.forwardOf(contract.terms())
+            : null;
+    if (terms == null) {
+      return;
+    }
+    int peer = contract.terms().account(contract.side().other());
+    var notice =
+        new Notice(
+            Long.parseLong(reference.group(1)), contract, Trade.of(terms, contract.side(), peer));
+    byTrade.computeIfAbsent(new Key(peer, reference.group(2)), _ -> new ArrayList<>()).add(notice);
+    if (contract.side() == Side.FIRST && contract.phase() == ContractView.Phase.OPENING) {
+      onTheWay.add(notice);
+    }
+  }
+
+  /**
+   * The counterparty's latest sale under this row's id, from this desk's side. There is none if it
+   * has offered to buy since, or has stopped repeating it.
+   */
+  Optional<Trade> theirs(TradeNote note, List<ContractView> contracts, long height) {
+    long offered = lastOffer(contracts);
+    return sent(note, Side.SECOND)
+        .filter(notice -> notice.height > Math.max(offered, height - 2 * lease))
+        .max(Comparator.comparingLong(Notice::height))
+        .map(Notice::trade);
+  }
+
+  /** Whether a sale that has no contract under way should be told to its counterparty. */
+  boolean isOwed(TradeNote note, List<ContractView> contracts, long height) {
+    // The other cannot know that a desk which offered to buy now sells, so that desk speaks too.
+    boolean speaks =
+        theirs(note, contracts, height).isPresent()
+            || (account < note.trade().peer() && lastOffer(contracts) < 0)
+            || contracts.stream().anyMatch(contract -> contract.side() == Side.FIRST);
+    return speaks
+        && sent(note, Side.FIRST)
+            .max(Comparator.comparingLong(Notice::height))
+            .filter(last -> last.trade.equals(note.trade()) && last.height > height - lease)
+            .isEmpty();
+  }
+
+  /** For this party's notices that have arrived. */
+  List<Command.Once> withdrawals() {
+    List<Command.Once> withdrawals = new ArrayList<>();
+    for (Notice notice : onTheWay) {
+      notice.contract.asks().stream()
+          .filter(ask -> ask.stage() == Ask.Stage.WAITING)
+          .map(ask -> new Command.WithdrawAsk(notice.contract.address(), ask.step().id()))
+          .forEach(withdrawals::add);
+    }
+    return withdrawals;
+  }
+
+  /** The heights at which those of this party's notices were sent that are still open. */
+  List<Long> open() {
+    return onTheWay.stream().map(Notice::height).toList();
+  }
+
+  private Stream<Notice> sent(TradeNote note, Side own) {
+    return byTrade.getOrDefault(new Key(note.trade().peer(), note.id()), List.of()).stream()
+        .filter(notice -> notice.contract.side() == own);
+  }
+
+  /** When the counterparty last offered, or -1. An ask is kept until it expires, half a term on. */
+  private long lastOffer(List<ContractView> contracts) {
+    return contracts.stream()
+        .filter(contract -> contract.side() == Side.SECOND)
+        .flatMap(contract -> contract.asks().stream())
+        .mapToLong(ask -> ask.expiry() - lease / 2)
+        .max()
+        .orElse(-1);
+  }
+}
