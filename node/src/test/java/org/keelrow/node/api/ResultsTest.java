@@ -2,6 +2,7 @@ package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,25 @@ class ResultsTest extends ScriptedApiTestBase {
     Result result = operator.calls().execute(mark("bob").build());
     assertThat(result.getOutcome()).isEqualTo(Result.Outcome.PENDING);
     assertThat(result.getCode()).isEqualTo(ErrorCode.NOT_READY);
+  }
+
+  @Test
+  void aMarkThatGivesNoAgeHasItCountedFromItsFirstTry() {
+    Request plain = mark("bob").clearAgeMs().build();
+    host.height = 100;
+    assertThat(operator.calls().execute(plain).getOutcome()).isEqualTo(Result.Outcome.DONE);
+    host.height = 700;
+    for (Request next :
+        List.of(
+            plain,
+            plain.toBuilder().setRequestId("new").build(),
+            plain.toBuilder().setAgeMs(5).build())) {
+      assertThat(operator.calls().execute(next).getOutcome()).isEqualTo(Result.Outcome.DONE);
+    }
+    assertThat(host.submitted.stream().map(ScriptedHost.Submitted::command))
+        .filteredOn(Command.Update.class::isInstance)
+        .map(update -> ((Command.Update) update).ageMs())
+        .containsExactly(0L, 600L * host.network().params().blockMs(), 0L, 5L);
   }
 
   @Test
@@ -189,6 +209,39 @@ class ResultsTest extends ScriptedApiTestBase {
         .anyMatch(line -> line.endsWith(",-0.05,0.00,-0.05,\"' =CMD(\"\"a,b\"\") \""))
         .last()
         .isEqualTo("1,,,channel 0,,CLOSING_BALANCE,,,,-0.05,");
+  }
+
+  @Test
+  void aLongStatementHasEveryLineInOrderWithItsRunningBalance() throws Exception {
+    int count = 30_001;
+    host.events =
+        LongStream.rangeClosed(1, count)
+            .mapToObj(
+                n ->
+                    new Event(
+                        n, n, Event.Kind.LOCKED, Hash.of(new byte[1]), (int) (n % 2), -n, 0, 0, ""))
+            .toList();
+    List<String> lines =
+        http("/statement.csv?party=alice&after=9000", host.operatorToken(), null)
+            .body()
+            .lines()
+            .filter(line -> line.contains("LOCKED"))
+            .toList();
+    assertThat(lines).hasSize(count - 9000);
+    long[] balances = new long[2];
+    for (int n = 1; n <= count; n++) {
+      balances[n % 2] -= n;
+      if (n > 9000) {
+        assertThat(lines.get(n - 9001))
+            .startsWith(n + "," + n + ",")
+            .endsWith(
+                "%s,%s,0.00,%s,"
+                    .formatted(
+                        Hash.of(new byte[1]),
+                        BigDecimal.valueOf(-n, 2),
+                        BigDecimal.valueOf(balances[n % 2], 2)));
+      }
+    }
   }
 
   private static List<String> names(Enum<?>[] values) {

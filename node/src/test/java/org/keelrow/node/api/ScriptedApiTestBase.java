@@ -78,7 +78,7 @@ abstract class ScriptedApiTestBase {
   }
 
   static Request.Builder mark(String party) {
-    Request.Builder request = Request.newBuilder().setParty(party).setRequestId("r");
+    Request.Builder request = Request.newBuilder().setParty(party).setRequestId("r").setAgeMs(0);
     request.getUpdateBuilder().setContract(CONTRACT).getOperationBuilder().setMark(100);
     return request;
   }

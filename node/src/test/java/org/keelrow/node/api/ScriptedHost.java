@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -54,11 +55,13 @@ final class ScriptedHost implements Host {
   final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
   volatile State state = State.SERVING;
   volatile Duration lag = Duration.ZERO;
+  volatile long height = 1;
   volatile List<Event> events = List.of();
 
   /** Returns null to leave a command unanswered. */
   volatile Function<Command, @Nullable Reply> script = this::agree;
 
+  private final Map<List<?>, Reply> refusals = new ConcurrentHashMap<>();
   private final ProcessConfig config;
   private final Genesis genesis = new Genesis(Hash.ZERO, Params.DEFAULT, List.of(), List.of());
   private final Network network = genesis.network();
@@ -136,7 +139,11 @@ final class ScriptedHost implements Host {
       return;
     }
     submitted.add(new Submitted(account, requestId, command, callback));
-    Reply reply = command instanceof Command.Refuse refuse ? refuse.why() : script.apply(command);
+    Reply reply =
+        command instanceof Command.Refuse refuse
+            ? refusals.computeIfAbsent(
+                List.of(account, requestId, refuse.asked()), _ -> refuse.why())
+            : script.apply(command);
     if (reply != null) {
       callback.accept(reply);
     }
@@ -202,7 +209,7 @@ final class ScriptedHost implements Host {
 
   @Override
   public Health health() {
-    return new Health(state, 1, lag, lag.isZero(), 3);
+    return new Health(state, height, lag, lag.isZero(), 3);
   }
 
   @Override
