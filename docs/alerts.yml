@@ -3,7 +3,7 @@ groups:
   - name: keelrow
     rules:
       - alert: KeelrowNodeDown
-        expr: up{job="keelrow"} == 0 or keelrow_ready == 0
+        expr: up{job=~"keelrow.*"} == 0 or keelrow_ready == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -21,11 +21,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} of its 3 keepers, and needs 2 to save"
       - alert: KeelrowFeeReserveLow
-        expr: keelrow_fee_shortfall_cents > 0
+        expr: keelrow_parties_low_on_fees > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Parties on {{ $labels.instance }} lack {{ $value }} cents to hand off every lease"
+          summary: "{{ $value }} parties on {{ $labels.instance }} are at or near their reserve for hand-offs"
       - alert: KeelrowLeasesNotRenewed
         expr: keelrow_leases_at_risk > 0
         for: 5m

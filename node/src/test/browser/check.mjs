@@ -162,8 +162,24 @@ try {
     assert.equal(await desk.locator('h1 b').count(), 0);
     await press(desk.locator('.notice.warn'), 'Check');
     await see(desk, 'The trade with miller: done.');
+  });
+
+  await step('settling alone pays by the index at maturity, and not by the mark', async () => {
+    const index = `ALONE-${run}`;
+    await follow(desk, 'Desk');
+    await act(desk, 'New trade', { ...trade('shipowner', index), index, life: '25s' }, 'Open');
+    await openContract(desk, index);
+    await act(desk, 'Mark', { price: '24' });
     await act(desk, 'Settle alone');
     await see(desk.locator('h1'), /disputed|frozen/);
+    const week = [1, 2, 3].map((day) => ({ index, date: `${month}-0${day}`, value: 2_555_000 }));
+    await api(nodeOf.publisher, 'Execute', { party: 'publisher', request_id: index, post_fixings: { values: week } });
+    await see(desk.locator('h1'), 'frozen');
+    await look(desk, 'frozen');
+    await see(desk.locator('h1'), 'ended');
+    await look(desk, 'settled-alone');
+    await see(desk.locator('.tiles'), '+$30,000.00');
+    await see(desk, '$130,000.00');
   });
 
   await step('an open is rejected with a reason, and another is withdrawn', async () => {

@@ -43,12 +43,17 @@ function headline(party, contract) {
   ];
 }
 
+const valuedBy = ({ state, phase }) =>
+  state.settled ? 'as settled'
+  : phase === 'ENDED' ? 'as paid at maturity'
+  : phase === 'FROZEN' ? 'at the mark; it pays by the index' : 'if settled at the mark';
+
 function figures(contract, { unit }) {
   const now = positionOf(contract);
   const caps = sides(contract, contract.buyer_runs_out_at, contract.seller_runs_out_at);
   return tiles(
     ['Mark', price(now.mark, unit), `a ${words(unit)}, in version ${count(contract.state.version)}`],
-    ['Value to you', gain(contract.value), contract.state.settled ? 'as settled' : 'if settled at the mark'],
+    ['Value to you', gain(contract.value), valuedBy(contract)],
     ['Your collateral', dollars(now.own), `runs out ${runsOut(caps.own, unit)}`],
     ['Their collateral', dollars(now.theirs), `runs out ${runsOut(caps.theirs, unit)}`],
     ['Matures', clock.relative(contract.maturity), `block ${count(contract.maturity)}`]);
@@ -65,7 +70,7 @@ function terms(_, contract) {
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
     ['Matures', clock.when(contract.maturity)],
-    contract.payout !== '0' && ['Paid to you', dollars(contract.payout)],
+    (contract.payout !== '0' || contract.phase === 'ENDED') && ['Paid to you', dollars(contract.payout)],
     ['Id', html('code', {}, contract.id)]);
 }
 

@@ -7,7 +7,7 @@ import { html } from './dom.js';
 import { clock, count, dollars, percent, plural, price, readNames, readPercent, words } from './format.js';
 import { action, ask, complain } from './forms.js';
 import { capUsed, describe, nameOf, peerOf, positionOf } from './forward.js';
-import { eventsPanel } from './money.js';
+import { eventsPanel, feeWarning } from './money.js';
 import { panel } from './panels.js';
 import { newTrade } from './trade.js';
 import { address, badge, gain, link, meter, paged, table, tiles } from './widgets.js';
@@ -40,12 +40,12 @@ async function totals(party) {
     shared('GetPositions', { party }),
   ]);
   const sum = (field) => all.reduce((total, each) => total + BigInt(each[field]), 0n);
-  return tiles(
+  return [feeWarning(summary), tiles(
     ['Free to trade', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
     ['Collateral', dollars(sum('own_collateral')), `behind ${plural(sum('contracts'), 'forward')}`],
     ['Unrealised', gain(sum('unrealised')), 'at the signed marks'],
     ['Realised', gain(sum('realised')), 'on lots unwound from open forwards'],
-    ['Near a cap', count(sum('near_cap')), `${count(sum('at_cap'))} at it`]);
+    ['Near a cap', count(sum('near_cap')), `${count(sum('at_cap'))} at it`])];
 }
 
 function approvals(party) {

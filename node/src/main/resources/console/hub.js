@@ -5,7 +5,7 @@ import { bars } from './charts.js';
 import { html } from './dom.js';
 import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readPercent, shortId } from './format.js';
 import { action, ask } from './forms.js';
-import { channelsPanel } from './money.js';
+import { channelsPanel, feeWarning } from './money.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
 import { badge, facts, gain, link, meter, note, paged, table, tiles, warning } from './widgets.js';
@@ -28,8 +28,7 @@ async function capital(party) {
   const summary = await shared('GetSummary', { party });
   return [
     summary.at_risk > 0 && warning(`${plural(summary.at_risk, 'lease')} failed to renew and will be handed off.`),
-    BigInt(summary.ledger.free) < BigInt(summary.fee_reserve) &&
-      warning(`The ledger account cannot pay for every hand-off: that takes ${dollars(summary.fee_reserve)}.`),
+    feeWarning(summary),
     tiles(
       ['Free', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
       ['Lent', dollars(summary.lent), `in ${plural(summary.leases, 'lease')}`],

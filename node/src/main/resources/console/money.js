@@ -5,7 +5,7 @@ import { html } from './dom.js';
 import { clock, dollars, plural, readDollars, shortId, words } from './format.js';
 import { action, ask, complain } from './forms.js';
 import { panel } from './panels.js';
-import { badge, button, gain, link, paged, table, tiles } from './widgets.js';
+import { badge, button, gain, link, paged, table, tiles, warning } from './widgets.js';
 
 const EVENTS_SHOWN = 10;
 const wrap = (text) => html('span', { class: 'wrap' }, text);
@@ -29,6 +29,10 @@ export const moneyView = (party) => [
   eventsPanel(party),
 ];
 
+export const feeWarning = (summary) =>
+  summary.low_on_fees &&
+  warning(`The ledger account is low. It must keep ${dollars(summary.fee_reserve)} for hand-offs, and new leases are refused when nothing more is left.`);
+
 function holder(party, { kind, id }) {
   const name = `${words(kind)} ${shortId(id)}`;
   return ['LEASE', 'POT'].includes(kind) ? link(name, 'lease', party, { id }) : name;
@@ -37,12 +41,12 @@ function holder(party, { kind, id }) {
 async function totals(party) {
   const summary = await shared('GetSummary', { party });
   const { ledger } = summary;
-  return tiles(
+  return [feeWarning(summary), tiles(
     ['Free in channels', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
     ['Free on the ledger', dollars(ledger.free), `${dollars(ledger.fees_paid)} paid in fees`],
     ['In leases', dollars(BigInt(summary.lent) + BigInt(summary.installing)), `and ${dollars(summary.reserved)} for interest`],
     ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
-    ['In bonds', dollars(ledger.bonded), `${dollars(ledger.bonds_lost)} lost`]);
+    ['In bonds', dollars(ledger.bonded), `${dollars(ledger.bonds_lost)} lost`])];
 }
 
 async function download(party) {

@@ -104,7 +104,9 @@ final class ContractText {
       facts.row("Rules", rules(contract));
     }
     facts.row(
-        contract.getState().getSettled() ? "Your gain" : "Gain if settled now",
+        contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED
+            ? "Your gain"
+            : "Gain if settled now",
         Dollars.change(contract.getValue()));
     facts.row("Maturity", times.when(contract.getMaturity()));
     if (contract.getPhase() == Contract.Phase.ENDED) {

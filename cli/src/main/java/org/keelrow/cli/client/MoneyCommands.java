@@ -1,5 +1,7 @@
 package org.keelrow.cli.client;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.net.URLEncoder;
@@ -86,11 +88,11 @@ public final class MoneyCommands {
                 Words.count(summary.getRecoveringLeases(), "lease"))
             .row("Interest reserves", Dollars.of(summary.getReserved()))
             .row("Bonds", Dollars.of(ledger.getBonded())));
-    if (ledger.getFree() < summary.getFeeReserve()) {
+    if (summary.getLowOnFees()) {
       screen.say(
-          "Warning: handing off every lease would need "
+          "Warning: the ledger account is low. It must keep "
               + Dollars.of(summary.getFeeReserve())
-              + " in the ledger account.");
+              + " for hand-offs, and new leases are refused when nothing more is left.");
     }
     if (summary.getAtRisk() > 0) {
       screen.say(
@@ -109,19 +111,19 @@ public final class MoneyCommands {
           long after,
       @Mixin Session session) {
     String party = URLEncoder.encode(session.party(), StandardCharsets.UTF_8);
+    Screen screen = session.screen();
     session
         .channel()
         .get(
             "/statement.csv?party=" + party + "&after=" + after,
-            body -> {
-              Reader csv = new InputStreamReader(body, StandardCharsets.UTF_8);
-              for (CharBuffer text = CharBuffer.allocate(CHUNK);
-                  csv.read(text) >= 0;
-                  text.clear()) {
-                var chunk = StatementChunk.newBuilder().setCsv(text.flip().toString());
-                session.print(chunk, screen -> screen.raw(chunk.getCsv()));
-              }
-            });
+            session.json() ? body -> showChunks(body, screen) : screen::copy);
+  }
+
+  private static void showChunks(InputStream body, Screen screen) throws IOException {
+    Reader csv = new InputStreamReader(body, StandardCharsets.UTF_8);
+    for (CharBuffer text = CharBuffer.allocate(CHUNK); csv.read(text) >= 0; text.clear()) {
+      screen.json(StatementChunk.newBuilder().setCsv(text.flip().toString()));
+    }
   }
 
   @Command(description = "List what has happened to a party")

@@ -85,6 +85,11 @@ final class Metrics {
         all,
         one -> DeadlineCalendar.shortfall(DeadlineCalendar.of(one, params)));
     sum(
+        "parties.low.on.fees",
+        "Parties whose ledger account is at or near its reserve for hand-offs",
+        all,
+        one -> ViewMapping.isLowOnFees(one) ? 1 : 0);
+    sum(
         "fee.shortfall.cents",
         "What ledger accounts lack to hand off every lease",
         all,

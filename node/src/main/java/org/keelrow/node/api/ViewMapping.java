@@ -108,7 +108,6 @@ record ViewMapping(Host host, Names names) {
     ContractVersion version = view.version();
     ContractRules rules = StandardRules.BOOK.named(terms.rules());
     Blob state = TermsMapping.stateOf(view);
-    long gain = version.settled() ? version.gain() : rules.value(terms.params(), state);
     Contract.Builder shown =
         Contract.newBuilder()
             .setId(hex(view.address()))
@@ -123,7 +122,7 @@ record ViewMapping(Host host, Names names) {
             .addAllLeases(view.leases().stream().map(Hash::toString).toList())
             .addAllAsks(view.asks().stream().map(ask -> show(ask, view)).toList())
             .setPending(view.pending())
-            .setValue(view.side().pick(gain, -gain))
+            .setValue(valueOf(view, rules, state))
             .setMaturity(rules.maturity(terms.params()))
             .setPayout(view.payout())
             .setReason(view.reason());
@@ -140,6 +139,23 @@ record ViewMapping(Host host, Names names) {
     return shown.build();
   }
 
+  /** A contract that paid out with no settled version did so by its rules, and not at its mark. */
+  private static long valueOf(ContractView view, ContractRules rules, Blob state) {
+    ContractVersion version = view.version();
+    if (view.phase() == ContractView.Phase.ENDED && !version.settled()) {
+      return view.payout() - view.stakes().of(view.side());
+    }
+    long gain = version.settled() ? version.gain() : rules.value(view.terms().params(), state);
+    return view.side().pick(gain, -gain);
+  }
+
+  /** A party takes no new lease once only its reserve is left, so this comes a quarter earlier. */
+  static boolean isLowOnFees(Summary summary) {
+    long open = (long) summary.leases() + summary.installingLeases();
+    long reserve = summary.feeReserve();
+    return open > 0 && summary.balance().free() < reserve + Math.max(reserve / 4, reserve / open);
+  }
+
   PartySummary show(int account, Summary summary) {
     PartySummary.Builder shown =
         PartySummary.newBuilder()
@@ -151,6 +167,7 @@ record ViewMapping(Host host, Names names) {
             .setRecovering(summary.recovering())
             .setReserved(summary.reserved())
             .setFeeReserve(summary.feeReserve())
+            .setLowOnFees(isLowOnFees(summary))
             .setChannels(summary.channels())
             .setLeases(summary.leases())
             .setInstallingLeases(summary.installingLeases())
@@ -217,7 +234,9 @@ record ViewMapping(Host host, Names names) {
   }
 
   static boolean needsDecision(Ask ask, ContractView view) {
-    return ask.stage() == Ask.Stage.WAITING && ask.step().by() != view.side();
+    return ask.stage() == Ask.Stage.WAITING
+        && ask.step().by() != view.side()
+        && !SaleNotices.isNotice(view);
   }
 
   private Optional<Dispute> dispute(Dispute.Kind kind, Object id, Status.@Nullable Window window) {

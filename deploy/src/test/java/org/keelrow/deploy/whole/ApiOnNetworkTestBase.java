@@ -1,0 +1,92 @@
+package org.keelrow.deploy.whole;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.node.api.ApiServer;
+
+/** A real network for each class of tests, reached through the client API alone. */
+@Timeout(180)
+abstract class ApiOnNetworkTestBase {
+  static final String FORWARD =
+      """
+      terms { forward { buyer: FIRST index: "%s" publisher: "far" month: "2027-03" cut_off: 500000
+        lots: 30 price: 1500000 buyer_collateral: 10000000 seller_collateral: 20000000 } }
+      """;
+
+  @TempDir static Path folder;
+  static OneJvmNetwork network;
+  private static final Map<String, ApiServer> SERVERS = new HashMap<>();
+
+  @BeforeAll
+  static void start() throws Exception {
+    network = new OneJvmNetwork(folder);
+    network.start();
+    for (String name : List.of("alice", "hubs", "bob")) {
+      SERVERS.put(name, ApiServer.start(network.node(name)));
+    }
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    SERVERS.values().forEach(ApiServer::close);
+    network.close();
+  }
+
+  static PartySummary summary(String party) {
+    return calls(party).getSummary(party(party));
+  }
+
+  static PartyQuery party(String party) {
+    return PartyQuery.newBuilder().setParty(party).build();
+  }
+
+  static String open(String index) throws Exception {
+    return done("alice", "open { peer: 'bob' %s }", FORWARD.formatted(index)).getId();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  static Result done(String party, String command, Object... args) throws Exception {
+    Result result =
+        client(party).execute(request(party, command.formatted(args)), Duration.ofMinutes(1));
+    assertThat(result.getOutcome()).as(result.toString()).isEqualTo(Result.Outcome.DONE);
+    return result;
+  }
+
+  static Request request(String party, String command) throws Exception {
+    return TextFormat.parse(command, Request.class).toBuilder()
+        .setParty(party)
+        .setRequestId(UUID.randomUUID().toString())
+        .build();
+  }
+
+  static KeelrowGrpc.KeelrowBlockingStub calls(String party) {
+    return client(party).calls();
+  }
+
+  static KeelrowClient client(String party) {
+    String node = SERVERS.containsKey(party) ? party : "hubs";
+    return new KeelrowClient(address(node), network.home(node).operatorToken());
+  }
+
+  static URI address(String node) {
+    return URI.create("http://" + network.home(node).config().nodeSettings().api());
+  }
+}

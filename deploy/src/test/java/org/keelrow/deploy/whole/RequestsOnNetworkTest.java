@@ -1,0 +1,90 @@
+package org.keelrow.deploy.whole;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.deploy.whole.OneJvmNetwork.await;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+
+/** How a request ends, and what its repeat hears. */
+class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
+  @Test
+  void anOpenWaitsForApprovalUnderItsId() throws Exception {
+    done("bob", "set_policy { trust_anyone: false }");
+    Request open = request("alice", "open { peer: 'bob' " + FORWARD.formatted("ASK") + "}");
+    Result pending = calls("alice").execute(open.toBuilder().setWaitMs(1).build());
+    assertThat(pending.getOutcome()).isEqualTo(Result.Outcome.PENDING);
+
+    ContractQuery waiting = ContractQuery.newBuilder().setNeedsDecision(true).build();
+    await("the invitation", () -> calls("bob").listContracts(waiting).getContractsCount() == 1);
+    Contract invited = calls("bob").listContracts(waiting).getContracts(0);
+    assertThat(invited.getId()).isEqualTo(pending.getId());
+    assertThat(invited.getTerms().getForward().getDatesCount()).isEqualTo(23);
+    Request approve =
+        request(
+            "bob",
+            "decide { contract: '%s' ask: %d approve: true }"
+                .formatted(invited.getId(), invited.getAsks(0).getId()));
+    Result approved = calls("bob").execute(approve);
+    assertThat(approved.getOutcome()).isEqualTo(Result.Outcome.DONE);
+    done("bob", "set_policy { trust_anyone: true }");
+    assertThat(client("alice").execute(open, Duration.ofMinutes(1)).getState().getVersion())
+        .isEqualTo(1);
+
+    // Enough to push the open out of the contract's recent steps.
+    for (int i = 0; i < 8; i++) {
+      done("bob", "update { contract: '%s' operation { mark: 1500000 } }", invited.getId());
+    }
+    assertThat(calls("bob").execute(approve)).isEqualTo(approved);
+
+    Request reused = open.toBuilder().setOpen(open.getOpen().toBuilder().setReference("x")).build();
+    assertThat(calls("alice").execute(reused).getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);
+  }
+
+  @Test
+  void aMarkWithNoAgeIsAppliedOnce() throws Exception {
+    String id = open("AGE");
+    Request mark =
+        request("alice", "update { contract: '" + id + "' operation { mark: 1400000 } }");
+    long number = calls("alice").execute(mark).getNumber();
+    for (int i = 0; i < 9; i++) {
+      done("alice", "update { contract: '%s' operation { mark: 1500000 } }", id);
+    }
+    Result again = calls("alice").execute(mark);
+    assertThat(again.getOutcome()).isEqualTo(Result.Outcome.DONE);
+    assertThat(again.getNumber()).isEqualTo(number);
+  }
+
+  @Test
+  void aFailureIsFinalForItsRequestId() throws Exception {
+    String id =
+        done(
+                "alice",
+                "open { peer: 'bob' terms { balance { stakes { first: 100 second: 100 } maturity: 500000 } } }")
+            .getId();
+    Request tooMuch = request("alice", "update { contract: '" + id + "' operation { pay: 150 } }");
+    assertThat(calls("alice").execute(tooMuch).getCode()).isEqualTo(ErrorCode.INSUFFICIENT_FUNDS);
+    done("bob", "update { contract: '%s' operation { pay: 100 } }", id);
+    assertThat(calls("alice").execute(tooMuch).getCode()).isEqualTo(ErrorCode.INSUFFICIENT_FUNDS);
+    done("alice", "update { contract: '%s' operation { pay: 150 } }", id);
+  }
+
+  @Test
+  void anOpenThatAFullHubDeclinesEnds() throws Exception {
+    int cap = summary("near").getPolicy().getUnarmedCap();
+    done("near", "set_policy { unarmed_cap: 0 }");
+    Request open =
+        request(
+            "alice",
+            "open { peer: 'bob' route { via: ['near', 'far'] } " + FORWARD.formatted("FULL") + "}");
+    Result result = client("alice").execute(open, Duration.ofMinutes(1));
+    done("near", "set_policy { unarmed_cap: %d }", cap);
+    assertThat(result.getOutcome()).isEqualTo(Result.Outcome.FAILED);
+    assertThat(result.getCode()).isEqualTo(ErrorCode.NO_CAPACITY);
+  }
+}
