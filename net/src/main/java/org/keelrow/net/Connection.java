@@ -2,6 +2,7 @@ package org.keelrow.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -122,17 +123,38 @@ public final class Connection {
 
   private void drain() {
     drainScheduled.set(false);
+    try {
+      writeQueued();
+    } catch (RuntimeException | Error e) {
+      // Netty would only log it, and later frames would follow a gap. The reader closes.
+      channel.pipeline().fireExceptionCaught(e);
+    }
+  }
+
+  private void writeQueued() {
     long budget = queuedBytes.get(); // So a busy sender cannot hold the I/O thread for ever.
     while (budget > 0 && !queue.isEmpty()) {
       ByteBuf chunk = channel.alloc().directBuffer((int) Math.min(budget, WRITE_CHUNK_BYTES));
+      fill(chunk);
+      int length = chunk.readableBytes();
+      budget -= length;
+      wroteLately = true;
+      channel
+          .writeAndFlush(chunk)
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+          .addListener(_ -> onWritten(length));
+    }
+  }
+
+  private void fill(ByteBuf chunk) {
+    try {
       byte[] frame;
       while (chunk.readableBytes() < WRITE_CHUNK_BYTES && (frame = queue.poll()) != null) {
         chunk.writeInt(frame.length).writeBytes(frame);
       }
-      int length = chunk.readableBytes();
-      budget -= length;
-      wroteLately = true;
-      channel.writeAndFlush(chunk).addListener(_ -> onWritten(length));
+    } catch (RuntimeException | Error noMemory) {
+      chunk.release();
+      throw noMemory;
     }
   }
 
