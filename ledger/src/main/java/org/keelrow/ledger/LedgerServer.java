@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class LedgerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
 
-  /** A snapshot holds up blocks while it is written, and these replay in seconds. */
+  /** These replay in seconds. */
   private static final int ENTRIES_PER_SNAPSHOT = 20_000;
 
   private static final Duration GLANCE = Duration.ofMillis(50);

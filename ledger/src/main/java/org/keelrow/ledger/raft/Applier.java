@@ -1,7 +1,10 @@
 package org.keelrow.ledger.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -45,6 +48,8 @@ final class Applier<R> extends BaseStateMachine {
 
   private @Nullable CompletableFuture<SingleFileSnapshotInfo> writing;
 
+  private @Nullable ReceivedSnapshots received;
+  private volatile boolean diskFailed;
   private long entriesSinceSnapshot;
   private long bytesSinceSnapshot;
 
@@ -138,11 +143,31 @@ final class Applier<R> extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, storage);
     snapshots.init(storage);
+    received = new ReceivedSnapshots(storage.getStorageDir());
     reinitialize();
   }
 
+  /** After a failed write Ratis refuses every later one, but it goes on running. */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    if (!diskFailed) {
+      diskFailed = true;
+      LOG.error("Cannot write the log", cause);
+    }
+  }
+
+  boolean hasDiskFailed() {
+    return diskFailed;
+  }
+
+  /** Ratis calls this when it has received a snapshot, just before it puts that in place. */
   @Override
   public void pause() {
+    try {
+      requireNonNull(received).syncWholeAndDeleteOthers();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -154,6 +179,7 @@ final class Applier<R> extends BaseStateMachine {
   }
 
   private void restoreLatest() throws IOException {
+    requireNonNull(received).syncName();
     SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
     if (latest != null) {
       SnapshotFile.restore(latest.getFile(), machine);

@@ -198,9 +198,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     return !standing.inDoubt();
   }
 
-  /** False once Ratis has shut itself down, as it does when the disk or the machine fails. */
+  /** False once the disk has failed, or Ratis has shut itself down after another error. */
   public boolean alive() {
-    return info.isAlive();
+    return info.isAlive() && !applier.hasDiskFailed();
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.ratis.server.storage.FileInfo;
@@ -41,12 +42,16 @@ final class SnapshotFile {
       }
       var written = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
       // The log is purged next, so the file's name must survive a power cut too.
-      try (FileChannel folder = FileChannel.open(file.toPath().getParent())) {
-        folder.force(true);
-      }
+      sync(file.getParentFile().toPath());
       return written;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel opened = FileChannel.open(fileOrFolder)) {
+      opened.force(true);
     }
   }
 

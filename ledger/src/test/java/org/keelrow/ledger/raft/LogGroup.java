@@ -81,6 +81,20 @@ final class LogGroup implements AutoCloseable {
     return log(replica).append(new byte[0]).isPresent();
   }
 
+  /** Makes one attempt to append a word. */
+  void offer(int replica, String word) throws InterruptedException {
+    var _ = log(replica).append(word.getBytes(UTF_8));
+  }
+
+  boolean alive(int replica) {
+    return log(replica).alive();
+  }
+
+  /** The folder that Ratis makes in a replica's data. */
+  Path storage(int replica) {
+    return data(replica).resolve(network.toString());
+  }
+
   /** Waits for every replica to catch up, and returns the leader. */
   int settle() throws Exception {
     for (int replica : running.keySet()) {

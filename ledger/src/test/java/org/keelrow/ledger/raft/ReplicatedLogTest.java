@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
 
 class ReplicatedLogTest {
@@ -147,6 +151,55 @@ class ReplicatedLogTest {
       group.start(2);
 
       assertThat(group.read(2)).containsExactly("torn");
+    }
+  }
+
+  /** Ratis only fails the writes, and its process would run on without a log. */
+  @ParameterizedTest(name = "leader: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatCannotWriteItsLogSaysSo(boolean leads) throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      int leader = group.settle();
+      int failing = leads ? leader : (leader + 1) % 3;
+      // The open file can still be written, but the next cannot be made.
+      for (int next = 1; next < 100; next++) {
+        Path file = group.storage(failing).resolve("current/log_inprogress_" + next);
+        Files.createSymbolicLink(file, folder.resolve("nowhere/log"));
+      }
+      for (int i = 0; i < 4; i++) {
+        group.offer((leader + 2) % 3, "x".repeat(2_500_000));
+      }
+
+      Await.until("the replica gives up", () -> !group.alive(failing));
+      group.stop(failing);
+      assertThat(group.write((leader + 2) % 3, "later")).contains("later");
+    }
+  }
+
+  @Test
+  void aSnapshotFromTheLeaderIsSyncedBeforeItReplacesTheLogAndNoPartOfOneIsLeft() throws Exception {
+    try (var group = new LogGroup(folder, 3, 10);
+        var recording = new Recording()) {
+      group.settle();
+      group.stop(2);
+      Disks.wipe(group.data(2));
+      Path brokenOff = group.storage(2).resolve("tmp/snapshot-earlier");
+      for (int i = 0; i < 30; i++) {
+        group.write(0, i < 10 ? "x".repeat(2_500_000) : "word-" + i);
+      }
+
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      Files.createDirectories(brokenOff);
+      group.start(2);
+      group.read(2);
+      recording.dump(folder.resolve("forces.jfr"));
+
+      String storage = Pattern.quote(group.storage(2).toString());
+      assertThat(RecordingFile.readAllEvents(folder.resolve("forces.jfr")))
+          .map(event -> String.valueOf(event.getString("path")))
+          .anyMatch(path -> path.matches(storage + "/tmp/.*/snapshot\\.[0-9_]+"));
+      assertThat(brokenOff).doesNotExist();
     }
   }
 
