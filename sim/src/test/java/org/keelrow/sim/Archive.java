@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
@@ -41,8 +42,11 @@ final class Archive {
   final Set<Release> releases = new LinkedHashSet<>();
   final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
 
-  /** What each contract version that was proposed adds to its base. */
-  final Map<ContractVersion, List<Step>> steps = new HashMap<>();
+  /**
+   * What each proposal of a contract version said that it adds to its base. Steps are not signed,
+   * so a cheat can send one version with several lists.
+   */
+  final Map<ContractVersion, SequencedSet<List<Step>>> steps = new HashMap<>();
 
   private final Genesis genesis;
   private final Hash network;
@@ -105,7 +109,7 @@ final class Archive {
       case ChannelMessage.Withdraw m -> note(m.withdrawal(), m.signature());
       case ContractMessage.Propose(_, var p) -> {
         note(p.version(), p.signature());
-        steps.putIfAbsent(p.version(), p.changes());
+        steps.computeIfAbsent(p.version(), _ -> new LinkedHashSet<>()).add(p.changes());
       }
       case ContractMessage.Accept m -> note(m.version(), m.signature());
       case ContractMessage.Request m -> note(m.terms());

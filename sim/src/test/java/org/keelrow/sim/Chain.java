@@ -22,6 +22,9 @@ import org.keelrow.rules.StandardRules;
 
 /** The production ledger, with a block on every beat of the clock unless it has lost its quorum. */
 final class Chain {
+  /** More in one block's time means that something feeds on its own submissions. */
+  private static final int MOST_SUBMISSIONS_A_BLOCK = 20_000;
+
   final Ledger ledger;
   final FixingBook fixings = new FixingBook();
 
@@ -43,6 +46,7 @@ final class Chain {
   private final Dice dice;
   private final LedgerChecks checks;
   private long downUntil;
+  private int submissions;
 
   Chain(World world) {
     this.world = world;
@@ -91,6 +95,7 @@ final class Chain {
   }
 
   @Nullable Refusal submitNow(Object who, Submission submission) {
+    Check.PROGRESS.that(++submissions < MOST_SUBMISSIONS_A_BLOCK, "a storm of submissions");
     byte[] bytes = submission.encode();
     world.trace.mix(bytes);
     world.archive.note(submission);
@@ -104,6 +109,7 @@ final class Chain {
   }
 
   private boolean beat() {
+    submissions = 0;
     if (world.clock.now() >= downUntil) {
       byte[] bytes = ledger.nextBlock().encode();
       world.trace.mix(bytes);

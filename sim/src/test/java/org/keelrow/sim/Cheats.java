@@ -133,7 +133,8 @@ final class Cheats {
     if (status instanceof Status.Channel channel && dice.percent(2 * claimPercent)) {
       soon(() -> claims.handOffEveryLeaseOf(channel.id()));
     }
-    if (status instanceof Status.Contract) {
+    // Each try adds an invented release to all later ones, and a flood opens hundreds of windows.
+    if (status instanceof Status.Contract contract && contract.first() != world.plan.outsider()) {
       soon(claims::collect);
     }
     world.clock.after(

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.ToLongFunction;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Status;
@@ -40,7 +42,7 @@ final class ReplyAudit {
         case Command.Reroute reroute -> checkStep(request, reroute.contract());
         case Command.WithdrawAsk(Hash contract, long ask) when request.isDone() ->
             Check.REPLIES_TRUE.that(
-                history(contract).stream().noneMatch(step -> step.id() == ask),
+                history(contract).stream().noneMatch(proposals -> isInEach(proposals, ask)),
                 "a step was signed after %s",
                 request);
         default -> {}
@@ -71,7 +73,10 @@ final class ReplyAudit {
     }
     long id = Domain.REQUEST.address(out -> out.count(account).text(request.id)).w0();
     long times =
-        history(address).stream().filter(step -> step.by() == side && step.id() == id).count();
+        history(address).stream()
+            .flatMap(proposals -> proposals.getFirst().stream())
+            .filter(step -> step.by() == side && step.id() == id)
+            .count();
     boolean byRelease =
         request.command instanceof Command.Settle && world.chain.ledger.contract(address) != null;
     Check.REPLIES_TRUE.that(
@@ -83,18 +88,25 @@ final class ReplyAudit {
         request);
   }
 
-  /** Every step that led to the version that stood. */
-  private List<Step> history(Hash contract) {
+  /** A version that was also proposed without the ask may have been signed as that proposal. */
+  private static boolean isInEach(SequencedSet<List<Step>> proposals, long ask) {
+    return proposals.stream().allMatch(steps -> steps.stream().anyMatch(step -> step.id() == ask));
+  }
+
+  /**
+   * The steps of each version that led to the one that stood, as each of its proposals gave them.
+   */
+  private List<SequencedSet<List<Step>>> history(Hash contract) {
     Status.Contract frozen = world.chain.ledger.contract(contract);
     ContractView view = world.host(account).views().contract(contract);
     long number =
         frozen != null && frozen.window() == null
             ? frozen.shown().number()
             : view == null ? 0 : view.version().number();
-    List<Step> steps = new ArrayList<>();
+    List<SequencedSet<List<Step>>> steps = new ArrayList<>();
     while (number > 0) {
       ContractVersion version = signed(contract, number);
-      steps.addAll(world.archive.steps.getOrDefault(version, List.of()));
+      Optional.ofNullable(world.archive.steps.get(version)).ifPresent(steps::add);
       number = version.base();
     }
     return steps;

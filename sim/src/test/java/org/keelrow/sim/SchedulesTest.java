@@ -23,6 +23,12 @@ class SchedulesTest {
     assertThat(missed).isEmpty();
   }
 
+  /** Both ends of a contract cheat, beside a flood of 250 claims a block. */
+  @Test
+  void aFloodDoesNotMultiplyTheCheatsReleases() {
+    assertThatCode(new Schedule(Plan.of(12608019), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

@@ -1,0 +1,73 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.message.Proposal;
+
+/** An end signs a move, and then withdraws its approval of an ask for the same move. */
+class ReplyAuditTest {
+  private static final long ASKED = 7;
+  private static final long ANOTHER = 8;
+
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+  private final Hash contract = scene.open(3 * LEASE);
+  private final ContractVersion held = scene.view(BOB, contract).version();
+
+  @Test
+  void theWithdrawalIsTrueIfTheMoveAlsoCameUnderAnotherId() {
+    world.archive.note(proposal(ASKED));
+    world.archive.note(proposal(ANOTHER));
+    assertThatCode(signAndWithdraw()::run).doesNotThrowAnyException();
+  }
+
+  @Test
+  void itIsFalseIfTheAuditSawTheMoveOnlyAsThatAsk() {
+    world.archive.note(proposal(ASKED));
+    assertThatThrownBy(signAndWithdraw()::run).hasMessageContaining("a step was signed after");
+  }
+
+  private ReplyAudit signAndWithdraw() {
+    world.host(ALICE).kill();
+    Ask ask = new Ask(move(ASKED), Route.ANY, world.height() + 9, Ask.Stage.SENT);
+    deliver(new ContractMessage.Request(scene.view(BOB, contract).terms(), "", ask));
+    deliver(proposal(ANOTHER));
+    scene.done(scene.clients.ask(BOB, new Command.WithdrawAsk(contract, ASKED)));
+    return new ReplyAudit(world, scene.clients, BOB);
+  }
+
+  private Message proposal(long id) {
+    ContractVersion next =
+        new ContractVersion(
+            contract, held.number() + 2, held.number(), held.lease(), false, 0, held.state());
+    Signature signature = Stamps.keyOf(ALICE).sign(next.digest(world.network.id()));
+    List<Step> steps = List.of(move(id).onto(held.lease()));
+    return new ContractMessage.Propose(0, new Proposal<>(next, steps, signature));
+  }
+
+  private static Step move(long id) {
+    return new Step(Side.FIRST, id, Step.Kind.MOVE, Blob.EMPTY, 0, Hash.ZERO);
+  }
+
+  private void deliver(Message message) {
+    world.wires.deliver(new Wires.Letter(ALICE, BOB, message));
+    world.run(1);
+  }
+}
