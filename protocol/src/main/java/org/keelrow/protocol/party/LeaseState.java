@@ -124,6 +124,8 @@ final class LeaseState extends Stored {
     Answer.OnLease answer = Records.answer(in, Answer.OnLease.class);
     LeaseState l = new LeaseState(address, LeaseTerms.read(in), account);
     l.term = in.maybe(SignedLease::read);
+    Malformed.unless(
+        l.term == null || l.term.version() instanceof LeaseVersion.Active, "not a term");
     if (answer != null && answer.version().version() instanceof LeaseVersion.Closed) {
       l.closed = answer.version();
     } else if (answer != null) {
