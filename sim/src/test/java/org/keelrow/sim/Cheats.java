@@ -186,7 +186,7 @@ final class Cheats {
     }
     forgeries.answer(letter, !refuses);
     if (refuses) {
-      plots.onRefused(letter.message());
+      plots.onRefused(letter);
     }
     return false;
   }

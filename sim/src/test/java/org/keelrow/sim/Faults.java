@@ -61,6 +61,11 @@ final class Faults {
       long at = dice.percent(25) ? 0 : dice.between(0, world.plan.blocks() * Clock.BLOCK - 1);
       world.clock.at(at, () -> strike(dice.pick(world.hosts)));
     }
+    for (Host host : world.hosts) {
+      if (host.quorum != null) {
+        strikeKeepers(host, host.quorum);
+      }
+    }
   }
 
   void heal() {
@@ -77,6 +82,21 @@ final class Faults {
       host.spare();
       host.stopTwin();
       host.start();
+    }
+  }
+
+  /** Often their node dies with them, so that it starts from what they have left. */
+  private void strikeKeepers(Host host, Quorum quorum) {
+    long end = world.plan.blocks() * Clock.BLOCK;
+    for (int i = dice.oneOf(2, 5, 12); i > 0; i--) {
+      long at = dice.between(0, end - Clock.BLOCK);
+      long ticks =
+          Math.min(end - at, Clock.BLOCK * (stormy ? dice.oneOf(1, 1, world.window()) : 1));
+      world.clock.at(at, () -> quorum.strike(ticks));
+      if (dice.percent(stormy ? 50 : 10)) {
+        world.clock.at(at, host::kill);
+        world.clock.at(at + dice.between(1, Quorum.TICK), host::start);
+      }
     }
   }
 

@@ -151,8 +151,7 @@ final class Forgeries {
         .forEach(hop -> world.clock.after(20, () -> changeProxy(terms, hop)));
   }
 
-  private LeaseVersion inventedClose(LeaseTerms terms) {
-    long share = dice.percent(50) ? terms.stakes().first() : dice.between(0, terms.total());
+  private LeaseVersion inventedClose(LeaseTerms terms, long share) {
     long asOf = dice.percent(80) ? world.height() : dice.between(0, world.height());
     List<Long> interest =
         latestTerm(terms)
@@ -173,7 +172,11 @@ final class Forgeries {
   }
 
   void close(LeaseTerms terms) {
-    push(terms, inventedClose(terms));
+    close(terms, dice.percent(50) ? terms.stakes().first() : dice.between(0, terms.total()));
+  }
+
+  void close(LeaseTerms terms, long leftShare) {
+    push(terms, inventedClose(terms, leftShare));
   }
 
   private long anyLength() {

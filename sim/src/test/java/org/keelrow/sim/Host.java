@@ -23,6 +23,7 @@ import org.keelrow.protocol.party.Views;
 final class Host {
   final int account;
   final Keepers keepers;
+  final @Nullable Quorum quorum;
 
   Policy policy;
 
@@ -54,6 +55,9 @@ final class Host {
   /** A fenced copy that has not noticed yet. */
   private @Nullable PartyProcess older;
 
+  /** The log of a copy that is still fencing and restoring. */
+  private @Nullable NodeLog starting;
+
   private int effectsToLive = -1;
   private long downTicks;
   private boolean retired;
@@ -62,6 +66,7 @@ final class Host {
     this.world = world;
     this.account = account;
     keepers = new Keepers(world, account);
+    quorum = world.plan.hasAQuorum(account) ? new Quorum(world, this) : null;
     policy =
         new Policy(
             new Policy.Trading(true, List.of(), 100_000, 250_000, true),
@@ -70,19 +75,25 @@ final class Host {
     world.chain.watchers.add(block -> each(process -> process.feed(block)));
   }
 
-  boolean isUp() {
-    return current != null;
-  }
-
   void start() {
-    if (current == null && !retired) {
-      world.trace.log(this, "starts", "");
+    if (current != null || starting != null || retired) {
+      return;
+    }
+    world.trace.log(this, "starts", "");
+    if (quorum == null) {
       keepers.fence();
-      current = new PartyProcess(world, this);
+      current = new PartyProcess(world, this, null);
+    } else {
+      starting = new NodeLog(world, this, quorum, this::onRestored);
     }
   }
 
-  /** Starts a second copy. The first runs on, but can save nothing more. */
+  private void onRestored(NodeLog log) {
+    starting = null;
+    current = new PartyProcess(world, this, log);
+  }
+
+  /** Starts a second copy. The first runs on, but can save nothing once it is fenced. */
   void startTwin() {
     if (current != null && older == null) {
       world.trace.log(this, "is started twice", "");
@@ -103,6 +114,10 @@ final class Host {
   void kill() {
     world.trace.log(this, "is killed", "");
     each(PartyProcess::kill);
+    if (starting != null) {
+      starting.close();
+    }
+    starting = null;
     current = null;
     older = null;
     effectsToLive = -1;

@@ -100,7 +100,8 @@ public final class InstallCostTest {
 
   private void start() {
     Genesis genesis =
-        new Plan(1, Plan.Weather.CALM, Params.DEFAULT, 2, 1, false, 0, 0, List.of()).genesis();
+        new Plan(1, Plan.Weather.CALM, Params.DEFAULT, 2, 1, false, 0, 0, List.of(), List.of())
+            .genesis();
     Block snapshot = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK).snapshot(ACCOUNTS);
     Directory directory = new Directory(Stamps.SCHEME);
     directory.apply(snapshot);

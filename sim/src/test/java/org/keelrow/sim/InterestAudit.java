@@ -63,7 +63,12 @@ final class InterestAudit {
             .map(LeaseVersion.Active.class::cast)
             .filter(term -> !ran.contains(term))
             .toList();
-    long least = mostEarned(ran, mayHaveRun, hub, endHeight(verdict));
+    // A close must not take back what a term that the hub went on to sign had accrued.
+    long end =
+        verdict instanceof Verdict.Closed
+            ? Math.max(endHeight(verdict), ran.getLast().from())
+            : endHeight(verdict);
+    long least = mostEarned(ran, mayHaveRun, hub, end);
     long paid = verdict.interest().get(hub);
     Check.HUB_REPAID.that(
         paid >= least,

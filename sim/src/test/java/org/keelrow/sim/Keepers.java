@@ -5,14 +5,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
-import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
-import org.keelrow.protocol.watch.Watchtower;
 
 /**
  * A party's keepers, seen as one: the records that two of them hold, the batches that so far only
- * one holds, and the production watchtower over what is saved.
+ * one holds, and a watchtower over what is saved. Beside a {@link Quorum} it only keeps count.
  */
 final class Keepers {
   /** What is saved. */
@@ -26,19 +24,20 @@ final class Keepers {
 
   private final World world;
   private final int account;
-  private final String name;
   private final Dice dice;
-  private final Watchtower tower;
+  private final Lookout lookout;
   private final Deque<List<Write>> onOne = new ArrayDeque<>();
-  private long readUntil;
 
   Keepers(World world, int account) {
     this.world = world;
     this.account = account;
-    name = "keeper" + account;
     dice = world.dice.fork();
-    tower = new Watchtower(world.plan.params());
-    world.chain.watchers.add(this::onBlock);
+    lookout =
+        new Lookout(
+            world, this, "keeper" + account, key -> Stream.ofNullable(disk.get(key)).toList());
+    if (!world.plan.hasAQuorum(account)) {
+      world.chain.watchers.add(lookout::onBlock);
+    }
   }
 
   /** The next batch reaches its first keeper. */
@@ -48,10 +47,13 @@ final class Keepers {
 
   /** The oldest batch that only one keeper holds reaches a second. */
   void saveOldest() {
-    List<Write> writes = onOne.remove();
+    save(onOne.remove());
+  }
+
+  void save(List<Write> writes) {
     disk.apply(writes);
+    lookout.onSave(writes);
     for (Write write : writes) {
-      submit(tower.onSave(write));
       Answer answer = write.value() == null ? null : Records.answer(write.value());
       if (answer != null) {
         world.defences.onSaved(account, answer);
@@ -65,28 +67,5 @@ final class Keepers {
       saveOldest();
     }
     onOne.clear();
-  }
-
-  private void onBlock(Block block) {
-    long most = late ? (world.window() / 3L) * Clock.BLOCK : 100;
-    readUntil = Math.max(readUntil, world.clock.now() + dice.between(1, most));
-    world.clock.at(readUntil, () -> read(block));
-  }
-
-  private void read(Block block) {
-    tower.onBlock(block);
-    while (tower.isReviewDue()) {
-      submit(tower.review(this::values));
-    }
-  }
-
-  private List<byte[]> values(byte[] key) {
-    return Stream.ofNullable(disk.get(key)).toList();
-  }
-
-  private void submit(List<Answer> answers) {
-    if (watching) {
-      answers.forEach(answer -> world.chain.send(name, answer, false));
-    }
   }
 }

@@ -27,6 +27,9 @@ final class PartyProcess {
   private final Dice dice;
   private final Party party;
 
+  /** Null if its keepers are simulated as one. */
+  private final @Nullable NodeLog log;
+
   /** Flushes whose outputs wait for their own or earlier writes. */
   private final Deque<Effects> held = new ArrayDeque<>();
 
@@ -43,11 +46,12 @@ final class PartyProcess {
   private long lastReceivedAt;
   private long lastSavedAt;
 
-  PartyProcess(World world, Host host) {
+  PartyProcess(World world, Host host, @Nullable NodeLog log) {
+    this.log = log;
     this.world = world;
     this.host = host;
     dice = world.dice.fork();
-    disk = host.keepers.disk;
+    disk = log == null ? host.keepers.disk : log.cache;
     Block snapshot = snapshot();
     directory.apply(snapshot);
     Store store =
@@ -78,11 +82,17 @@ final class PartyProcess {
 
   void kill() {
     alive = false;
+    if (log != null) {
+      log.close();
+    }
   }
 
+  /** A quorum does its own fencing. */
   void fence() {
-    fenced = true;
-    disk = disk.copy();
+    if (log == null) {
+      fenced = true;
+      disk = disk.copy();
+    }
   }
 
   void give(Consumer<Party> event) {
@@ -154,6 +164,10 @@ final class PartyProcess {
     effects
         .writes()
         .forEach(write -> world.trace.mix(write.value() == null ? write.key() : write.value()));
+    if (log != null) {
+      log.save(effects.writes(), () -> saved(effects));
+      return;
+    }
     long sent = Math.max(world.clock.now(), host.savesStalledUntil);
     lastReceivedAt =
         Math.max(
@@ -164,11 +178,17 @@ final class PartyProcess {
         Math.max(lastSavedAt, Math.max(sent, lastReceivedAt) + dice.between(1, host.saveTicks));
     world.clock.at(
         lastReceivedAt, () -> whileCurrent(() -> host.keepers.receive(effects.writes())));
-    world.clock.at(lastSavedAt, () -> whileCurrent(() -> saved(effects)));
+    world.clock.at(
+        lastSavedAt,
+        () ->
+            whileCurrent(
+                () -> {
+                  host.keepers.saveOldest();
+                  saved(effects);
+                }));
   }
 
   private void saved(Effects effects) {
-    host.keepers.saveOldest();
     held.remove();
     emit(effects);
     release();

@@ -18,6 +18,7 @@ import org.keelrow.protocol.doc.Amounts;
  * @param blocks for how long clients, faults and cheats are active
  * @param commands how many the clients give in that time
  * @param cheats the dishonest parties, which share all that they know
+ * @param quorums the honest parties whose three keepers are simulated one by one
  */
 record Plan(
     long seed,
@@ -28,7 +29,8 @@ record Plan(
     boolean tight,
     int blocks,
     int commands,
-    List<Integer> cheats) {
+    List<Integer> cheats,
+    List<Integer> quorums) {
 
   /** How bad the faults are. */
   enum Weather {
@@ -62,16 +64,22 @@ record Plan(
     int parties = traders + hubs;
     int cheats = kind < 5 ? 0 : dice.oneOf(1, 1, 2, parties - 2, parties - 1, parties - 1);
     List<Integer> everyone = IntStream.range(0, parties).boxed().toList();
+    boolean tight = dice.percent(20);
+    int blocks = (int) dice.between(params.lease() / 2, params.lease() * 3L / 2);
+    int commands = (int) dice.between(4, 30);
+    List<Integer> cheatsFirst = dice.shuffled(everyone);
+    boolean quorum = weather != Weather.CALM && dice.percent(25);
     return new Plan(
         seed,
         weather,
         params,
         traders,
         hubs,
-        dice.percent(20),
-        (int) dice.between(params.lease() / 2, params.lease() * 3L / 2),
-        (int) dice.between(4, 30),
-        dice.shuffled(everyone).stream().limit(cheats).sorted().toList());
+        tight,
+        blocks,
+        commands,
+        cheatsFirst.stream().limit(cheats).sorted().toList(),
+        quorum ? List.of(cheatsFirst.getLast()) : List.of());
   }
 
   int parties() {
@@ -92,6 +100,10 @@ record Plan(
 
   boolean isHonest(int account) {
     return account < parties() && !cheats.contains(account);
+  }
+
+  boolean hasAQuorum(int account) {
+    return quorums.contains(account);
   }
 
   List<Integer> hubAccounts() {

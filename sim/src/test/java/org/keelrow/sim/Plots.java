@@ -18,7 +18,6 @@ import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.keelrow.protocol.message.Message;
 
 /** Attacks of several steps, which random moves would too seldom put in the right order. */
 final class Plots {
@@ -202,19 +201,31 @@ final class Plots {
     return ((LeaseVersion.Active) term.version()).deadline();
   }
 
-  /** Fills the pot, and then shows the settlement that it had refused. */
-  void onRefused(Message message) {
-    if (message instanceof ContractMessage.Propose(_, var proposal)
+  /**
+   * Uses a settlement that it has refused: on the ledger once the pot is filled, or by accepting it
+   * late.
+   */
+  void onRefused(Wires.Letter letter) {
+    if (letter.message() instanceof ContractMessage.Propose(_, var proposal)
         && proposal.version().settled()
         && dice.percent(percent)) {
       ContractVersion refused = proposal.version();
       LeaseTerms lease = loot.seen.leases.get(refused.lease());
       ContractTerms terms = loot.seen.contracts.get(refused.contract());
-      if (lease != null && terms != null) {
+      if (lease != null && dice.percent(40)) {
+        acceptLate(letter, lease, refused);
+      } else if (lease != null && terms != null) {
         claims.handOff(lease);
         after(world.window() + 2L, () -> claims.claimContract(terms, refused));
       }
     }
+  }
+
+  /** Closes the lease by the settlement, and only then accepts the version that was to kill it. */
+  private void acceptLate(Wires.Letter proposal, LeaseTerms lease, ContractVersion settled) {
+    pausedUntil.put(List.of(proposal.to(), proposal.from()), world.clock.now() + 3 * Clock.BLOCK);
+    world.clock.after(Clock.BLOCK / 2, () -> forgeries.answer(proposal, true));
+    after(1, () -> forgeries.close(lease, lease.splitByGain(settled.gain()).first()));
   }
 
   /** Asks to settle a frozen contract, to get a release that it can keep. */

@@ -43,7 +43,9 @@ final class Scene {
         new Params(Plan.BLOCK_MS, blockCap, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500);
     schedule =
         new Schedule(
-            new Plan(seed, Plan.Weather.CALM, params, 2, 3, tight, 3 * LEASE, 0, List.of()), null);
+            new Plan(
+                seed, Plan.Weather.CALM, params, 2, 3, tight, 3 * LEASE, 0, List.of(), List.of()),
+            null);
     world = schedule.world;
     clients = schedule.clients;
     world.chain.watchers.add(block -> transactions += block.transactions());

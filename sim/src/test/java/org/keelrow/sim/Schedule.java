@@ -21,6 +21,7 @@ final class Schedule {
     Cheats cheats = new Cheats(world, workload);
     cheats.schedule();
     new Exits(world, clients).watch();
+    new ExitCosts(world).watch();
     workload.schedule();
     world.run(world.plan.blocks());
     faults.heal();

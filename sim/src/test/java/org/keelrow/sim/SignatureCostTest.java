@@ -40,7 +40,17 @@ class SignatureCostTest {
   private static final int PARTIES = 8;
 
   private final Genesis genesis =
-      new Plan(1, Plan.Weather.CALM, Params.DEFAULT, 2, PARTIES - 2, false, 0, 0, List.of())
+      new Plan(
+              1,
+              Plan.Weather.CALM,
+              Params.DEFAULT,
+              2,
+              PARTIES - 2,
+              false,
+              0,
+              0,
+              List.of(),
+              List.of())
           .genesis();
   private final List<Counted> members = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();

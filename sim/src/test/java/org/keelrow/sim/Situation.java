@@ -77,6 +77,10 @@ enum Situation {
       run ->
           run.world.plan.cheats().stream()
               .anyMatch(cheat -> run.world.chain.balance(cheat).bondsLost() > 0)),
+  A_KEEPER_ON_A_DISK_THAT_LACKS_A_SAVE(
+      run ->
+          run.world.hosts.stream()
+              .anyMatch(host -> host.quorum != null && host.quorum.savesRolledBack > 0)),
   A_LONGER_WINDOW(run -> run.world.chain.longestWindow > run.world.window()),
   A_BLOCK_FULL_OF_LAST_MINUTE_ANSWERS(
       run -> run.world.chain.mostLastAnswers == run.world.plan.params().blockCap());

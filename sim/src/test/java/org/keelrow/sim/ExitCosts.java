@@ -1,0 +1,109 @@
+package org.keelrow.sim;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
+
+/**
+ * Promise 4's count, in any weather: a lease costs an honest hub at most one claim and one
+ * hand-off, and a channel one claim. {@link Exits} checks which channels it may claim.
+ */
+final class ExitCosts {
+  private record Step(int hub, String kind, Object subject) {}
+
+  private final World world;
+  private final Map<Step, Integer> taken = new HashMap<>();
+
+  /** All that hubs have asked of the ledger, however often each was repeated. */
+  private final Set<Step> asked = new HashSet<>();
+
+  ExitCosts(World world) {
+    this.world = world;
+  }
+
+  void watch() {
+    world.chain.readers.add(this::onSubmission);
+    world.chain.watchers.add(block -> block.statuses().forEach(this::onStatus));
+  }
+
+  private void onSubmission(Submission submission) {
+    if (submission instanceof Tx tx && isAnHonestHub(tx.sender())) {
+      for (Item item : tx.items()) {
+        // A claim with CLOSED opens no window, so no status says whose it was.
+        if (asked.add(stepOf(tx.sender(), item))
+            && item instanceof Item.ClaimLease claim
+            && closes(claim)) {
+          takeLeaseClaim(tx.sender(), claim.terms().address());
+        }
+      }
+    }
+  }
+
+  private void onStatus(Status status) {
+    Subject.Dispute dispute = Subject.dispute(status);
+    Status.Window window = dispute == null ? null : dispute.window();
+    if (dispute != null
+        && window != null
+        && window.opened() == world.height()
+        && isAnHonestHub(window.sender())) {
+      if (status instanceof Status.Lease lease && lease.pot() == null) {
+        takeLeaseClaim(window.sender(), lease.address());
+      } else {
+        take(
+            new Step(
+                window.sender(),
+                status instanceof Status.Lease ? "hand-off" : "channel claim",
+                dispute.subject()));
+      }
+    }
+    if (status instanceof Status.Balance balance && isAnHonestHub(balance.account())) {
+      long steps = asked.stream().filter(step -> step.hub == balance.account()).count();
+      Check.LEAVES_ALONE.that(
+          balance.feesPaid() <= steps * world.plan.params().fee(),
+          "a hub paid for more than its %d steps on the ledger: %s",
+          steps,
+          balance);
+    }
+  }
+
+  /** A hub that signs another version has chosen to stay, and leaves afresh from that one. */
+  private void takeLeaseClaim(int hub, Hash lease) {
+    long signed =
+        world.archive.versionsOfLease(lease).stream()
+            .filter(version -> world.archive.hasSigned(hub, lease, version))
+            .count();
+    take(new Step(hub, "lease claim", List.of(lease, signed)));
+  }
+
+  private void take(Step step) {
+    Check.LEAVES_ALONE.that(taken.merge(step, 1, Integer::sum) == 1, "a second %s", step);
+  }
+
+  private static Step stepOf(int hub, Item item) {
+    return switch (item) {
+      case Item.ClaimLease claim ->
+          new Step(hub, closes(claim) ? "close" : "lease claim", claim.terms());
+      case Item.HandOff handOff -> new Step(hub, "hand-off", handOff.terms());
+      case Item.ClaimChannel claim -> new Step(hub, "channel claim", claim.channel());
+      case Item.PayProxy pay ->
+          new Step(hub, "payout", List.of(pay.channel(), pay.proxy().proxy()));
+      default -> new Step(hub, "errand", item);
+    };
+  }
+
+  private static boolean closes(Item.ClaimLease claim) {
+    return claim.version() != null && claim.version().version() instanceof LeaseVersion.Closed;
+  }
+
+  private boolean isAnHonestHub(int account) {
+    return world.plan.isHub(account) && world.plan.isHonest(account);
+  }
+}

@@ -1,0 +1,57 @@
+package org.keelrow.sim;
+
+import java.util.List;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.store.Write;
+import org.keelrow.protocol.watch.Watchtower;
+
+/** The production watchtower, with its own feed of blocks, for one life of a keeper. */
+final class Lookout {
+  private final World world;
+  private final Keepers keepers;
+  private final String name;
+  private final Watchtower.Holdings holdings;
+  private final Dice dice;
+  private final Watchtower tower;
+  private long readUntil;
+  private boolean stopped;
+
+  Lookout(World world, Keepers keepers, String name, Watchtower.Holdings holdings) {
+    this.world = world;
+    this.keepers = keepers;
+    this.name = name;
+    this.holdings = holdings;
+    dice = world.dice.fork();
+    tower = new Watchtower(world.plan.params());
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void onBlock(Block block) {
+    if (!stopped) {
+      long most = keepers.late ? (world.window() / 3L) * Clock.BLOCK : 100;
+      readUntil = Math.max(readUntil, world.clock.now() + dice.between(1, most));
+      world.clock.at(readUntil, () -> read(block));
+    }
+  }
+
+  void onSave(List<Write> writes) {
+    writes.forEach(write -> submit(tower.onSave(write)));
+  }
+
+  void read(Block block) {
+    tower.onBlock(block);
+    while (tower.isReviewDue()) {
+      submit(tower.review(holdings));
+    }
+  }
+
+  private void submit(List<Answer> answers) {
+    if (keepers.watching && !stopped) {
+      answers.forEach(answer -> world.chain.send(name, answer, false));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package org.keelrow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.protocol.store.Write;
+
+/** One life of a node's log: the production writer, and its connections to a {@link Quorum}. */
+final class NodeLog {
+  private static final int WINDOW_BYTES = 1 << 20;
+
+  /** It lasts for one life of its keeper. */
+  private record Connection(int life, Pipe up, Pipe down) {}
+
+  /** The node's records, which it reads from a keeper once it has fenced its earlier copies. */
+  Disk cache = new Disk();
+
+  private final World world;
+  private final Host host;
+  private final Quorum quorum;
+  private final Dice dice;
+  private final Writer writer;
+  private final List<@Nullable Connection> connections = new ArrayList<>();
+  private final NavigableMap<Long, Runnable> whenSaved = new TreeMap<>();
+  private @Nullable Consumer<NodeLog> whenRestored;
+  private boolean closed;
+
+  NodeLog(World world, Host host, Quorum quorum, Consumer<NodeLog> whenRestored) {
+    this.world = world;
+    this.host = host;
+    this.quorum = quorum;
+    this.whenRestored = whenRestored;
+    dice = world.dice.fork();
+    long id = dice.between(0, Integer.MAX_VALUE - 1);
+    writer = new Writer(this::send, floor -> ((floor >> 32) + 1) << 32 | id, WINDOW_BYTES);
+    quorum.keepers.forEach(_ -> connections.add(null));
+    world.clock.after(1, this::tick);
+    world.clock.every(Quorum.TICK, this::tick);
+  }
+
+  /** A copy that has been fenced saves nothing, and is not told. */
+  void save(List<Write> writes, Runnable saved) {
+    if (writer.phase() == Writer.Phase.WRITING) {
+      whenSaved.put(
+          writer.append(Writes.encode(writes)),
+          () -> {
+            cache.apply(writes);
+            saved.run();
+          });
+    }
+  }
+
+  void close() {
+    closed = true;
+    quorum.keepers.forEach(KeeperProcess::onNodeGone);
+  }
+
+  private boolean tick() {
+    for (int index = 0; index < Writer.KEEPERS && !closed; index++) {
+      KeeperProcess keeper = quorum.keepers.get(index);
+      Connection connection = connections.get(index);
+      if (connection != null && connection.life != keeper.life) {
+        connections.set(index, null);
+        writer.onDisconnected(index);
+      } else if (connection == null && keeper.up) {
+        connections.set(
+            index, new Connection(keeper.life, new Pipe(world.clock), new Pipe(world.clock)));
+        writer.onConnected(index);
+      }
+    }
+    if (!closed) {
+      writer.tick();
+    }
+    return !closed;
+  }
+
+  private void send(int index, Message message) {
+    Connection connection = connections.get(index);
+    if (connection == null) {
+      return;
+    }
+    if (message instanceof Message.Append append) {
+      append.entries().forEach(quorum::onWritten);
+    }
+    KeeperProcess keeper = quorum.keepers.get(index);
+    long stalled = index == 0 ? host.receiptsStalledUntil : host.savesStalledUntil;
+    connection.up.deliver(
+        Math.max(world.clock.now(), stalled) + dice.between(1, host.saveTicks),
+        () -> {
+          if (keeper.life == connection.life) {
+            keeper.fromNode(
+                message,
+                state ->
+                    connection.down.deliver(
+                        world.clock.now() + dice.between(1, 5),
+                        () -> onState(index, connection, state)));
+          }
+        });
+  }
+
+  private void onState(int index, Connection connection, Message.State state) {
+    if (closed || !connection.equals(connections.get(index))) {
+      return;
+    }
+    writer.onState(index, state);
+    if (writer.phase() != Writer.Phase.WRITING) {
+      return;
+    }
+    quorum.onSaved(writer.saved());
+    KeeperProcess keeper = quorum.keepers.get(index);
+    if (whenRestored != null && keeper.endsAt(writer.saved())) {
+      Consumer<NodeLog> start = whenRestored;
+      whenRestored = null;
+      cache = keeper.download();
+      start.accept(this);
+    }
+    while (!closed && !whenSaved.isEmpty() && whenSaved.firstKey() <= writer.saved().seq()) {
+      whenSaved.pollFirstEntry().getValue().run();
+    }
+  }
+}

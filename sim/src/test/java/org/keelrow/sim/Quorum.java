@@ -1,0 +1,86 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.wire.Writes;
+
+/**
+ * One party's three keepers, each with the production replica, and the referee of their log: all
+ * that anyone takes to be saved must be one history.
+ */
+final class Quorum {
+  /** Clock ticks between the timers of a node or a keeper. */
+  static final long TICK = Clock.BLOCK / 10;
+
+  final List<KeeperProcess> keepers;
+
+  /** How often a keeper started on an old disk that lacked something saved. */
+  int savesRolledBack;
+
+  private final World world;
+  private final Host host;
+  private final Dice dice;
+  private final Map<Position, Entry> written = new HashMap<>();
+  private final List<Position> saved = new ArrayList<>(List.of(Position.START));
+
+  Quorum(World world, Host host) {
+    this.world = world;
+    this.host = host;
+    dice = world.dice.fork();
+    keepers =
+        IntStream.range(0, Writer.KEEPERS)
+            .mapToObj(index -> new KeeperProcess(world, host, this, index))
+            .toList();
+  }
+
+  /**
+   * Stops one keeper or several at once, which lose what they had not synced. One of them may come
+   * back on an old disk, if the last that did has caught up. Only one at a time is away for long.
+   */
+  void strike(long ticks) {
+    if (!keepers.stream().allMatch(KeeperProcess::isWhole)) {
+      return;
+    }
+    List<KeeperProcess> struck = dice.shuffled(keepers).subList(0, dice.oneOf(1, 1, 1, 2, 3));
+    for (KeeperProcess keeper : struck) {
+      keeper.crash();
+      if (keeper.equals(struck.getFirst()) && dice.percent(70)) {
+        savesRolledBack += saved.getLast().isAfter(keeper.takeAnOldDisk()) ? 1 : 0;
+      }
+      long most = struck.size() == 1 ? ticks : Math.min(ticks, 2 * TICK);
+      world.clock.after(dice.between(1, most), keeper::start);
+    }
+  }
+
+  void onWritten(Entry entry) {
+    written.put(entry.position(), entry);
+  }
+
+  /** A node has learnt that its log is saved up to here. */
+  void onSaved(Position position) {
+    if (position.seq() >= saved.size()) {
+      Entry entry = requireNonNull(written.get(position));
+      onSaved(entry.previous());
+      saved.add(position);
+      host.keepers.save(Writes.decode(entry.writes()));
+    }
+    requireSaved(position);
+  }
+
+  void requireSaved(Position position) {
+    Check.SAVES_KEPT.that(
+        position.seq() < saved.size() && saved.get((int) position.seq()).equals(position),
+        "the keepers of %s went on from %s, and had saved up to %s",
+        host,
+        position,
+        saved.getLast());
+  }
+}
