@@ -124,6 +124,9 @@ Message call(Party party, boolean json, String method, Message query) throws Exc
 
 Result execute(Party party, boolean json, Request.Builder request) throws Exception {
   request.setParty(party.name).setRequestId(UUID.randomUUID().toString());
+  if (!json) {
+    request.setAgeMs(0); // As the Java client does. JSON is timed as curl would send it.
+  }
   Result result = (Result) call(party, json, "Execute", request.build());
   if (result.getOutcome() != Result.Outcome.DONE) {
     throw new IllegalStateException(result.toString());

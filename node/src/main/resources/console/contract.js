@@ -10,7 +10,7 @@ import {
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
 import { VIA } from './trade.js';
-import { badge, facts, gain, link, table, tiles, warning } from './widgets.js';
+import { badge, facts, gain, link, note, table, tiles, warning } from './widgets.js';
 
 export function contractView(party, { id }) {
   const load = () => shared('GetContract', { party, id });
@@ -36,7 +36,7 @@ function headline(party, contract) {
     html('div', { class: 'heading' },
       html('h1', {}, `${nameOf(contract)}: ${describe(contract)}, with ${peerOf(contract)} `, badge(contract.phase)),
       actions(party, contract)),
-    contract.reason && warning(contract.reason),
+    contract.reason && (contract.phase === 'ENDED' ? note : warning)(contract.reason),
     contract.dispute &&
       warning(`${contract.dispute.sender.name} has claimed it. The window ends ${clock.when(contract.dispute.end)}.`),
     forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),
@@ -51,9 +51,13 @@ const valuedBy = ({ state, phase }) =>
 function figures(contract, { unit }) {
   const now = positionOf(contract);
   const caps = sides(contract, contract.buyer_runs_out_at, contract.seller_runs_out_at);
-  return tiles(
+  const worth = [
     ['Mark', price(now.mark, unit), `a ${words(unit)}, in version ${count(contract.state.version)}`],
     ['Value to you', gain(contract.value), valuedBy(contract)],
+  ];
+  if (contract.phase === 'ENDED') return tiles(...worth, ['Paid to you', dollars(contract.payout), 'your stake, with that gain or loss']);
+  return tiles(
+    ...worth,
     ['Your collateral', dollars(now.own), `runs out ${runsOut(caps.own, unit)}`],
     ['Their collateral', dollars(now.theirs), `runs out ${runsOut(caps.theirs, unit)}`],
     ['Matures', clock.relative(contract.maturity), `block ${count(contract.maturity)}`]);
@@ -70,7 +74,7 @@ function terms(_, contract) {
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
     ['Matures', clock.when(contract.maturity)],
-    (contract.payout !== '0' || contract.phase === 'ENDED') && ['Paid to you', dollars(contract.payout)],
+    !forward && contract.phase === 'ENDED' && ['Paid to you', dollars(contract.payout)],
     ['Id', html('code', {}, contract.id)]);
 }
 

@@ -97,7 +97,7 @@ function contracts(party, { index = '', month = '', reference = '', ended }) {
         Trade: describe,
         '>Mark': ifForward((row) => price(positionOf(row).mark, row.terms.forward.unit)),
         '>Value': (row) => gain(row.value),
-        'Cap used': ifForward((row) => capMeter(capUsed(row))),
+        'Cap used': ifForward((row) => !['ENDED', 'FAILED'].includes(row.phase) && capMeter(capUsed(row))),
         Matures: (row) => clock.relative(row.maturity),
         Phase: (row) => badge(row.phase),
       }, 'No contracts.')),

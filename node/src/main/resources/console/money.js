@@ -17,7 +17,7 @@ export const moneyView = (party) => [
     tools: button('Download the statement', () => download(party).catch(complain), 'primary'),
     content: paged('ListMoney', 'locks', { party }, (locks) =>
       table(locks, {
-        In: (lock) => holder(party, lock),
+        In: (lock) => [holder(party, lock), lock.reference && html('small', {}, 'of ', link(lock.reference, 'contract', party, { id: lock.contract }))],
         '>Amount': (lock) => dollars(lock.amount),
         Why: (lock) => wrap(lock.why),
         'Waiting for': (lock) => wrap(lock.waiting_for),

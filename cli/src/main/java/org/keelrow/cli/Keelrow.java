@@ -60,6 +60,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The root of the command line: its commands, how values are read, and how errors end it. */
 @Command(
@@ -188,6 +189,7 @@ public final class Keelrow {
       command.usage(command.getErr());
     } else {
       command.getErr().println(wrong.getMessage());
+      UnmatchedArgumentException.printSuggestions(wrong, command.getErr());
       command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
     }
     return Failure.Exit.USAGE.ordinal();

@@ -76,6 +76,7 @@ class OnANetworkTest {
         .contains("london > athens > singapore");
     as("charterer", "contract hand-off T1").done();
     await("money --as charterer", "pot ");
+    assertThat(as("charterer", "money").done()).containsPattern("pot \\w+ of T1");
 
     String id = as("charterer", "contract list").done().lines().toList().getLast().split(" ")[0];
     assertThat(as("charterer", "contract settle " + id + " --price 14,000").done())

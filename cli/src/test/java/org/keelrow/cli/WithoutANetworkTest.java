@@ -1,12 +1,17 @@
 package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
 
 class WithoutANetworkTest {
@@ -23,6 +28,7 @@ class WithoutANetworkTest {
     assertThat(Outcome.of("transfer miller 12,50").failed(2)).contains("'12,50' is not a number");
     assertThat(Outcome.of("hub offer --rate 0.08").failed(2)).contains("not a percentage");
     assertThat(Outcome.of("lease list --due-in 5").failed(2)).contains("not a time");
+    assertThat(Outcome.of("contract setle").failed(2)).contains("Did you mean", "settle");
     assertThat(Outcome.of("money --dir " + folder).failed(1)).contains("keelrow up");
   }
 
@@ -55,6 +61,15 @@ class WithoutANetworkTest {
     assertThat(Outcome.of("down --delete --dir " + folder.resolve("net/a")).failed(1))
         .contains("real money");
     assertThat(folder.resolve("net/a/hubs-0/party.keys")).exists();
+  }
+
+  @Test
+  void aFileThatCannotBeWrittenToItsEndFailsTheCommand() throws IOException {
+    OutputStream full = OutputStream.nullOutputStream();
+    full.close();
+    Output output = new Output(new PrintStream(full));
+    assertThatThrownBy(() -> output.copy(new ByteArrayInputStream(new byte[1])))
+        .hasMessageContaining("could not be written");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.keelrow.api.sheet;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -11,6 +12,10 @@ public final class Numbers {
   private static final Pattern SPACING = Pattern.compile("[\\h'’]");
   private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
   private static final int LONGEST = 40;
+  private static final int MOST_TYPED_DECIMALS = 5;
+
+  /** What an exporter prints beyond these, as in 24.550000000000001, is the noise of a double. */
+  private static final MathContext SPREADSHEET_DIGITS = new MathContext(15);
 
   /** What stands before the decimals. */
   public enum Mark {
@@ -83,7 +88,9 @@ public final class Numbers {
 
   private static BigDecimal read(String text, Mark mark) {
     String digits = bare(text).replaceAll("[^0-9" + mark.decimal + "]", "");
-    return new BigDecimal(digits.replace(mark.decimal, '.')).stripTrailingZeros();
+    BigDecimal number = new BigDecimal(digits.replace(mark.decimal, '.'));
+    return (number.scale() > MOST_TYPED_DECIMALS ? number.round(SPREADSHEET_DIGITS) : number)
+        .stripTrailingZeros();
   }
 
   private static String bare(String text) {

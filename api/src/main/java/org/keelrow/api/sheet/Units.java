@@ -10,7 +10,7 @@ public final class Units {
   public static Forward.Unit read(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "day", "days" -> Forward.Unit.DAY;
-      case "tonne", "tonnes", "mt" -> Forward.Unit.TONNE;
+      case "tonne", "tonnes", "t", "mt" -> Forward.Unit.TONNE;
       case "container", "containers", "feu" -> Forward.Unit.CONTAINER;
       default -> throw new SheetException("is not day, tonne or container");
     };

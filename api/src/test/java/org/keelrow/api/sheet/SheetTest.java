@@ -68,8 +68,24 @@ class SheetTest {
         .hasMessageContaining("ambiguous");
   }
 
+  @Test
+  void theNoiseOfADoubleIsDropped() {
+    assertThat(first("x,24.550000000000001").cents("value", 1)).isEqualTo(2455);
+    assertThat(first("x,1234.5599999999999").cents("value", 1)).isEqualTo(123_456);
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"1.2E+07", "-5", "0.125", "1,250", "#N/A", "", "99999999999999999999"})
+  @ValueSource(
+      strings = {
+        "24.55000001",
+        "1.2E+07",
+        "-5",
+        "0.125",
+        "1,250",
+        "#N/A",
+        "",
+        "99999999999999999999"
+      })
   void refusesWhatIsNotWholeCents(String cell) {
     assertThatThrownBy(() -> first("x," + cell).cents("value", 1))
         .isInstanceOf(SheetException.class)

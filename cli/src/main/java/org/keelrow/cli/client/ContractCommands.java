@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -72,12 +73,8 @@ public final class ContractCommands {
               defaultValue = "",
               description = "Only on this index")
           String index,
-      @Option(
-              names = "--month",
-              paramLabel = "YYYY-MM",
-              defaultValue = "",
-              description = "Only for this month")
-          String month,
+      @Option(names = "--month", paramLabel = "YYYY-MM", description = "Only for this month")
+          Optional<YearMonth> month,
       @Option(
               names = "--phase",
               paramLabel = "PHASE",
@@ -94,7 +91,7 @@ public final class ContractCommands {
             .setParty(session.party())
             .setPeer(peer)
             .setIndex(index)
-            .setMonth(month)
+            .setMonth(month.map(YearMonth::toString).orElse(""))
             .setNeedsDecision(waiting);
     query.addAllPhases(phase.map(List::of).orElse(Lookup.NOT_FAILED));
     ContractPage page = pages.fetch(query.build(), session.calls()::listContracts);

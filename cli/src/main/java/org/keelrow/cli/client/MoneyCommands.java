@@ -48,7 +48,10 @@ public final class MoneyCommands {
     for (Lock lock : page.getLocksList()) {
       locks.row(
           Dollars.of(lock.getAmount()),
-          Words.of(lock.getKind()) + " " + Words.id(lock.getId()),
+          Words.of(lock.getKind())
+              + " "
+              + Words.id(lock.getId())
+              + (lock.getReference().isEmpty() ? "" : " of " + lock.getReference()),
           lock.getWhy(),
           lock.getWaitingFor(),
           times.when(lock.getBackBy()));

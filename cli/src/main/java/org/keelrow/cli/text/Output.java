@@ -17,7 +17,7 @@ public final class Output extends PrintWriter {
   }
 
   /** A file that is cut short must not look whole, so a full disk is a failure. */
-  void copy(InputStream in) throws IOException {
+  public void copy(InputStream in) throws IOException {
     byte[] chunk = new byte[CHUNK];
     for (int length; (length = in.readNBytes(chunk, 0, CHUNK)) > 0; ) {
       stream.write(chunk, 0, length);

@@ -2,6 +2,7 @@ package org.keelrow.cli.text;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.regex.Matcher;
@@ -55,9 +56,12 @@ public record Times(Instant now, long height, int blockMs) {
     return block > height ? "in " + blocks(block - height) : blocks(height - block) + " ago";
   }
 
-  /** "in 47 h (block 86,412)". */
+  /** "in 47 h (block 86,412)", with the date too once it is counted in days. */
   public String when(long block) {
-    return relative(block) + " (block " + Words.number(block) + ")";
+    Duration away = lengthOf(block - height);
+    String date =
+        away.abs().toDays() > 2 ? LocalDate.ofInstant(now.plus(away), ZoneOffset.UTC) + ", " : "";
+    return relative(block) + " (" + date + "block " + Words.number(block) + ")";
   }
 
   /** In UTC, if every block between then and now takes its usual time. */

@@ -8,6 +8,7 @@ import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Verdict;
@@ -88,9 +89,11 @@ final class MoneyReport {
   }
 
   private void add(LeaseView view, Lock.Builder lock, String why, Release release) {
+    ContractView contract = Release.isHub(view) ? null : views.contract(view.terms().contract());
     add(
         lock.setId(view.address().toString())
             .setContract(view.terms().contract().toString())
+            .setReference(contract == null ? "" : contract.reference())
             .setWhy(because(why, view.reason()))
             .setWaitingFor(release.waitingFor()),
         release.backBy());
