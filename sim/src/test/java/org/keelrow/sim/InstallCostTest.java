@@ -12,45 +12,32 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Answer;
-import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Directory;
-import org.keelrow.protocol.chain.Genesis;
-import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Policy;
-import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
-import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
-import org.keelrow.rules.StandardRules;
 
 /** Counts the hashes of one open through one hub, which installs a proxy on two channels. */
 public final class InstallCostTest {
-  private static final List<Integer> ACCOUNTS = List.of(0, 1, 2);
   private static final ThreadLocal<long[]> HASHES = ThreadLocal.withInitial(() -> new long[1]);
 
-  private final List<Party> parties = new ArrayList<>();
-  private final List<Disk> disks = new ArrayList<>();
+  private final BareParties parties = new BareParties(1, Stamps::keyOf, _ -> Stamps.SCHEME);
   private int asked;
-  private int opened;
 
   @Test
   void anInstallCostsOneMerklePathHoweverFullTheChannelIs() throws Exception {
     FutureTask<Long> growth =
         new FutureTask<>(
             () -> {
-              start();
               long small = hashesOfOpen(1 << 5);
               return hashesOfOpen(1 << 11) - small;
             });
@@ -70,12 +57,12 @@ public final class InstallCostTest {
   /** The keepers take a batch only up to a limit, and a snapshot can bring any number of claims. */
   @Test
   void manyClaimedContractsAreSavedInSeveralBatches() {
-    start();
     openUpTo(500);
     List<Status> claims = new ArrayList<>();
     byte[] contracts = Records.prefix(0, Records.Kind.CONTRACT);
-    disks
-        .getFirst()
+    parties
+        .get(0)
+        .disk()
         .scan(
             contracts,
             contracts,
@@ -85,48 +72,15 @@ public final class InstallCostTest {
               return claims.add(
                   new Status.Contract(address, 0, 1, ContractVersion.initial(address), window));
             });
-    Party party = parties.getFirst();
+    Party party = parties.get(0).party();
     party.onBlock(1, claims);
     int answers = 0;
     while (party.hasWork()) {
-      Effects effects = party.flush(true);
+      Effects effects = parties.flush(0);
       assertThat(effects.writes()).hasSizeLessThan(claims.size() / 2);
-      disks.getFirst().apply(effects.writes());
-      party.onSaved(effects.batch());
       answers += (int) effects.submissions().stream().filter(Answer.class::isInstance).count();
     }
     assertThat(answers).isEqualTo(500);
-  }
-
-  private void start() {
-    Genesis genesis =
-        new Plan(1, Plan.Weather.CALM, Params.DEFAULT, 2, 1, false, 0, 0, List.of(), List.of())
-            .genesis();
-    Block snapshot = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK).snapshot(ACCOUNTS);
-    Directory directory = new Directory(Stamps.SCHEME);
-    directory.apply(snapshot);
-    Policy policy =
-        new Policy(
-            new Policy.Trading(true, List.of(), 0, 250_000, false),
-            Policy.DEFAULT.lending(),
-            Policy.DEFAULT.rebalancing());
-    for (int account : ACCOUNTS) {
-      Disk disk = new Disk();
-      Party party =
-          new Party(
-              new Setup(
-                  account,
-                  Stamps.keyOf(account),
-                  genesis.network(),
-                  directory,
-                  StandardRules.BOOK,
-                  disk,
-                  policy));
-      party.onBlock(
-          0, snapshot.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
-      disks.add(disk);
-      parties.add(party);
-    }
   }
 
   /** The open that fills a tree has a sibling at every level, so it is the dearest. */
@@ -141,22 +95,10 @@ public final class InstallCostTest {
     Blob terms = new BalanceTerms(new Amounts(100_00, 100_00), 1_000_000).toBlob();
     Command open = new Command.Open(1, BalanceRules.NAME, terms, "", Route.via(List.of(2)));
     for (; asked < count; asked++) {
-      parties.getFirst().onCommand(asked, "open-" + asked, open);
+      parties.get(0).party().onCommand(asked, "open-" + asked, open);
     }
-    while (parties.stream().anyMatch(Party::hasWork)) {
-      ACCOUNTS.forEach(this::flush);
-    }
-    assertThat(opened).isEqualTo(count);
-  }
-
-  private void flush(int account) {
-    Effects effects = parties.get(account).flush(true);
-    disks.get(account).apply(effects.writes());
-    parties.get(account).onSaved(effects.batch());
-    effects.sends().forEach(send -> parties.get(send.to()).onMessage(account, send.message()));
-    for (Effects.Answered answered : effects.confirmations()) {
-      opened += answered.reply() instanceof Reply.Done ? 1 : 0;
-    }
+    parties.settle();
+    assertThat(parties.done).isEqualTo(count);
   }
 
   /** Public, because the security provider makes it by name. */

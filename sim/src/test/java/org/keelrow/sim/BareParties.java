@@ -1,0 +1,95 @@
+package org.keelrow.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.Party;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.rules.StandardRules;
+
+/** Two trusting traders and some hubs with no clock, ledger or fault, for counting their work. */
+final class BareParties {
+  private static final Policy TRUSTING =
+      new Policy(
+          new Policy.Trading(true, List.of(), 0, 250_000, false),
+          Policy.DEFAULT.lending(),
+          Policy.DEFAULT.rebalancing());
+
+  record Member(Party party, Disk disk, Directory directory) {}
+
+  int messages;
+  int done;
+
+  private final Network network;
+  private final List<Member> members = new ArrayList<>();
+
+  BareParties(int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {
+    Genesis genesis =
+        new Plan(1, Plan.Weather.CALM, Params.DEFAULT, 2, hubs, false, 0, 0, List.of(), List.of())
+            .genesis();
+    network = genesis.network();
+    Ledger ledger = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK);
+    for (int account = 0; account < 2 + hubs; account++) {
+      add(account, signers.apply(account), schemes.apply(account), ledger);
+    }
+    settle();
+  }
+
+  Member get(int account) {
+    return members.get(account);
+  }
+
+  /** Runs every party until none has work. */
+  void settle() {
+    while (members.stream().anyMatch(member -> member.party.hasWork())) {
+      for (int account = 0; account < members.size(); account++) {
+        flush(account);
+      }
+    }
+  }
+
+  /** Saves one flush at once, and delivers its messages, prechecked as in a node. */
+  Effects flush(int account) {
+    Member member = get(account);
+    Effects effects = member.party.flush(true);
+    member.disk.apply(effects.writes());
+    member.party.onSaved(effects.batch());
+    for (Effects.Send send : effects.sends()) {
+      Member to = get(send.to());
+      Message message = In.decode(send.message().encode(), Message::read);
+      message.precheck(network.id(), to.directory, account, send.to());
+      to.party.onMessage(account, message);
+      messages++;
+    }
+    for (Effects.Answered answered : effects.confirmations()) {
+      done += answered.reply() instanceof Reply.Done ? 1 : 0;
+    }
+    return effects;
+  }
+
+  private void add(int account, Signer signer, Scheme scheme, Ledger ledger) {
+    Block snapshot = ledger.snapshot(List.of(account));
+    Directory directory = new Directory(scheme);
+    directory.apply(snapshot);
+    Disk disk = new Disk();
+    Party party =
+        new Party(
+            new Setup(account, signer, network, directory, StandardRules.BOOK, disk, TRUSTING));
+    party.onBlock(
+        0, snapshot.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
+    members.add(new Member(party, disk, directory));
+  }
+}
