@@ -66,6 +66,9 @@ public final class Node implements Host, AutoCloseable {
   private final Transport transport;
   private final Crew crew;
 
+  /** As of the last tick, so that parties take no lock for it. */
+  private volatile boolean overQuota;
+
   /** Reads the node's files and opens its disk. It answers {@code OVERLOADED} until started. */
   public Node(ProcessConfig config) {
     this.config = config;
@@ -97,7 +100,15 @@ public final class Node implements Host, AutoCloseable {
             new Sentry(store, this::toLedger),
             signers,
             (account, signer) ->
-                new Setup(account, signer, network, directory, StandardRules.BOOK, store, policy));
+                new Setup(
+                    account,
+                    signer,
+                    network,
+                    directory,
+                    StandardRules.BOOK,
+                    store,
+                    policy,
+                    () -> overQuota));
   }
 
   /** Once started, changes to these keepers, of which at most one may be new. */
@@ -250,6 +261,7 @@ public final class Node implements Host, AutoCloseable {
 
   /** Bounds the wait of work that came during a slow save, or is behind a long turn. */
   private void tick() {
+    overQuota = saver.isOverQuota();
     shards.forEach(Shard::onTick);
     crew.call();
   }

@@ -87,7 +87,15 @@ final class BareParties {
     Disk disk = new Disk();
     Party party =
         new Party(
-            new Setup(account, signer, network, directory, StandardRules.BOOK, disk, TRUSTING));
+            new Setup(
+                account,
+                signer,
+                network,
+                directory,
+                StandardRules.BOOK,
+                disk,
+                TRUSTING,
+                () -> false));
     party.onBlock(
         0, snapshot.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
     members.add(new Member(party, disk, directory));

@@ -26,6 +26,7 @@ final class Host {
   final @Nullable Quorum quorum;
 
   Policy policy;
+  boolean overQuota;
 
   /** The most ticks that a save takes to reach each keeper. */
   long saveTicks = 5;

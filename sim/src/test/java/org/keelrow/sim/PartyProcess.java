@@ -76,7 +76,8 @@ final class PartyProcess {
                 directory,
                 StandardRules.BOOK,
                 store,
-                host.policy));
+                host.policy,
+                () -> host.overQuota));
     show(snapshot);
   }
 

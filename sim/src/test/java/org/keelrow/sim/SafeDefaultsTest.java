@@ -12,6 +12,8 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -150,6 +152,47 @@ class SafeDefaultsTest {
   }
 
   @Test
+  void aSenderCannotFillTheDiskWithInvitationsThatItWithdraws() {
+    setTrusted(BOB, List.of());
+    List<Refusal> answers = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            !(letter.from() == BOB
+                && letter.message() instanceof ContractMessage.Deny deny
+                && answers.add(deny.code())));
+
+    for (int i = 0; i < 101_000; i++) {
+      Hash contract = invite(ALICE, i);
+      deliver(ALICE, BOB, new ContractMessage.Deny(contract, Side.FIRST, i, Refusal.REJECTED));
+    }
+    world.run(3);
+    invite(ALICE, 101_000);
+    world.run(1);
+    assertThat(answers.getLast()).isEqualTo(Refusal.OVERLOADED);
+    invite(HUB, 0);
+    world.run(1);
+
+    assertThat(answers.getLast()).isEqualTo(Refusal.NEEDS_APPROVAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPartyOverItsQuotaTakesOnNothingNewAndKeepsWhatItHas(boolean hub) {
+    Hash contract = scene.open(3 * LEASE);
+    Host full = world.host(hub ? HUB : BOB);
+    full.overQuota = true;
+
+    assertThat(codeOf(scene.askToOpen(LEASE))).isEqualTo(Refusal.NO_CAPACITY);
+    world.run(LEASE);
+    scene.done(scene.pay(ALICE, contract, 1));
+    assertThat(scene.transactions()).isZero();
+
+    full.overQuota = false;
+    scene.open(LEASE);
+    scene.audit();
+  }
+
+  @Test
   void aStrangersChannelHoldsBackNothingAndDrawsNoDeposit() {
     world.run(1);
     String before = refusalOfAHugeTransfer();
@@ -175,12 +218,13 @@ class SafeDefaultsTest {
     return ((Reply.Failed) requireNonNull(scene.ended(transfer).outcome)).detail();
   }
 
-  private void invite(int sender, int number) {
+  private Hash invite(int sender, int number) {
     Blob params = new BalanceTerms(new Amounts(1, 1), LEASE + number).toBlob();
     ContractTerms terms = new ContractTerms(sender, BOB, BalanceRules.NAME, params, Hash.ZERO);
     Step open = new Step(Side.FIRST, number, Step.Kind.MOVE, Blob.EMPTY, 0, Hash.ZERO);
     Ask ask = new Ask(open, Route.ANY, world.height() + WINDOW, Ask.Stage.SENT);
     deliver(sender, BOB, new ContractMessage.Request(terms, "", ask));
+    return terms.address();
   }
 
   private void setTrusted(int account, List<Integer> trusted) {

@@ -18,6 +18,11 @@ import org.keelrow.protocol.rules.Refused;
 final class ContractAsks {
   private static final int MOST_PER_END = 16;
   private static final int MOST_INVITATIONS = 100_000;
+
+  /** Invitations that came to nothing, whose records stay as long as all history. */
+  private static final int MOST_FAILED = 500_000;
+
+  private static final int FAILED_FOR_ANYONE = 256;
   static final Reply.Pending AWAITING_APPROVAL = new Reply.Pending("the other end's approval");
 
   private ContractAsks() {}
@@ -252,10 +257,12 @@ final class ContractAsks {
     Step step = request.ask().step();
     Refusal.NOT_FOUND.unless(
         step.by() == Side.FIRST && step.kind() == Step.Kind.MOVE, "no such contract");
-    // Each sender may have a quarter of the places that are left, and a few even if none are.
-    int share = Math.max(MOST_PER_END, (MOST_INVITATIONS - c.tally.invitations()) / 4);
+    int sender = request.terms().first();
     Refusal.OVERLOADED.unless(
-        c.tally.invitationsFrom(request.terms().first()) < share, "too many invitations");
+        c.tally.invitations.hasRoomFor(sender, MOST_INVITATIONS, MOST_PER_END)
+            && c.tally.failedInvitations.hasRoomFor(sender, MOST_FAILED, FAILED_FOR_ANYONE),
+        "too many invitations");
+    Refusal.NO_CAPACITY.unless(!c.setup.overQuota().getAsBoolean(), "over the keepers' quota");
     return ContractState.unopened(request.terms(), Side.SECOND, request.reference());
   }
 

@@ -197,6 +197,7 @@ final class LeaseChecks {
     Refusal.DECLINED.unless(
         offer != null && offer.lends(total) && !lending.draining(), "not lending this");
     Refusal.RATE_TOO_LOW.unless(paysEnough(c, lease, draft), "the rate is below the offer");
+    Refusal.NO_CAPACITY.unless(!c.setup.overQuota().getAsBoolean(), "over the keepers' quota");
     Refusal.NO_CAPACITY.unless(
         c.tally.committed() + total <= lending.budget(), "over the capital budget");
     for (int hop : lease.hops()) {

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party;
 
+import java.util.function.BooleanSupplier;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Policy;
@@ -12,6 +13,7 @@ import org.keelrow.protocol.store.Store;
  *
  * @param store has every write of a batch by the time the party hears that the batch is saved
  * @param policy applies until the party has saved one of its own
+ * @param overQuota whether its records take too much room, so that it should take on nothing new
  */
 public record Setup(
     int account,
@@ -20,4 +22,5 @@ public record Setup(
     Directory directory,
     RuleBook rules,
     Store store,
-    Policy policy) {}
+    Policy policy,
+    BooleanSupplier overQuota) {}

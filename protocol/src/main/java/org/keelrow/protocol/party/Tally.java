@@ -8,6 +8,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.doc.Side;
 
 /** Running totals over a party's leases and contracts, so that nothing has to scan them. */
 final class Tally {
@@ -29,7 +30,8 @@ final class Tally {
   private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
   private final Map<Integer, Integer> unarmedFrom = new HashMap<>();
   private final Map<Flow, Long> unarmedOnward = new HashMap<>();
-  private final Map<Integer, Integer> invitationsFrom = new HashMap<>();
+  final Places invitations = new Places();
+  final Places failedInvitations = new Places();
   private long installing;
   private long lent;
   private long recovering;
@@ -39,7 +41,6 @@ final class Tally {
   private int recoveringLeases;
   private int atRisk;
   private int liveContracts;
-  private int invitations;
   long renewals;
 
   /** The latest height whose lease statuses are all in the totals. */
@@ -92,15 +93,16 @@ final class Tally {
 
   void update(ContractState contract) {
     add(contract, -1);
-    contract.tallied = contract.phase();
+    contract.tallied = contract.deleted ? ContractView.Phase.ENDED : contract.phase();
     add(contract, 1);
   }
 
   void add(ContractState contract, int sign) {
     liveContracts += contract.tallied == ContractView.Phase.LIVE ? sign : 0;
     if (contract.tallied == ContractView.Phase.INVITED) {
-      invitations += sign;
-      count(invitationsFrom, contract.peer(), sign);
+      invitations.add(contract.peer(), sign);
+    } else if (contract.tallied == ContractView.Phase.FAILED && contract.side == Side.SECOND) {
+      failedInvitations.add(contract.peer(), sign);
     }
   }
 
@@ -120,14 +122,6 @@ final class Tally {
   /** What this hub puts into the lease's onward channel for its neighbour's unarmed leases. */
   long unarmedLike(LeaseState lease) {
     return unarmedOnward.getOrDefault(Flow.of(lease), 0L);
-  }
-
-  int invitationsFrom(int sender) {
-    return invitationsFrom.getOrDefault(sender, 0);
-  }
-
-  int invitations() {
-    return invitations;
   }
 
   /** How many leases end in the same span of one window as this height. */
@@ -176,7 +170,7 @@ final class Tally {
         recoveringLeases,
         atRisk,
         liveContracts,
-        invitations,
+        invitations.taken(),
         new TreeMap<>(calendar),
         renewals,
         c.journal.last(),
@@ -187,7 +181,7 @@ final class Tally {
     return height - height % window;
   }
 
-  private static <K> void count(Map<K, Integer> counts, K key, int sign) {
+  static <K> void count(Map<K, Integer> counts, K key, int sign) {
     counts.merge(key, sign, (had, more) -> had + more == 0 ? null : had + more);
   }
 }

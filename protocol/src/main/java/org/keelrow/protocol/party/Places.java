@@ -1,0 +1,24 @@
+package org.keelrow.protocol.party;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Counts the records that other accounts have had a party keep, so that none takes all room. */
+final class Places {
+  private final Map<Integer, Integer> bySender = new HashMap<>();
+  private int taken;
+
+  void add(int sender, int sign) {
+    taken += sign;
+    Tally.count(bySender, sender, sign);
+  }
+
+  int taken() {
+    return taken;
+  }
+
+  /** Each sender may have a quarter of the places that are left, and a few even if none are. */
+  boolean hasRoomFor(int sender, int places, int few) {
+    return bySender.getOrDefault(sender, 0) < Math.max(few, (places - taken) / 4);
+  }
+}
