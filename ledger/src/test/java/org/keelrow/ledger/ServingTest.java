@@ -101,6 +101,17 @@ class ServingTest {
   }
 
   @Test
+  void aFollowerOfMoreAccountsThanARequestHoldsGetsEveryStatus() throws Exception {
+    var recorder = new Recorder();
+    try (Following following = net.client.follow(List.of(), recorder)) {
+      var many = IntStream.rangeClosed(0, Request.Follow.MAX_ACCOUNTS).boxed().toList();
+      Await.until("a snapshot", following.add(many)::isDone);
+
+      assertThat(recorder.statuses(Status.Balance.class)).hasSizeGreaterThanOrEqualTo(ACCOUNTS);
+    }
+  }
+
+  @Test
   void aClaimIsAnsweredThroughAnotherReplicaAndTheLedgerServesTheVersion() throws Exception {
     net.client.submit(net.tx(0, new Item.ClaimChannel(0, null))).get();
     Await.until("the claim", () -> net.client.overview().get().openDisputes() == 1);

@@ -8,14 +8,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.ledger.wire.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Which nodes have had records of each account. Any thread may use it. */
 final class Accounts {
+  /**
+   * The most that a node's own stream from the ledger can name. Nodes choose their keys, so without
+   * a limit one could fill the heap of a keeper that others need.
+   */
+  static final int MOST_PER_NODE = Request.Follow.MAX_ACCOUNTS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Accounts.class);
+
   /** The ledger counts its ids from 0, so a bit for each is the cheapest way to skip known ones. */
   private static final int DENSE_IDS = 1 << 22;
 
   private final Map<Integer, Set<Shelf>> holders = new ConcurrentHashMap<>();
   private final Map<Shelf, BitSet> known = new HashMap<>(); // Guarded by this.
+  private final Map<Shelf, Integer> counts = new HashMap<>(); // Guarded by this.
 
   /** A live view that only grows. */
   Set<Integer> all() {
@@ -39,9 +51,16 @@ final class Accounts {
     }
   }
 
-  void note(Shelf shelf, int account) {
-    if (account >= 0) { // The ledger gives no other id.
-      holders.computeIfAbsent(account, _ -> new CopyOnWriteArraySet<>()).add(shelf);
+  synchronized void note(Shelf shelf, int account) {
+    // The ledger gives no negative id.
+    if (account >= 0
+        && counts.getOrDefault(shelf, 0) < MOST_PER_NODE
+        && holders.computeIfAbsent(account, _ -> new CopyOnWriteArraySet<>()).add(shelf)
+        && counts.merge(shelf, 1, Integer::sum) == MOST_PER_NODE) {
+      LOG.error(
+          "Node {} has records of {} accounts, and no further one is defended",
+          shelf.node.brief(),
+          MOST_PER_NODE);
     }
   }
 }

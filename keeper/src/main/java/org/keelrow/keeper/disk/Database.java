@@ -1,9 +1,6 @@
 package org.keelrow.keeper.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 
 import java.io.IOException;
@@ -14,12 +11,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
@@ -60,7 +57,7 @@ final class Database implements AutoCloseable {
   /** A key for each space and account with records, since finding them by seeks takes long. */
   private final ColumnFamilyHandle accountKeys;
 
-  private final Set<Long> accounts = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Set<Integer>> accountsBySpace = new ConcurrentHashMap<>();
   private final AtomicLong filesWritten = new AtomicLong();
 
   Database(Path folder, Limits limits) throws IOException {
@@ -82,7 +79,7 @@ final class Database implements AutoCloseable {
     try (RocksIterator each = db.newIterator(accountKeys)) {
       each.seekToFirst();
       for (byte[] key; (key = Cursor.keyAt(each)) != null; each.next()) {
-        accounts.add(ByteBuffer.wrap(key).getLong());
+        noteAccount(ByteBuffer.wrap(key).getLong());
       }
     }
     moveRecordsOfLayout1(limits);
@@ -95,11 +92,17 @@ final class Database implements AutoCloseable {
    * @param afterStep runs after each megabyte
    */
   void add(Stage stage, Runnable afterStep) {
-    Set<Long> found = new HashSet<>();
+    List<Long> found = new ArrayList<>();
+    LongConsumer note =
+        account -> {
+          if (noteAccount(account)) {
+            found.add(account);
+          }
+        };
     Map<ColumnFamilyHandle, Path> files = new HashMap<>();
     for (int family = 0; family < Family.COUNT; family++) {
       Path path = folder.resolve(filesWritten.incrementAndGet() + NEW_FILE);
-      try (SortedFile file = new SortedFile(tuning, path, found, afterStep)) {
+      try (SortedFile file = new SortedFile(tuning, path, note, afterStep)) {
         stage.visitSorted(family, file);
         if (file.finish()) {
           files.put(families.get(family), path);
@@ -107,14 +110,12 @@ final class Database implements AutoCloseable {
       }
     }
     // First, so that no space holds records unnoticed.
-    found.removeIf(accounts::contains);
     write(
         batch -> {
           for (long account : found) {
             batch.put(accountKeys, ByteBuffer.allocate(Long.BYTES).putLong(account).array(), EMPTY);
           }
         });
-    accounts.addAll(found);
     files.forEach(
         (family, path) ->
             Rocks.run(
@@ -134,9 +135,7 @@ final class Database implements AutoCloseable {
             }
           }
         });
-    if (!dropped.isEmpty()) {
-      accounts.removeIf(account -> dropped.contains((int) (account >> 32)));
-    }
+    dropped.forEach(accountsBySpace::remove);
   }
 
   byte @Nullable [] get(int space, byte[] key) {
@@ -164,10 +163,13 @@ final class Database implements AutoCloseable {
     return all;
   }
 
-  /** The accounts that have had records, by space. */
-  Map<Integer, List<Integer>> accounts() {
-    return accounts.stream()
-        .collect(groupingBy(account -> (int) (account >> 32), mapping(Long::intValue, toList())));
+  /** The spaces that have had records. */
+  Set<Integer> spaces() {
+    return Set.copyOf(accountsBySpace.keySet());
+  }
+
+  List<Integer> accounts(int space) {
+    return List.copyOf(accountsBySpace.getOrDefault(space, Set.of()));
   }
 
   /** About how much disk a space takes, with the old values that wait for a merge. */
@@ -190,6 +192,13 @@ final class Database implements AutoCloseable {
 
   static byte[] prefix(int space) {
     return key(space, EMPTY);
+  }
+
+  /** Takes a space and an account as one number, and says whether they are to be stored. */
+  private boolean noteAccount(long both) {
+    Set<Integer> accounts =
+        accountsBySpace.computeIfAbsent((int) (both >> 32), _ -> ConcurrentHashMap.newKeySet());
+    return accounts.size() < Accounts.MOST_PER_NODE && accounts.add((int) both);
   }
 
   /** Layout 1 had all records in the default family. After a crash this starts again. */

@@ -27,7 +27,7 @@ public final class IncomingCopy implements AutoCloseable {
   /** Puts it on disk, which it must be before {@link Vault#install}. */
   public void finish() {
     store();
-    accounts = database.accounts().getOrDefault(space, List.of());
+    accounts = database.accounts(space);
   }
 
   @Override

@@ -3,7 +3,7 @@ package org.keelrow.keeper.disk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.function.LongConsumer;
 import org.keelrow.protocol.store.Records;
 import org.rocksdb.SstFileWriter;
 
@@ -14,7 +14,7 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
   private final SstFileWriter writer;
   private final Path path;
   private final Runnable afterStep;
-  private final Set<Long> accounts;
+  private final LongConsumer accounts;
   private final ByteBuffer key = ByteBuffer.allocateDirect(Integer.BYTES + Records.MAX_KEY);
   private final ByteBuffer value = ByteBuffer.allocateDirect(16 << 10);
   private long lastAccount;
@@ -24,7 +24,7 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
    * @param accounts gets each space and account that has a record, as one number
    * @param afterStep runs after each megabyte
    */
-  SortedFile(Tuning tuning, Path path, Set<Long> accounts, Runnable afterStep) {
+  SortedFile(Tuning tuning, Path path, LongConsumer accounts, Runnable afterStep) {
     this.writer = new SstFileWriter(tuning.newFileIo, tuning.newFile);
     this.path = path;
     this.accounts = accounts;
@@ -39,7 +39,7 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
     key.clear().put(from, at, keyLength).flip();
     if (key.getLong(0) != lastAccount) {
       lastAccount = key.getLong(0);
-      accounts.add(lastAccount);
+      accounts.accept(lastAccount);
     }
     int valueAt = at + keyLength;
     if (valueLength < 0) {

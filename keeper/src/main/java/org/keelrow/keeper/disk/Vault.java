@@ -225,16 +225,13 @@ public final class Vault implements AutoCloseable {
     replaying = false;
     checkpoint();
     awaitStored();
-    Map<Integer, List<Integer>> stored = database.accounts();
     for (Shelf shelf : shelves.values()) {
       spaces.add(shelf.space());
-      stored
-          .getOrDefault(shelf.space(), List.of())
-          .forEach(account -> accounts.note(shelf, account));
+      database.accounts(shelf.space()).forEach(account -> accounts.note(shelf, account));
       shelf.replica.stored().tail().forEach(entry -> accounts.note(shelf, entry));
     }
     // Any other space is a copy that a crash cut short.
-    List<Integer> unfinished = new ArrayList<>(stored.keySet());
+    List<Integer> unfinished = new ArrayList<>(database.spaces());
     unfinished.removeAll(spaces);
     database.commit(List.of(), unfinished);
   }

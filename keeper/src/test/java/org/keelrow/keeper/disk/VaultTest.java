@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,25 @@ class VaultTest {
       appendFiles(vault, 8 * SHORT.segments());
     }
     assertThat(folder.resolve("log").toFile().list()).hasSize(4 * SHORT.segments());
+  }
+
+  @Test
+  void aNodeCannotFillTheHeapWithMadeUpAccounts() throws IOException {
+    List<Write> writes =
+        IntStream.range(0, Accounts.MOST_PER_NODE + 1000)
+            .mapToObj(id -> new Write(Records.prefix(id * 1000, Records.Kind.PARTY), new byte[0]))
+            .toList();
+    try (Vault vault = new Vault(folder, TINY)) {
+      var entry = new Entry(Position.START, 1, Writes.encode(writes));
+      merged(vault).onAppend(new Message.Append(1, 1, Position.START, 1, 1, List.of(entry)));
+      vault.sync();
+      append(vault, 1, 2, "later");
+      vault.awaitStored();
+      assertThat(vault.accounts()).hasSize(Accounts.MOST_PER_NODE);
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.accounts()).hasSize(Accounts.MOST_PER_NODE);
+    }
   }
 
   private static Position copy(Vault vault) throws IOException {

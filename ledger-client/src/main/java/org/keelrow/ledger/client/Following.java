@@ -40,8 +40,10 @@ public final class Following implements AutoCloseable {
   private final Thread thread = Thread.ofPlatform().daemon().name("ledger").unstarted(this::run);
   private volatile boolean closed;
 
-  /** Null for all accounts. Guarded by this. */
-  private final @Nullable Set<Integer> accounts;
+  private final boolean all;
+
+  /** Guarded by this. */
+  private final Set<Integer> accounts = new HashSet<>();
 
   /** Completes once a snapshot for exactly the accounts above is delivered. */
   private volatile CompletableFuture<Void> covered = new CompletableFuture<>();
@@ -60,7 +62,10 @@ public final class Following implements AutoCloseable {
     this.replicas = replicas;
     this.network = network;
     this.follower = follower;
-    this.accounts = accounts == null ? null : new HashSet<>(accounts);
+    this.all = accounts == null;
+    if (accounts != null) {
+      this.accounts.addAll(accounts);
+    }
     thread.start();
   }
 
@@ -71,7 +76,7 @@ public final class Following implements AutoCloseable {
    * @return done once the follower has had a snapshot with these accounts in it
    */
   public synchronized CompletableFuture<Void> add(Collection<Integer> more) {
-    if (accounts != null && accounts.addAll(more)) {
+    if (!followsAll() && accounts.addAll(more)) {
       CompletableFuture<Void> earlier = covered;
       covered = new CompletableFuture<>();
       covered.thenRun(() -> earlier.complete(null));
@@ -84,6 +89,11 @@ public final class Following implements AutoCloseable {
   public void close() {
     closed = true;
     thread.interrupt();
+  }
+
+  /** A replica would refuse too long a list, and the follower would see nothing. */
+  private boolean followsAll() {
+    return all || accounts.size() > Request.Follow.MAX_ACCOUNTS;
   }
 
   private void run() {
@@ -135,7 +145,7 @@ public final class Following implements AutoCloseable {
       this.freshness = new Freshness(Duration.ofMillis(intervalMs), System.nanoTime());
       synchronized (Following.this) {
         this.covering = covered;
-        List<Integer> wanted = accounts == null ? null : List.copyOf(accounts);
+        List<Integer> wanted = followsAll() ? null : List.copyOf(accounts);
         Long after = covering.isDone() ? height : null;
         link.send(Frames.request(STREAM_ID, network.id(), new Request.Follow(wanted, after)));
       }
