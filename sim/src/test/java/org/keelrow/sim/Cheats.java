@@ -133,7 +133,7 @@ final class Cheats {
     if (status instanceof Status.Channel channel && dice.percent(2 * claimPercent)) {
       soon(() -> claims.handOffEveryLeaseOf(channel.id()));
     }
-    // Each try adds an invented release to all later ones, and a flood opens hundreds of windows.
+    // A flood opens hundreds of windows in a block, and has no pot.
     if (status instanceof Status.Contract contract && contract.first() != world.plan.outsider()) {
       soon(claims::collect);
     }

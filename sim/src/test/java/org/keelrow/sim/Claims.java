@@ -128,7 +128,9 @@ final class Claims {
       if (status != null && status.pot() != null && status.potPaid() == null) {
         List<Integer> ends = List.of(terms.parties().getFirst(), terms.parties().getLast());
         submit(ends, new Item.CollectPot(terms.address()));
-        List<Release> releases = new ArrayList<>(loot.seen.releases);
+        // Two cheats can sign any release. Trying all that they ever invented would multiply them.
+        List<Release> releases =
+            new ArrayList<>(cheatsAmong(ends).equals(ends) ? List.of() : loot.seen.releases);
         releases.add(
             new Release(terms.address(), dice.between(0, terms.total()), world.height() + 9));
         dice.shuffled(releases).stream()

@@ -14,6 +14,7 @@ import org.keelrow.protocol.store.Write;
 /** One life of a node's log: the production writer, and its connections to a {@link Quorum}. */
 final class NodeLog {
   private static final int WINDOW_BYTES = 1 << 20;
+  private static final int START_BITS = 20;
 
   /** It lasts for one life of its keeper. */
   private record Connection(int life, Pipe up, Pipe down) {}
@@ -37,8 +38,13 @@ final class NodeLog {
     this.quorum = quorum;
     this.whenRestored = whenRestored;
     dice = world.dice.fork();
-    long id = dice.between(0, Integer.MAX_VALUE - 1);
-    writer = new Writer(this::send, floor -> ((floor >> 32) + 1) << 32 | id, WINDOW_BYTES);
+    int start = ++quorum.nodesStarted;
+    // As in a node, the clock puts an epoch above one that a dead copy still has on its way.
+    writer =
+        new Writer(
+            this::send,
+            floor -> Math.max((floor >> START_BITS) + 1, world.clock.now()) << START_BITS | start,
+            WINDOW_BYTES);
     quorum.keepers.forEach(_ -> connections.add(null));
     world.clock.after(1, this::tick);
     world.clock.every(Quorum.TICK, this::tick);

@@ -25,6 +25,8 @@ final class Quorum {
   /** How often a keeper started on an old disk that lacked something saved. */
   int savesRolledBack;
 
+  int nodesStarted;
+
   private final World world;
   private final Host host;
   private final Dice dice;

@@ -8,6 +8,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulesTest {
   private static final int SEEDS = 1000;
@@ -23,10 +25,11 @@ class SchedulesTest {
     assertThat(missed).isEmpty();
   }
 
-  /** Both ends of a contract cheat, beside a flood of 250 claims a block. */
-  @Test
-  void aFloodDoesNotMultiplyTheCheatsReleases() {
-    assertThatCode(new Schedule(Plan.of(12608019), null)::run).doesNotThrowAnyException();
+  /** Both ends of a contract cheat: beside a flood of claims, and with 34 pots. */
+  @ParameterizedTest
+  @ValueSource(longs = {12608019, 20011445})
+  void theCheatsReleasesDoNotMultiply(long seed) {
+    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
   }
 
   @Test
