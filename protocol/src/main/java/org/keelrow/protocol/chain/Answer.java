@@ -16,6 +16,15 @@ public sealed interface Answer extends Submission {
   /** Whether the status is of this answer's object, has an open window, and shows less. */
   boolean beats(Status status);
 
+  /** Of two answers about one object, the higher stands. */
+  default long rank() {
+    return switch (this) {
+      case OnChannel on -> on.version().body().number();
+      case OnContract on -> on.version().body().number();
+      case OnLease on -> on.version().version().rank();
+    };
+  }
+
   static Answer read(In in) {
     if (Submission.read(in) instanceof Answer answer) {
       return answer;

@@ -75,11 +75,11 @@ final class Answers {
   }
 
   private static Dispute.Line lineFor(Dispute dispute, Answer answer) {
-    return rank(answer) == LeaseVersion.CLOSED_RANK ? Dispute.Line.FIRST : dispute.line();
+    return answer.rank() == LeaseVersion.CLOSED_RANK ? Dispute.Line.FIRST : dispute.line();
   }
 
   private boolean improves(Dispute dispute, Answer answer) {
-    return beatsShown(answer) && (dispute.best() == null || rank(answer) > rank(dispute.best()));
+    return beatsShown(answer) && (dispute.best() == null || answer.rank() > dispute.best().rank());
   }
 
   private boolean beatsShown(Answer answer) {
@@ -96,7 +96,7 @@ final class Answers {
           case Answer.OnContract on -> on.version().body().revokes(side, dispute.claimed());
           case Answer.OnLease on ->
               dispute.kind() == Dispute.Kind.HAND_OFF
-                  && rank(on) == LeaseVersion.CLOSED_RANK
+                  && on.rank() == LeaseVersion.CLOSED_RANK
                   && !on.removals().isEmpty()
                   && defence.remover() == sender;
         };
@@ -107,14 +107,6 @@ final class Answers {
       case Answer.OnChannel on -> state.channels.get(on.version().body().channel()).status();
       case Answer.OnContract on -> state.contracts.get(on.version().body().contract()).status();
       case Answer.OnLease on -> state.leases.get(on.lease()).status();
-    };
-  }
-
-  private static long rank(Answer answer) {
-    return switch (answer) {
-      case Answer.OnChannel on -> on.version().body().number();
-      case Answer.OnContract on -> on.version().body().number();
-      case Answer.OnLease on -> on.version().version().rank();
     };
   }
 }

@@ -21,7 +21,7 @@ import org.keelrow.protocol.store.Write;
  * Answers every dispute that shows less than a keeper's records hold, and repeats until the ledger
  * shows as much or the window ends.
  *
- * <p>It holds only a {@link Dispute} for each open window. Records are read when a window opens or
+ * <p>It holds only a {@link Watched} for each open window. Records are read when a window opens or
  * a repeat is due, since what is saved in between comes through {@link #onSave}.
  */
 public final class Watchtower {
@@ -43,7 +43,7 @@ public final class Watchtower {
   private final int repeatBlocks;
 
   /** By subject. */
-  private final Map<Blob, Dispute> open = new ConcurrentHashMap<>();
+  private final Map<Blob, Watched> open = new ConcurrentHashMap<>();
 
   /** The disputes to look at now, by the end of their window. */
   private final TreeMap<Long, SequencedSet<Blob>> due = new TreeMap<>();
@@ -64,12 +64,12 @@ public final class Watchtower {
 
   /** Whether a record's object is in dispute. Any thread may call it. */
   public boolean isDisputed(byte[] key) {
-    return open.containsKey(Dispute.subjectOf(key));
+    return open.containsKey(Watched.subjectOf(key));
   }
 
   /** False if {@link #onSave} would have nothing to submit. Any thread may call it. */
   public boolean mayAnswer(Write write) {
-    Dispute dispute = open.get(Dispute.subjectOf(write.key()));
+    Watched dispute = open.get(Watched.subjectOf(write.key()));
     byte[] value = write.value();
     return dispute != null && value != null && dispute.answerIn(value) != null;
   }
@@ -77,11 +77,11 @@ public final class Watchtower {
   /** Takes some statuses of a block, which {@link #onBlock} then need not have. */
   public void onStatuses(long height, List<Status> statuses) {
     for (Status status : statuses) {
-      Dispute dispute = Dispute.of(status, height);
+      Watched dispute = Watched.of(status, height);
       if (dispute != null) {
         note(dispute);
       } else if (Records.keyOf(0, status) instanceof byte[] key) {
-        open.remove(Dispute.subjectOf(key));
+        open.remove(Watched.subjectOf(key));
       }
     }
   }
@@ -109,11 +109,11 @@ public final class Watchtower {
 
   /** Looks at some of the disputes that need it, the most urgent first. Returns what to submit. */
   public List<Answer> review(Holdings holdings) {
-    List<Dispute> disputes = takeDue();
+    List<Watched> disputes = takeDue();
     List<byte[]> keys = disputes.stream().flatMap(dispute -> dispute.keys().stream()).toList();
     Iterator<List<byte[]>> found = holdings.valuesOfEach(keys).iterator();
     List<Answer> answers = new ArrayList<>();
-    for (Dispute dispute : disputes) {
+    for (Watched dispute : disputes) {
       List<byte[]> values = new ArrayList<>();
       for (int _ : dispute.defenders()) {
         values.addAll(found.next());
@@ -125,7 +125,7 @@ public final class Watchtower {
 
   /** Returns what to submit for one write, which must be among the holdings from now on. */
   public List<Answer> onSave(Write write) {
-    Dispute dispute = open.get(Dispute.subjectOf(write.key()));
+    Watched dispute = open.get(Watched.subjectOf(write.key()));
     byte[] value = write.value();
     if (dispute == null || value == null || !dispute.isDefendedBy(Records.account(write.key()))) {
       return List.of();
@@ -135,7 +135,7 @@ public final class Watchtower {
 
   /** What the holdings have against one status, for a caller that keeps its own calendar. */
   public static List<Answer> against(Status status, Holdings holdings) {
-    Dispute dispute = Dispute.of(status, 0);
+    Watched dispute = Watched.of(status, 0);
     if (dispute == null) {
       return List.of();
     }
@@ -144,9 +144,9 @@ public final class Watchtower {
     return dispute.answersIn(values);
   }
 
-  private void note(Dispute seen) {
-    Dispute before = open.get(seen.subject());
-    Dispute dispute = before == null ? seen : seen.after(before);
+  private void note(Watched seen) {
+    Watched before = open.get(seen.subject());
+    Watched dispute = before == null ? seen : seen.after(before);
     open.put(dispute.subject(), dispute);
     // What is shown in a window only rises, so a record that did not beat it still does not. It can
     // seem to fall when the statuses of a snapshot were taken and its replica was then lost.
@@ -156,21 +156,21 @@ public final class Watchtower {
   }
 
   private void repeatUnlessShown(Blob subject, long answered) {
-    Dispute dispute = open.get(subject);
+    Watched dispute = open.get(subject);
     if (dispute != null && dispute.shown() < answered) {
       makeDue(dispute);
     }
   }
 
-  private void makeDue(Dispute dispute) {
+  private void makeDue(Watched dispute) {
     due.computeIfAbsent(dispute.end(), _ -> new LinkedHashSet<>()).add(dispute.subject());
   }
 
-  private List<Dispute> takeDue() {
-    Map<Blob, Dispute> taken = new LinkedHashMap<>();
+  private List<Watched> takeDue() {
+    Map<Blob, Watched> taken = new LinkedHashMap<>();
     while (taken.size() < DISPUTES_A_REVIEW && !due.isEmpty()) {
       SequencedSet<Blob> soonest = due.firstEntry().getValue();
-      Dispute dispute = open.get(soonest.removeFirst());
+      Watched dispute = open.get(soonest.removeFirst());
       if (dispute != null) {
         taken.put(dispute.subject(), dispute);
       }
@@ -181,11 +181,11 @@ public final class Watchtower {
     return List.copyOf(taken.values());
   }
 
-  private List<Answer> answer(Dispute dispute, List<byte[]> values) {
+  private List<Answer> answer(Watched dispute, List<byte[]> values) {
     List<Answer> answers = dispute.answersIn(values);
     if (!answers.isEmpty()) {
       boolean endIsNear = dispute.end() - height <= 2L * repeatBlocks;
-      long highest = answers.stream().mapToLong(Dispute::rankOf).max().orElseThrow();
+      long highest = answers.stream().mapToLong(Answer::rank).max().orElseThrow();
       calendar
           .computeIfAbsent(height + (endIsNear ? 1 : repeatBlocks), _ -> new LinkedHashMap<>())
           .merge(dispute.subject(), highest, Math::max);

@@ -23,9 +23,9 @@ import org.keelrow.protocol.store.Records;
  * @param seenAt the height of the block that it was last seen in
  * @param defenders the accounts whose records may answer it
  */
-record Dispute(Blob subject, long shown, long end, long seenAt, int[] defenders) {
+record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders) {
   /** Null if the status has no open window. */
-  static @Nullable Dispute of(Status status, long height) {
+  static @Nullable Watched of(Status status, long height) {
     return switch (status) {
       case Status.Channel channel -> of(status, channel.window(), channel.shown(), height);
       case Status.Lease lease -> of(status, lease.window(), lease.shownRank(), height);
@@ -35,7 +35,7 @@ record Dispute(Blob subject, long shown, long end, long seenAt, int[] defenders)
     };
   }
 
-  private static @Nullable Dispute of(
+  private static @Nullable Watched of(
       Status status, Status.@Nullable Window window, long shown, long height) {
     byte[] key = window == null ? null : Records.keyOf(0, status);
     if (window == null || key == null) {
@@ -47,24 +47,16 @@ record Dispute(Blob subject, long shown, long end, long seenAt, int[] defenders)
             .mapToInt(Integer::intValue)
             .filter(party -> status instanceof Status.Lease || party != window.sender())
             .toArray();
-    return new Dispute(subjectOf(key), shown, window.end(), height, defenders);
+    return new Watched(subjectOf(key), shown, window.end(), height, defenders);
   }
 
   static Blob subjectOf(byte[] key) {
     return new Blob(Arrays.copyOfRange(key, Integer.BYTES, key.length));
   }
 
-  static long rankOf(Answer answer) {
-    return switch (answer) {
-      case Answer.OnChannel channel -> channel.version().body().number();
-      case Answer.OnContract contract -> contract.version().body().number();
-      case Answer.OnLease lease -> lease.version().version().rank();
-    };
-  }
-
   /** The same, but with an earlier one's equal subject, so that the heap holds only one. */
-  Dispute after(Dispute earlier) {
-    return new Dispute(earlier.subject, shown, end, seenAt, defenders);
+  Watched after(Watched earlier) {
+    return new Watched(earlier.subject, shown, end, seenAt, defenders);
   }
 
   boolean isDefendedBy(int account) {
@@ -100,7 +92,7 @@ record Dispute(Blob subject, long shown, long end, long seenAt, int[] defenders)
   @Nullable Answer answerIn(byte[] record) {
     try {
       Answer answer = Records.answer(record);
-      return answer != null && rankOf(answer) > shown && isAbout(answer) ? answer : null;
+      return answer != null && answer.rank() > shown && isAbout(answer) ? answer : null;
     } catch (Malformed notARecord) {
       return null; // One node's bad record must not stop the defence of the others.
     }
