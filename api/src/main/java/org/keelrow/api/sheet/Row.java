@@ -33,8 +33,16 @@ public final class Row {
     return index == null || index >= cells.size() ? "" : cells.get(index);
   }
 
+  /** A name. One with a character that cannot be seen would silently be another name. */
   public String text(String column) {
-    return read(column, text -> text);
+    return read(
+        column,
+        text -> {
+          if (text.chars().anyMatch(Character::isISOControl)) {
+            throw new SheetException("has a line break or another control character in it");
+          }
+          return text;
+        });
   }
 
   public long count(String column) {

@@ -110,6 +110,14 @@ class SheetTest {
     assertThat(Dates.month(text)).isEqualTo(YearMonth.of(2027, 3));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"C5\0", "C\t5", "\"C\n5\""})
+  void refusesANameWithAControlCharacter(String cell) {
+    assertThat(first("2027-03-24,C 5").text("value")).isEqualTo("C 5");
+    assertThatThrownBy(() -> first("2027-03-24," + cell).text("value"))
+        .hasMessageContaining("control character");
+  }
+
   @Test
   void refusesAFileWithoutItsColumns() {
     assertThatThrownBy(() -> read("date,value\n".getBytes(UTF_8)))
