@@ -14,7 +14,7 @@ and not alternated, so a difference between two rows is not a measured gain or l
 **The keeper.** A keeper's heap held about 200 MB of live data in a benchmark, so we cut it from 768 to 512 MB to meet
 the goal for memory, and did not try that at full size first. In the run of `2691dde`, the keeper that had been killed fell behind during
 the exit, began to copy one node's records from a peer, and ran out of heap. The drill stops when a process ends by itself.
-The heap is 768 MB again. We did not find out what filled it, so a keeper that copies during a mass exit may have little to spare.
+The heap is 768 MB again. [keeper-heap.md](keeper-heap.md) has what we later found.
 
 **The gains did not show.** On 80,000 to 120,000 contracts, in alternating runs, CPU fell by a quarter and the p99 of even updates
 was 19 to 27 ms. The one quiet run at full size is worse than 0.1.0's best on every line but memory. The host may have been slower,

@@ -107,3 +107,40 @@ are used as before.
   nothing about the first try. The id of a mark that is not filed can be used again unnoticed.
 - A 0.1.0 ledger with a stranger's bare hand-off still open does not start under the new rules. It stops, changes
   nothing and gives the steps.
+
+# Review after 0.2.0
+
+A third model, which wrote none of the code, read the keeper, the transport, the replica's log and feed, the watchtower and the
+ledger's rules for channels, leases, contracts, payouts and answers. It found no mismatch between those rules and docs/. It did not
+reread `check/`, the ledger's queue and lanes, or most of the party.
+
+## Fixed
+
+| what could happen | fix | evidence |
+|---|---|---|
+| A keeper ran out of heap, or copied a node again and again. | [keeper-heap.md](keeper-heap.md) | the first reproduced; `SmallHeapTest`, `VaultTest` |
+| After an I/O error in its log, a replica ran on for good and took no entry. We had assumed that Ratis shuts down. It does so only for other exceptions. | `Applier.notifyLogFailed` ends the process. | reproduced on a leader and a follower; `ReplicatedLogTest` |
+| Ratis replaces its snapshots with one from the leader, and purges its log, with no sync. A power cut would then spoil that disk. Broken transfers stayed on it. | `ReceivedSnapshots` | the missing sync reproduced, by recording the syncs; no power was cut |
+| A frame that found no direct memory was dropped, and later ones followed it. Netty only logs an exception in a task. | The connection closes. | reproduced; `ConnectionTest` |
+| One node could blind a keeper's watchtower for all its nodes, or fill its heap, with records of made-up accounts. | It notes 200,000 a node, and follows all accounts when a request cannot name them. | by reading; `VaultTest`, `ServingTest` |
+| A hub over its quota went on lending. A stranger could invite and withdraw without end. | Both are refused. | by reading; `SafeDefaultsTest` |
+| An index's name with a control character in it was posted as another index. | The row is refused. | found with altered sample files; `SheetTest` |
+
+A search for repeated code listed 195 pairs, all but six alike only in shape. Two cost tests now share their loop, and an answer's rank is written once.
+
+## Libraries
+
+| library | read | result |
+|---|---|---|
+| Ratis 3.3.0 | its source: the log's worker, the updater, snapshots' storage and transfer | The two faults above. It syncs no folder after a rename; docs/ledger.md says what that needs. |
+| Amazon Corretto Crypto Provider 2.5.0 | its Java source for Ed25519, not the native part | An engine is reset after every call, also a failed one. |
+| Netty 4.2.21 | how it runs tasks, from public copies of unknown versions; this release's TLS and codec source was not to be had | The fault above. |
+| RocksDB 11.8.1 | excerpts of its ingestion and that code's tests, from public copies of unknown versions | Ingestion syncs the file and its folder, as we assume. |
+
+## Left
+
+- **`trust_anyone`.** It is off unless asked for. A band would not make it safe, since whoever opens a contract names its publisher.
+- **A cheat who gives up 10,000 bonds a block.** Hand-offs cannot be rationed without slowing an honest exit as much. Rationing only senders
+  who have lost a bond is undone by a fresh account for each block. Holding blocks back while answers wait needs measuring under overload.
+- **Strangers' channels** leave a record each, as they do on the ledger itself.
+- A name in a sheet that is spelled with combining accents differs from the same name without. Joining them would change the ids of rows already imported.
