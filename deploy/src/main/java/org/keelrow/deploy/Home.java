@@ -2,7 +2,6 @@ package org.keelrow.deploy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -82,11 +81,6 @@ public record Home(Path folder) {
   /** The token that acts for every party that it hosts. */
   public String operatorToken() {
     return PrivateFiles.read(operatorTokenFile()).strip();
-  }
-
-  /** The seeds of a node's parties' keys. */
-  public List<byte[]> seeds() {
-    return PrivateFiles.read(keysFile()).lines().map(HexFormat.of()::parseHex).toList();
   }
 
   /** The names of the parties that it hosts; none unless it is a node. */
