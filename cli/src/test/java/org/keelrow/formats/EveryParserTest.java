@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,17 +26,25 @@ import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.sheet.Units;
+import org.keelrow.api.v1.Request;
+import org.keelrow.check.record.Entry;
+import org.keelrow.check.record.RecordFile;
 import org.keelrow.cli.network.Cards;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Times;
 import org.keelrow.deploy.DeployException;
+import org.keelrow.deploy.Invitation;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Registration;
+import org.keelrow.deploy.Resources;
 import org.keelrow.drill.scenario.ScenarioException;
 import org.keelrow.drill.scenario.ScenarioFile;
+import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import picocli.CommandLine.TypeConversionException;
@@ -77,6 +90,7 @@ class EveryParserTest {
             "host-1:7400 8 32",
             line -> Machine.parse(line, 1, 4),
             IllegalArgumentException.class),
+        parser("address", "host-1:7400", Address::parse, IllegalArgumentException.class),
         parser("dollars", "$1,250.50", Dollars::parse, TypeConversionException.class),
         parser("percent", "8.25%", Percent::parse, TypeConversionException.class),
         parser("span", "48h", Times::parseSpan, TypeConversionException.class),
@@ -104,6 +118,76 @@ class EveryParserTest {
   void aDamagedConfigIsTakenOrRefused(@TempDir Path folder) {
     Path file = folder.resolve("config.toml");
     fuzz(new Parser(CONFIG, text -> ProcessConfig.read(write(file, text)), ConfigException.class));
+  }
+
+  @Test
+  void aDamagedIdentityIsTakenOrRefused(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("identity.pem");
+    Identity.generate().write(file);
+    String whole = Files.readString(file);
+    fuzz(new Parser(whole, text -> Identity.read(write(file, text)), ConfigException.class));
+    // Its text is mostly Base64, so the bytes under that are damaged too.
+    String[] parts = whole.split("\n?-----.*-----\n");
+    SplittableRandom random = new SplittableRandom(1);
+    int refused = 0;
+    for (int i = 0; i < 2000; i++) {
+      String part = parts[1 + 2 * (i % 2)];
+      byte[] mutant = Mutants.of(Base64.getMimeDecoder().decode(part), random);
+      try {
+        Identity.read(write(file, whole.replace(part, Base64.getEncoder().encodeToString(mutant))));
+      } catch (ConfigException expected) {
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 1999);
+  }
+
+  @Test
+  void damagedSettingsAndInvitationsAreTakenOrRefused(@TempDir Path folder) {
+    Path jvm = folder.resolve("jvm.toml");
+    fuzz(
+        new Parser(
+            "format = 1\nthreads = 2\nheapMb = 512\nflags = [\"-Xss1m\"]\n",
+            text -> TomlFiles.read(write(jvm, text), Resources.class),
+            ConfigException.class));
+    String invitation =
+        "format = 1\ngenesis = \"genesis.bin\"\nledger = [{address = \"host-2:7400\", fingerprint = \""
+            + HEX
+            + "\"}]\n";
+    fuzz(
+        new Parser(
+            invitation,
+            text -> {
+              write(folder.resolve("invitation.toml"), text);
+              Invitation.read(folder);
+            },
+            ConfigException.class));
+  }
+
+  @Test
+  void aDamagedRecordOfTheCheckIsTakenOrRefused(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("record.gz");
+    try (RecordFile record = new RecordFile(file)) {
+      record.note(Entry.FAULT, "a hub is killed");
+      Request request =
+          Request.newBuilder().setParty("desk").setRequestId("r1").setAgeMs(5).build();
+      record.add(new Entry("Execute", 1, 2, request, null, "UNAVAILABLE: down"));
+    }
+    assertThat(RecordFile.read(file).getLast().query()).isInstanceOf(Request.class);
+    byte[] zipped = Files.readAllBytes(file);
+    String lines =
+        new String(new GZIPInputStream(new ByteArrayInputStream(zipped)).readAllBytes(), UTF_8);
+    SplittableRandom random = new SplittableRandom(1);
+    int refused = 0;
+    for (int i = 0; i < 2000; i++) {
+      Files.write(file, i % 4 == 0 ? Mutants.of(zipped, random) : zip(Mutants.of(lines, random)));
+      try {
+        RecordFile.read(file);
+      } catch (IOException expected) {
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 1999);
   }
 
   @Test
@@ -148,6 +232,14 @@ class EveryParserTest {
       row.read("unit", Units::read);
       row.cents("price", 1000);
     }
+  }
+
+  private static byte[] zip(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
   }
 
   private static Object registration() {

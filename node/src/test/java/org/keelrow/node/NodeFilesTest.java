@@ -3,8 +3,12 @@ package org.keelrow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.net.ConfigException;
@@ -30,6 +34,30 @@ class NodeFilesTest {
         .isInstanceOf(ConfigException.class);
     assertThatThrownBy(() -> NodeFiles.policy(Map.of("renew", false)))
         .hasMessage("node.policy.renew: must be a table");
+  }
+
+  @Test
+  void aDamagedKeyFileIsReadOrRefusedWithoutShowingAKey(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("keys");
+    PrivateFiles.write(file, "# desk\n" + "ab".repeat(32) + "\r\n\n" + "AB".repeat(31) + "01\n");
+    byte[] whole = Files.readAllBytes(file);
+    SplittableRandom random = new SplittableRandom(1);
+    int refused = 0;
+    for (int i = 0; i < 1000; i++) {
+      int at = random.nextInt(whole.length);
+      byte[] mutant = Arrays.copyOf(whole, i % 10 == 0 ? at + 1 : whole.length);
+      mutant[at] = (byte) random.nextInt(256);
+      Files.write(file, mutant);
+      try {
+        assertThat(NodeFiles.signers(file)).hasSizeLessThanOrEqualTo(2);
+      } catch (ConfigException expected) {
+        assertThat(expected.getMessage())
+            .contains(file.toString())
+            .doesNotContainIgnoringCase("ababab");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 999);
   }
 
   @Test

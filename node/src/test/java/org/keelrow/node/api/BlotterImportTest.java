@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -100,6 +101,43 @@ class BlotterImportTest extends ScriptedApiTestBase {
 
     assertThat(send(upload(csv).setSkipBadRows(true)).getSaved()).isTrue();
     assertThat(savedIds()).containsExactly("T1");
+  }
+
+  @Test
+  void aRowWithAnyCellDamagedIsReadOrNamed() {
+    List<String> scraps =
+        List.of(
+            "",
+            "0",
+            "-1",
+            "9".repeat(18),
+            "9".repeat(70),
+            "1e999",
+            "0.001",
+            "9999-12",
+            "0000-00",
+            "\0",
+            "\u0663",
+            "\u00e9",
+            "-",
+            ".",
+            " ");
+    SplittableRandom random = new SplittableRandom(1);
+    StringBuilder csv = new StringBuilder(HEADER);
+    int rows = 0;
+    for (; rows < 2000; rows++) {
+      String[] cells = GOOD.strip().replace("T1", "T" + rows).split(",", -1);
+      int at = random.nextInt(cells.length);
+      cells[at] =
+          cells[at].substring(0, random.nextInt(cells[at].length() + 1))
+              + scraps.get(random.nextInt(scraps.size()));
+      csv.append(String.join(",", cells)).append('\n');
+    }
+    BlotterReceipt receipt = send(upload(csv.toString()).setDryRun(true));
+    assertThat(receipt.getAdded()).isBetween(1, rows - 1);
+    assertThat(receipt.getProblemsList())
+        .isNotEmpty()
+        .allMatch(problem -> problem.getDetail().startsWith("line "));
   }
 
   @Test
