@@ -80,7 +80,7 @@ public final class Node implements Host, AutoCloseable {
     Identity identity = Identity.read(config.identity());
 
     this.cache = new RocksCache(config.data().resolve("records"));
-    this.store = new WriteBehindStore(cache, WRITE_BEHIND);
+    this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.transport = new Transport(identity, config.proxy(), 1);
     this.saver = new Saver(store, tally, this::onSaved, this::onFenced);
     // The last shard to end its turn commits for all.

@@ -10,6 +10,7 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
@@ -17,6 +18,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's options. journal/keeper-merges.md has the measurements behind them. */
@@ -41,6 +43,10 @@ final class Tuning implements AutoCloseable {
           // A backlog of writes would hold up the append log's.
           .setBytesPerSync(MIB)
           .setRateLimiter(own(new RateLimiter(128 * MIB, 8_000)))
+          .setSstFileManager(
+              own(
+                  Rocks.call(
+                      () -> new SstFileManager(Env.getDefault(), null, 192 * MIB, 1, 2 * MIB))))
           .setAllowFAllocate(false)
           .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL) // It warns of every file that it is given.
           .setKeepLogFileNum(2);

@@ -16,12 +16,15 @@ import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -43,6 +46,8 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
   private final Path folder;
   private final BloomFilter filter = new BloomFilter(10);
   private final WriteOptions unsynced = new WriteOptions();
+  private final RateLimiter pace = new RateLimiter(96 << 20, 8_000);
+  private final SstFileManager deletions = gradualDeletions();
   private final Options options;
 
   // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
@@ -59,6 +64,12 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
             .setMaxWriteBufferNumber(3)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
+            // A burst of writes would hold up the sync of any keeper on the same disk.
+            .setBytesPerSync(1 << 20)
+            .setWalBytesPerSync(1 << 20)
+            .setRateLimiter(pace)
+            .setSstFileManager(deletions)
+            .setLevel0FileNumCompactionTrigger(8)
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
             .setKeepLogFileNum(2)
@@ -137,10 +148,19 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
       if (db != null) {
         db.close();
         db = null;
-        List.of(options, unsynced, filter).forEach(resource -> resource.close());
+        List.of(options, unsynced, filter, pace, deletions).forEach(resource -> resource.close());
       }
     } finally {
       lock.writeLock().unlock();
+    }
+  }
+
+  /** Where the file system discards freed blocks, deleting a large file at once stalls the disk. */
+  private static SstFileManager gradualDeletions() {
+    try {
+      return new SstFileManager(Env.getDefault(), null, 128 << 20, 1, 2 << 20);
+    } catch (RocksDBException e) {
+      throw new IllegalStateException(e);
     }
   }
 

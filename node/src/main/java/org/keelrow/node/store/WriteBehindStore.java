@@ -29,6 +29,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final RocksCache disk;
+  private final HotRecords hot;
   private final Duration interval;
   private final Thread flusher;
   private volatile Layers layers = new Layers(new Layer(), new Layer());
@@ -51,9 +52,11 @@ public final class WriteBehindStore implements Store, AutoCloseable {
 
   /**
    * @param interval how long a write may stay on the heap
+   * @param hotBytes how much of the heap may hold contracts' records for longer
    */
-  public WriteBehindStore(RocksCache disk, Duration interval) {
+  public WriteBehindStore(RocksCache disk, Duration interval, long hotBytes) {
     this.disk = disk;
+    this.hot = new HotRecords(hotBytes);
     this.interval = interval;
     this.flusher = Thread.ofPlatform().name("store").daemon().unstarted(this::run);
     flusher.start();
@@ -91,7 +94,11 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     if (write == null) {
       write = now.older.find(account, wrapped);
     }
-    return write != null ? write.value() : disk.get(key);
+    if (write != null) {
+      return write.value();
+    }
+    byte[] value = hot.find(key);
+    return value != null ? value : disk.get(key);
   }
 
   @Override
@@ -180,6 +187,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     older.writes.values().forEach(ofAccount -> writes.addAll(ofAccount.values()));
     writes.sort(Comparator.comparing(Write::key, Arrays::compareUnsigned)); // Cheaper to insert.
     disk.apply(writes, older.watermark);
+    writes.forEach(hot::put);
     synchronized (this) {
       layers = new Layers(layers.newer, new Layer());
     }

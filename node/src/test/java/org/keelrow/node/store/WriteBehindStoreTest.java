@@ -26,8 +26,10 @@ class WriteBehindStoreTest {
 
   private byte[] anyKey() {
     Records.Kind kind = random.nextBoolean() ? Records.Kind.LEASE : Records.Kind.CONTRACT;
-    return Records.key(
-        254 + random.nextInt(3), kind, new byte[] {(byte) (random.nextInt(16) * 17)});
+    // An id as long as an address lets a contract's record be kept on the heap.
+    byte[] id = new byte[random.nextBoolean() ? 1 : 32];
+    Arrays.fill(id, (byte) (random.nextInt(16) * 17));
+    return Records.key(254 + random.nextInt(3), kind, id);
   }
 
   private Write anyWrite() {
@@ -62,7 +64,7 @@ class WriteBehindStoreTest {
   @Test
   void readsAgreeWithAPlainMapWhileWritesMoveToTheDiskAndAfterARestart() throws Exception {
     try (RocksCache disk = new RocksCache(folder);
-        WriteBehindStore store = new WriteBehindStore(disk, Duration.ofMillis(1))) {
+        WriteBehindStore store = new WriteBehindStore(disk, Duration.ofMillis(1), 1 << 20)) {
       for (int step = 0; step < 5000; step++) {
         store.put(List.of(anyWrite(), anyWrite()), new byte[] {(byte) step});
         byte[] key = anyKey();
