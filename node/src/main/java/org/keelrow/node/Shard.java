@@ -143,7 +143,7 @@ final class Shard {
           newParties.forEach(this::load);
           for (Hosted hosted : parties.values()) {
             hosted.party.onBlock(height, byAccount.getOrDefault(hosted.account, List.of()));
-            backlogIfWork(hosted);
+            queueIfWork(hosted);
           }
           given.complete(null);
         });
@@ -259,15 +259,10 @@ final class Shard {
   }
 
   private void queueIfWork(Hosted hosted) {
-    if (!hosted.party.hasInput()) {
-      backlogIfWork(hosted);
-    } else if (!hosted.queued) {
+    if (!hosted.queued && hosted.party.hasInput()) {
       queue(hosted);
     }
-  }
-
-  private void backlogIfWork(Hosted hosted) {
-    if (!hosted.backlogged && hosted.party.hasWork()) {
+    if (!hosted.backlogged && hosted.party.hasBackgroundWork()) {
       hosted.backlogged = true;
       backlog.add(hosted);
     }
@@ -312,7 +307,7 @@ final class Shard {
     tally.renewals.add(hosted.party.renewals() - renewals);
     if (fresh) {
       queueIfWork(hosted);
-      backlogIfWork(hosted); // Also when its input never runs out.
+
     } else {
       sawStale = true;
     }

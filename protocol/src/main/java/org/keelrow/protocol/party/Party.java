@@ -136,7 +136,14 @@ public final class Party {
 
   /** Whether a flush with a fresh view would do something. */
   public boolean hasWork() {
-    return hasInput() || blockIsNew || hasBacklog() || !c.outbox.isEmpty();
+    return hasInput() || hasBackgroundWork();
+  }
+
+  /**
+   * Whether it has work that blocks have brought or made due, which takes a full {@link #flush}.
+   */
+  public boolean hasBackgroundWork() {
+    return blockIsNew || hasBacklog() || !c.outbox.isEmpty();
   }
 
   /**
