@@ -1,5 +1,6 @@
 package org.keelrow.protocol.chain;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.Collections;
@@ -13,8 +14,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Keyring;
+import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Scheme;
+import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Verifier;
 
 /**
@@ -76,6 +80,17 @@ public final class Directory implements Keyring {
         : verifiers.computeIfAbsent(account, _ -> scheme.verifier(listing.key()));
   }
 
+  /** Merges good signatures on a digest, which are by these accounts in this order. */
+  public Merged merge(Hash digest, List<Integer> signers, List<Signature> signatures) {
+    return scheme.merge(digest, keysOf(signers), signatures);
+  }
+
+  /** Whether all of these accounts exist, and signed the digest. */
+  public boolean isBy(List<Integer> signers, Merged merged, Hash digest) {
+    return signers.stream().allMatch(listings::containsKey)
+        && scheme.verifies(digest, keysOf(signers), merged);
+  }
+
   public Status.@Nullable Listing listing(int account) {
     return listings.get(account);
   }
@@ -114,6 +129,10 @@ public final class Directory implements Keyring {
 
   public FixingBook fixings() {
     return fixings;
+  }
+
+  private List<Blob> keysOf(List<Integer> accounts) {
+    return accounts.stream().map(account -> requireNonNull(listings.get(account)).key()).toList();
   }
 
   private void list(Status.Listing listing) {

@@ -9,6 +9,7 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -44,6 +45,7 @@ public sealed interface Item extends Writable {
       case 13 -> new ReleasePot(Cosigned.read(in, Release::read));
       case 14 -> new CollectPot(Hash.read(in));
       case HandOff.BRIEF_TAG -> HandOff.readBrief(in);
+      case HandOff.MERGED_TAG -> HandOff.readMerged(in);
       default -> throw new Malformed("unknown item");
     };
   }
@@ -158,17 +160,71 @@ public sealed interface Item extends Writable {
    *
    * @param version absent to rely on the version that the ledger already holds
    * @param proxy from a closed channel, in every other form; it lifts the deadline
+   * @param merged in a brief one, the signatures that its version then leaves out
    */
-  record HandOff(LeaseTerms terms, int hop, @Nullable SignedLease version, @Nullable Proven proxy)
+  record HandOff(
+      LeaseTerms terms,
+      int hop,
+      @Nullable SignedLease version,
+      @Nullable Proven proxy,
+      @Nullable Merged merged)
       implements Item {
     static final int TAG = 11;
     static final int BRIEF_TAG = 15;
+    static final int MERGED_TAG = 16;
+
+    public HandOff {
+      Malformed.unless(
+          merged == null
+              || (proxy == null
+                  && version != null
+                  && version.signatures().isEmpty()
+                  && merged.signers() == terms.parties().size() - 1),
+          "merged signatures stand for all but the sender's");
+    }
+
+    public HandOff(
+        LeaseTerms terms, int hop, @Nullable SignedLease version, @Nullable Proven proxy) {
+      this(terms, hop, version, proxy, null);
+    }
 
     /** The brief form of a complete version, for the party at this position of the path. */
     public static HandOff brief(LeaseTerms terms, int hop, SignedLease complete, int position) {
-      List<Signature> others = new ArrayList<>(complete.signatures());
-      others.remove(position);
+      List<Signature> others = without(position, complete.signatures());
       return new HandOff(terms, hop, new SignedLease(complete.version(), others), null);
+    }
+
+    /** The brief form with its signatures merged, which is smaller and dearer to check. */
+    public static HandOff merged(
+        Hash network,
+        Directory directory,
+        LeaseTerms terms,
+        int hop,
+        SignedLease complete,
+        int position) {
+      LeaseVersion version = complete.version();
+      Merged merged =
+          directory.merge(
+              version.digest(network, terms.address()),
+              without(position, terms.parties()),
+              without(position, complete.signatures()));
+      return new HandOff(terms, hop, new SignedLease(version, List.of()), null, merged);
+    }
+
+    private static <T> List<T> without(int position, List<T> all) {
+      List<T> others = new ArrayList<>(all);
+      others.remove(position);
+      return others;
+    }
+
+    static HandOff readMerged(In in) {
+      LeaseTerms terms = LeaseTerms.read(in);
+      return new HandOff(
+          terms,
+          in.id(),
+          new SignedLease(LeaseVersion.read(in), List.of()),
+          null,
+          Merged.read(in, terms.parties().size() - 1));
     }
 
     static HandOff readFull(In in) {
@@ -193,7 +249,7 @@ public sealed interface Item extends Writable {
     public boolean isBrief() {
       return proxy == null
           && version != null
-          && version.signatures().size() == terms.parties().size() - 1;
+          && (merged != null || version.signatures().size() == terms.parties().size() - 1);
     }
 
     /** What it shows for a position of the path, in a transaction of this sender. */
@@ -207,7 +263,9 @@ public sealed interface Item extends Writable {
 
     @Override
     public void write(Out out) {
-      if (version != null && isBrief()) {
+      if (version != null && merged != null) {
+        out.u8(MERGED_TAG).put(terms).count(hop).put(version.version()).put(merged);
+      } else if (version != null && isBrief()) {
         out.u8(BRIEF_TAG).put(terms).count(hop).put(version.version());
         version.signatures().forEach(signature -> out.raw(signature.bytes()));
       } else {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Params;
@@ -11,7 +12,6 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.crypto.Keyring;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -29,7 +29,7 @@ final class Admission {
   private final State state;
   private final Answers answers;
   private final TxQueue queue;
-  private final Keyring keys;
+  private final Directory keys;
 
   Admission(Network network, Scheme scheme, State state, Answers answers, TxQueue queue) {
     this.network = network;
@@ -159,6 +159,10 @@ final class Admission {
     }
     Hash lease = handOff.terms().address();
     Hash digest = signed.version().digest(network.id(), lease);
+    if (handOff.merged() != null) {
+      return keys.isBy(
+          path.stream().filter(party -> party != sender).toList(), handOff.merged(), digest);
+    }
     TxQueue.Shown earlier = queue.shown(lease, signed.version());
     for (int position = 0; position < path.size(); position++) {
       Signature signature = handOff.signatureAt(position, sender);

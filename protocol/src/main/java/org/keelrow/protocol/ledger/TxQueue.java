@@ -233,7 +233,9 @@ final class TxQueue {
 
   private void remember(int sender, Waiting.Entry entry, long expiry) {
     expiries.put(entry.key(), expiry);
-    if (entry.item() instanceof Item.HandOff handOff && handOff.version() != null) {
+    if (entry.item() instanceof Item.HandOff handOff
+        && handOff.version() != null
+        && handOff.merged() == null) {
       shown.put(handOff.terms().address(), new Shown(sender, handOff));
     }
   }

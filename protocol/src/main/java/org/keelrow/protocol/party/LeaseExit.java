@@ -12,6 +12,11 @@ import org.keelrow.protocol.rules.Refusal;
  * neighbours and the ledger sees one hand-off a lease.
  */
 final class LeaseExit {
+  /**
+   * Merged signatures are dearer to check, and save a place only if a transaction would be full.
+   */
+  private static final int MOST_UNMERGED = 48;
+
   private LeaseExit() {}
 
   /** Hands off as soon as it can. */
@@ -160,7 +165,11 @@ final class LeaseExit {
     if (best != null
         && best.version() instanceof LeaseVersion.Active term
         && (!closed || c.height + c.margins.window() < term.deadline())) {
-      return Item.HandOff.brief(lease.terms, hop, best, lease.position);
+      return !channel.isUsable()
+              && channel.proxies > MOST_UNMERGED
+              && c.params.itemsPerTx() > MOST_UNMERGED
+          ? Item.HandOff.merged(c.network, c.directory, lease.terms, hop, best, lease.position)
+          : Item.HandOff.brief(lease.terms, hop, best, lease.position);
     }
     return new Item.HandOff(
         lease.terms, hop, best, closed ? LeaseClaims.prove(channel, lease, hop) : null);

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Interest;
@@ -241,6 +242,22 @@ class LeasesTest {
     m.block();
     m.endWindows();
     assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
+  }
+
+  @Test
+  void aMergedHandOffNeedsEverySignatureButItsSendersAndCanBeAnswered() {
+    for (int omitted : List.of(H1, H2, B)) {
+      assertThat(m.send(A, m.merged(lease, 0, first, omitted))).isEqualTo(Refusal.BAD_SIGNATURE);
+    }
+    SignedLease altered = new SignedLease(m.active(lease, 2, 99).version(), first.signatures());
+    assertThat(m.send(A, m.merged(lease, 0, altered, A))).isEqualTo(Refusal.BAD_SIGNATURE);
+    Item good = m.merged(lease, 0, first, A);
+    assertThat(In.decode(good.encode(), Item::read)).isEqualTo(good);
+    assertThat(m.send(H1, good)).as("a copy of another's").isEqualTo(Refusal.BAD_SIGNATURE);
+    m.run(A, good);
+    assertThat(m.status(lease).pot()).isNotNull();
+    m.run(m.answer(lease, m.closed(lease, 0), A));
+    assertThat(m.balance(A).bondsLost()).isEqualTo(BOND);
   }
 
   @Test

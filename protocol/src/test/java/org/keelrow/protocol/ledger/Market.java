@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
@@ -52,6 +53,7 @@ final class Market {
   static final long ARM_BY = 2;
 
   final CountingScheme scheme = new CountingScheme();
+  final Directory directory = new Directory(scheme);
   final Genesis genesis;
   final Ledger ledger;
   final Hash network;
@@ -69,6 +71,11 @@ final class Market {
         List.of(funded(A, H1, DEPOSIT), funded(H2, H1, DEPOSIT), funded(H2, B, DEPOSIT)));
   }
 
+  /** A hand-off with every signature merged but that of the party at this position. */
+  Item merged(LeaseTerms terms, int hop, SignedLease complete, int position) {
+    return Item.HandOff.merged(network, directory, terms, hop, complete, position);
+  }
+
   Market(Params params, List<Long> balances, List<Genesis.Channel> channels) {
     List<Genesis.Account> accounts =
         IntStream.range(0, balances.size())
@@ -78,6 +85,7 @@ final class Market {
     genesis = new Genesis(Hash.ZERO, params, accounts, channels);
     ledger = new Ledger(genesis, scheme, Bet.BOOK);
     network = ledger.network().id();
+    directory.apply(ledger.snapshot(List.of()));
     issued =
         balances.stream().mapToLong(Long::longValue).sum()
             + channels.stream().mapToLong(channel -> channel.deposits().total()).sum();

@@ -127,6 +127,6 @@ final class MassExit {
 
   private Item handOff(int lease) {
     LeaseTerms terms = terms(lease);
-    return Item.HandOff.brief(terms, 1, version(terms), 1);
+    return m.merged(terms, 1, version(terms), 1);
   }
 }

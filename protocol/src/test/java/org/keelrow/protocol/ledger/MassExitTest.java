@@ -59,7 +59,7 @@ class MassExitTest {
   void batchedHandOffsFillTheirBlocksAndAllStand() {
     MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
     exit.handOff(0, 30_000);
-    assertThat(clear(exit, 30_000)).isEqualTo(3);
+    assertThat(clear(exit, 30_000)).isEqualTo(2);
     exit.m.endWindows();
     assertThat(IntStream.range(0, 30_000).mapToObj(MassExit::terms))
         .allMatch(terms -> exit.m.status(terms).verdict() instanceof Verdict.HandedOff);
