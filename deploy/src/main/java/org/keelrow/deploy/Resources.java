@@ -17,6 +17,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   private static final int LARGEST_SERIAL_HEAP_MB = 768;
 
   private static final int YOUNG_MB = 500;
+  private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
   private static final int GIVING_WAY_NICENESS = 10;
 
   public Resources {
@@ -31,13 +32,12 @@ public record Resources(int threads, int heapMb, List<String> flags) {
 
   /**
    * For a busy node on several cores. Little outlives a request, so the collector with the cheapest
-   * barriers also has short pauses. It fills its heap before it collects old objects.
+   * barriers also has short pauses. It fills its heap before it collects old objects, and a page
+   * that it touched first in a pause would double that pause.
    */
   public static Resources busyNode(int threads, int heapMb) {
     return new Resources(
-        threads,
-        heapMb,
-        List.of("-XX:+UseParallelGC", "-Xms" + heapMb + "m", "-Xmn" + YOUNG_MB + "m"));
+        threads, heapMb, List.of("-XX:+UseParallelGC", "-Xmn" + YOUNG_MB + "m", WHOLE_HEAP));
   }
 
   /** The same, for a process that should give way when a shared machine is short of cores. */
@@ -50,7 +50,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   List<String> jvmFlags() {
     List<String> all = new ArrayList<>();
     all.add("-Xmx" + heapMb + "m");
-    all.add("-Xms" + Math.max(32, heapMb / 4) + "m");
+    all.add("-Xms" + (flags.contains(WHOLE_HEAP) ? heapMb : Math.max(32, heapMb / 4)) + "m");
     // Else each of many JVMs on one machine sizes its thread pools for all of the cores.
     int cores = Math.min(Math.max(2, threads), Runtime.getRuntime().availableProcessors());
     all.add("-XX:ActiveProcessorCount=" + cores);

@@ -80,8 +80,8 @@ final class Hosting {
     }
     // An update waits for its two traders and their keepers, and for no hub.
     return name.startsWith(TRADERS)
-        ? Resources.busyNode(threads, 1280 + (int) (held / 1200))
-        : Resources.busyNode(threads, 1280 + (int) (held / 1500)).givingWay();
+        ? Resources.busyNode(threads, 1280 + (int) (held / 800))
+        : Resources.busyNode(threads, 1280 + (int) (held / 3000)).givingWay();
   }
 
   private Resources resources(int threads, int heapMb) {

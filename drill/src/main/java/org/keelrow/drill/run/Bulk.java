@@ -19,7 +19,7 @@ import org.keelrow.protocol.chain.Params;
 public final class Bulk<T> implements Driver.Source {
   private static final int FEWEST = 32;
   private static final int MOST = 32_768;
-  private static final long LONGEST_PROMPT_MS = 2_000;
+  private static final long LONGEST_PROMPT_MS = 600;
 
   /** A call that takes this many times too long waits for something else, and frees its place. */
   private static final int STRAGGLER = 4;
