@@ -5,7 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -24,6 +26,9 @@ final class Clients {
     final long sentIn;
 
     @Nullable Reply outcome;
+
+    /** For a withdrawal, whose ask its owner means. The two ends' ids may collide. */
+    @Nullable Side asker;
 
     Request(int account, String id, Command command, long sentAt, long sentIn) {
       this.sentAt = sentAt;
@@ -78,6 +83,12 @@ final class Clients {
     world.trace.log(world.host(account), "is asked", request);
     send(request);
     world.clock.every(PATIENCE, () -> send(request));
+    return request;
+  }
+
+  Request withdraw(int account, Hash contract, Step step) {
+    Request request = ask(account, new Command.WithdrawAsk(contract, step.id()));
+    request.asker = step.by();
     return request;
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Status;
@@ -42,7 +43,14 @@ final class ReplyAudit {
         case Command.Reroute reroute -> checkStep(request, reroute.contract());
         case Command.WithdrawAsk(Hash contract, long ask) when request.isDone() ->
             Check.REPLIES_TRUE.that(
-                history(contract).stream().noneMatch(proposals -> isInEach(proposals, ask)),
+                history(contract).stream()
+                    .noneMatch(
+                        proposals ->
+                            isInEach(
+                                proposals,
+                                step ->
+                                    step.id() == ask
+                                        && (request.asker == null || step.by() == request.asker))),
                 "a step was signed after %s",
                 request);
         default -> {}
@@ -89,8 +97,8 @@ final class ReplyAudit {
   }
 
   /** A version that was also proposed without the ask may have been signed as that proposal. */
-  private static boolean isInEach(SequencedSet<List<Step>> proposals, long ask) {
-    return proposals.stream().allMatch(steps -> steps.stream().anyMatch(step -> step.id() == ask));
+  private static boolean isInEach(SequencedSet<List<Step>> proposals, Predicate<Step> ask) {
+    return proposals.stream().allMatch(steps -> steps.stream().anyMatch(ask));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.sim.Scene.ALICE;
@@ -10,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
-import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
@@ -21,7 +21,7 @@ import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.message.Proposal;
 
-/** An end signs a move, and then withdraws its approval of an ask for the same move. */
+/** An end withdraws its approval of an ask that looks like a step which it has signed. */
 class ReplyAuditTest {
   private static final long ASKED = 7;
   private static final long ANOTHER = 8;
@@ -44,12 +44,26 @@ class ReplyAuditTest {
     assertThatThrownBy(signAndWithdraw()::run).hasMessageContaining("a step was signed after");
   }
 
+  @Test
+  void theWithdrawalIsTrueIfOnlyTheOtherEndsStepWithThatIdWasSigned() {
+    long opening = requireNonNull(world.archive.steps.get(held)).getFirst().getFirst().id();
+    Step borrowed = new Step(Side.SECOND, opening, Step.Kind.MOVE, Blob.EMPTY, 0, Hash.ZERO);
+    world.host(BOB).kill();
+    world.wires.gates.add(_ -> false);
+    Ask ask = new Ask(borrowed, Route.ANY, world.height() + 9, Ask.Stage.SENT);
+    world.wires.deliver(
+        new Wires.Letter(
+            BOB, ALICE, new ContractMessage.Request(scene.view(BOB, contract).terms(), "", ask)));
+    scene.done(scene.clients.withdraw(ALICE, contract, borrowed));
+    assertThatCode(new ReplyAudit(world, scene.clients, ALICE)::run).doesNotThrowAnyException();
+  }
+
   private ReplyAudit signAndWithdraw() {
     world.host(ALICE).kill();
     Ask ask = new Ask(move(ASKED), Route.ANY, world.height() + 9, Ask.Stage.SENT);
     deliver(new ContractMessage.Request(scene.view(BOB, contract).terms(), "", ask));
     deliver(proposal(ANOTHER));
-    scene.done(scene.clients.ask(BOB, new Command.WithdrawAsk(contract, ASKED)));
+    scene.done(scene.clients.withdraw(BOB, contract, move(ASKED)));
     return new ReplyAudit(world, scene.clients, BOB);
   }
 

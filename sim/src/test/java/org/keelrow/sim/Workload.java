@@ -205,8 +205,7 @@ final class Workload {
   private void withdrawAnAsk(int end, Hash contract) {
     ContractView view = world.host(end).views().contract(contract);
     if (view != null) {
-      dice.any(view.asks())
-          .ifPresent(ask -> clients.ask(end, new Command.WithdrawAsk(contract, ask.step().id())));
+      dice.any(view.asks()).ifPresent(ask -> clients.withdraw(end, contract, ask.step()));
     }
   }
 
