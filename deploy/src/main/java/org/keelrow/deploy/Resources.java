@@ -16,6 +16,14 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   /** Above this, a full collection on one thread would pause for most of a second. */
   private static final int LARGEST_SERIAL_HEAP_MB = 768;
 
+  /** Less inlining takes under half the time to compile, and the code is about as fast. */
+  private static final List<String> THRIFTY_COMPILER =
+      List.of(
+          "-XX:MaxInlineLevel=6",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=800",
+          "-XX:LoopOptsCount=5");
+
   private static final int YOUNG_MB = 500;
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
   private static final int GIVING_WAY_NICENESS = 10;
@@ -64,6 +72,9 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     // The compiler is busy after a start and at each new kind of work, and requests must come
     // first.
     all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=5"));
+    if (cores == 1) {
+      all.addAll(THRIFTY_COMPILER);
+    }
     if (threads > 1) {
       // Parties are scattered over the heap, so small pages cost a miss for each. Only Linux has
       // the flag.
