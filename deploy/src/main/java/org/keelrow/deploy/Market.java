@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint.Party;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Profile;
@@ -26,16 +27,13 @@ public record Market(
     long hubDeposit) {
   private static final int CORE_HUBS = 16;
 
-  /** The names of its processes. Hubs and traders never share one. */
-  public List<String> nodes() {
-    List<String> nodes = new ArrayList<>();
-    for (int i = 0; i < hubNodes; i++) {
-      nodes.add(hubNode(i));
-    }
-    for (int i = 0; i < traderNodes; i++) {
-      nodes.add(traderNode(i));
-    }
-    return nodes;
+  /** The names of the hubs' processes. Hubs and traders never share one. */
+  public List<String> nodesOfHubs() {
+    return IntStream.range(0, hubNodes).mapToObj(this::hubNode).toList();
+  }
+
+  public List<String> nodesOfTraders() {
+    return IntStream.range(0, traderNodes).mapToObj(this::traderNode).toList();
   }
 
   public List<Party> parties() {

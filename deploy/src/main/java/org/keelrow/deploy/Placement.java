@@ -13,8 +13,8 @@ import org.keelrow.net.Address;
 
 /**
  * Spreads a network's processes over machines. The replicas take the first machines, one each.
- * Every working machine has a keeper, and a node uses those of the next three working machines: no
- * party shares a machine with its keepers, and a keeper's load does not grow with the network.
+ * Nodes are dealt round the others, which are the working machines. Each node uses three keepers on
+ * other machines than its own, and a keeper's load does not grow with the network.
  */
 public final class Placement {
   /** A node's own machine and those of its three keepers. */
@@ -22,6 +22,9 @@ public final class Placement {
 
   /** With this many machines for each replica, the replicas have theirs to themselves. */
   private static final int MACHINES_PER_LONE_REPLICA = 4;
+
+  /** Keepers stay off the traders' machines if one working machine in this many has no traders. */
+  private static final int MACHINES_PER_KEEPER = 6;
 
   /** The rest is for RocksDB, network buffers, the JVMs themselves and the page cache. */
   private static final double HEAP_SHARE = 0.55;
@@ -48,21 +51,25 @@ public final class Placement {
   private final Map<String, Machine> machines = new HashMap<>();
   private final List<String> replicas = new ArrayList<>();
   private final List<String> keepers = new ArrayList<>();
-  private final List<String> nodes;
+  private final List<String> nodes = new ArrayList<>();
+  private final Map<String, List<String>> keepersOf = new HashMap<>();
 
-  /** Deals the named nodes round the working machines, in order. */
-  public Placement(List<Machine> all, int replicaCount, List<String> nodes) {
-    this.nodes = nodes;
+  /** Deals the hubs' nodes and then the traders' round the working machines, in order. */
+  public Placement(
+      List<Machine> all, int replicaCount, List<String> hubNodes, List<String> traderNodes) {
+    nodes.addAll(hubNodes);
+    nodes.addAll(traderNodes);
     List<Machine> working = working(all, replicaCount);
     for (int i = 0; i < replicaCount; i++) {
       replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
     }
-    for (int i = 0; i < working.size(); i++) {
-      keepers.add(seat(working.get(i), "keeper-" + i, Kind.KEEPER));
+    for (Machine machine : keeping(working, hubNodes.size(), traderNodes.size())) {
+      keepers.add(seat(machine, "keeper-" + keepers.size(), Kind.KEEPER));
     }
     for (int i = 0; i < nodes.size(); i++) {
       seat(working.get(i % working.size()), nodes.get(i), Kind.NODE);
     }
+    shareKeepers();
   }
 
   /** The machines that run keepers and nodes. */
@@ -92,19 +99,40 @@ public final class Placement {
   /** Each node's API listens on its own machine's loopback, one port above the node. */
   public List<Node> nodes(Map<String, Object> policy) {
     List<Node> placed = new ArrayList<>();
-    for (int i = 0; i < nodes.size(); i++) {
-      Server server = server(nodes.get(i));
-      List<String> own =
-          IntStream.rangeClosed(i + 1, i + 3)
-              .mapToObj(k -> keepers.get(k % keepers.size()))
-              .toList();
-      placed.add(new Node(server, Address.loopback(server.address().port() + 1), own, policy));
+    for (String node : nodes) {
+      Server server = server(node);
+      Address api = Address.loopback(server.address().port() + 1);
+      placed.add(new Node(server, api, requireNonNull(keepersOf.get(node)), policy));
     }
     return placed;
   }
 
   public Machine machineOf(String process) {
     return requireNonNull(machines.get(process));
+  }
+
+  /** No update passes through a hub, so its machine has the time that a trader's lacks. */
+  private static List<Machine> keeping(List<Machine> working, int hubNodes, int traderNodes) {
+    List<Machine> spare = new ArrayList<>(working);
+    IntStream.range(hubNodes, hubNodes + traderNodes)
+        .forEach(node -> spare.remove(working.get(node % working.size())));
+    int fewest = Math.max(FEWEST_MACHINES, working.size() / MACHINES_PER_KEEPER);
+    return spare.size() >= fewest ? spare : working;
+  }
+
+  /** Keepers take turns, from the last, since the busiest hubs have the first machines. */
+  private void shareKeepers() {
+    List<String> turns = new ArrayList<>(keepers.reversed());
+    for (String node : nodes) {
+      List<String> own =
+          turns.stream()
+              .filter(keeper -> !machineOf(keeper).equals(machineOf(node)))
+              .limit(3)
+              .toList();
+      turns.removeAll(own);
+      turns.addAll(own);
+      keepersOf.put(node, own);
+    }
   }
 
   private String seat(Machine machine, String name, Kind kind) {

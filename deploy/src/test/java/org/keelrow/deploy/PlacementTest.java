@@ -18,17 +18,18 @@ import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 
 class PlacementTest {
-  private static Placement place(int machines, int replicas, int nodes) {
+  private static Placement place(int machines, int replicas, int hubs, int traders) {
     return new Placement(
         IntStream.range(0, machines).mapToObj(i -> Machine.parse("host-" + i, 1, 4)).toList(),
         replicas,
-        IntStream.range(0, nodes).mapToObj(i -> "node-" + i).toList());
+        IntStream.range(0, hubs).mapToObj(i -> "hubs-" + i).toList(),
+        IntStream.range(0, traders).mapToObj(i -> "traders-" + i).toList());
   }
 
   @ParameterizedTest
-  @CsvSource({"4,3,4", "5,5,9", "12,3,9", "100,5,230", "1000,3,997"})
-  void noMachineHoldsTwoCopiesOfAnything(int machines, int replicas, int count) {
-    Placement placement = place(machines, replicas, count);
+  @CsvSource({"4,3,2,2", "5,5,4,5", "12,3,3,6", "100,3,29,68", "100,5,30,200", "1000,3,200,797"})
+  void noMachineHoldsTwoCopiesOfAnything(int machines, int replicas, int hubs, int traders) {
+    Placement placement = place(machines, replicas, hubs, traders);
     List<Node> nodes = placement.nodes(Map.of());
 
     assertThat(placement.replicas())
@@ -42,7 +43,7 @@ class PlacementTest {
           .hasSize(4)
           .doesNotHaveDuplicates();
     }
-    long fairShare = 3L * Math.ceilDiv(count, placement.keepers().size());
+    long fairShare = 3L * Math.ceilDiv(hubs + traders, placement.keepers().size());
     assertThat(
             nodes.stream()
                 .flatMap(node -> node.keepers().stream())
@@ -60,9 +61,20 @@ class PlacementTest {
   }
 
   @Test
+  void keepersStayOffTheTradersMachinesUnlessTooFewOthersAreLeft() {
+    Placement roomy = place(100, 3, 29, 68);
+
+    assertThat(roomy.keepers().stream().map(keeper -> roomy.machineOf(keeper.name())))
+        .containsExactlyElementsOf(
+            IntStream.range(0, 29).mapToObj(i -> roomy.machineOf("hubs-" + i)).toList());
+    assertThat(place(100, 3, 9, 88).keepers()).hasSize(97);
+    assertThat(place(12, 3, 3, 6).keepers()).hasSize(9);
+  }
+
+  @Test
   void refusesTooFewOrTooSmallMachines() {
-    assertThatThrownBy(() -> place(3, 3, 3)).hasMessageContaining("4 machines");
-    assertThatThrownBy(() -> place(4, 3, 200).nodes(Map.of()))
+    assertThatThrownBy(() -> place(3, 3, 1, 2)).hasMessageContaining("4 machines");
+    assertThatThrownBy(() -> place(4, 3, 100, 100).nodes(Map.of()))
         .hasMessageContaining("too little memory");
   }
 }

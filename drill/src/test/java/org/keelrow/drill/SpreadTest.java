@@ -1,10 +1,13 @@
 package org.keelrow.drill;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,15 +42,18 @@ class SpreadTest {
     return new Market(ScenarioFile.parse(SCENARIO, "spread", scale));
   }
 
+  private static List<Home> nodes(Path folder) {
+    return MACHINES.stream()
+        .flatMap(machine -> new Site(folder.resolve(machine.name())).homes().stream())
+        .filter(Home::isNode)
+        .toList();
+  }
+
   @Test
   void keepsANamedHubAloneAndTheEndsOfAContractApart(@TempDir Path folder) {
     Market market = market(1);
     new Spread(market, MACHINES, 0.5).write(folder);
-    List<Home> nodes =
-        MACHINES.stream()
-            .flatMap(machine -> new Site(folder.resolve(machine.name())).homes().stream())
-            .filter(Home::isNode)
-            .toList();
+    List<Home> nodes = nodes(folder);
 
     assertThat(nodes).hasSize(9).allMatch(node -> node.api().trust().isPresent());
     assertThat(nodes).extracting(Home::parties).contains(List.of("hub-2"));
@@ -58,6 +64,29 @@ class SpreadTest {
                   List.of(market.roster().name(deal.first()), market.roster().name(deal.second()));
               return nodes.stream().anyMatch(node -> node.parties().containsAll(ends));
             });
+  }
+
+  @Test
+  void evensOutTheTradersMachinesByTheirContracts(@TempDir Path folder) {
+    Market market = market(10);
+    new Spread(market, MACHINES, 0.3).write(folder);
+    Map<String, Long> contracts =
+        IntStream.range(0, market.roster().publisher())
+            .boxed()
+            .collect(toMap(market.roster()::name, market.funding()::contractsOf));
+
+    LongSummaryStatistics loads =
+        nodes(folder).stream()
+            .filter(node -> node.name().startsWith("traders-"))
+            .mapToLong(
+                node ->
+                    node.parties().stream()
+                        .mapToLong(name -> contracts.getOrDefault(name, 0L))
+                        .sum())
+            .summaryStatistics();
+
+    assertThat(loads.getCount()).isEqualTo(6);
+    assertThat((double) loads.getMax()).isLessThan(1.1 * loads.getAverage());
   }
 
   @Test

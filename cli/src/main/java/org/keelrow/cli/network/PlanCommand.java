@@ -138,7 +138,8 @@ public final class PlanCommand implements Runnable {
     try {
       List<Machine> machines = Machine.read(hosts, cores, gib);
       Market market = market(Placement.working(machines, replicas).size());
-      Placement placement = new Placement(machines, replicas, market.nodes());
+      Placement placement =
+          new Placement(machines, replicas, market.nodesOfHubs(), market.nodesOfTraders());
       Params usual = Params.DEFAULT;
       Blueprint blueprint =
           new Blueprint(

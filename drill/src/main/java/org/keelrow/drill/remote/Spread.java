@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,17 +21,14 @@ import org.keelrow.drill.market.Market;
 import org.keelrow.net.Address;
 
 /**
- * Lays a market out over machines, with one node on each working machine. Hubs are spread by load,
- * and one that an act names has a machine to itself. Traders are dealt over an even number of
- * machines, which keeps the two ends of every contract apart.
+ * Lays a market out over machines, with one node on each working machine. Parties are spread by
+ * their contracts, and a hub that an act names has a machine to itself. Even and odd traders never
+ * share one, which keeps the two ends of every contract apart.
  */
 public final class Spread {
-  /** A node's keepers are on the next three machines, so the busiest nodes go four apart. */
-  private static final List<Integer> FILLING_ORDER = List.of(0, 2, 1, 3);
-
   private final Market market;
   private final List<String> hosts = new ArrayList<>();
-  private final Map<String, Long> contracts = new LinkedHashMap<>();
+  private final Map<String, Long> load = new HashMap<>();
   private final Placement placement;
 
   /** Hubs get about {@code hubShare} of the working machines, and traders the rest. */
@@ -46,11 +43,15 @@ public final class Spread {
       throw new DeployException("That leaves fewer than two machines for the traders.");
     }
     placeHubs(working - forTraders - named);
-    for (int trader = 0; trader < market.roster().traders(); trader++) {
-      host("traders-" + trader % forTraders);
-    }
+    List<String> hubNodes = hosts.stream().distinct().toList();
+    placeTraders(forTraders);
     hosts.add(hosts.getLast());
-    this.placement = new Placement(machines, replicas, seating());
+    this.placement =
+        new Placement(
+            machines,
+            replicas,
+            hubNodes,
+            hosts.stream().skip(market.roster().hubs()).distinct().toList());
   }
 
   /** Writes a folder for each machine, and returns a line for each process. */
@@ -80,28 +81,28 @@ public final class Spread {
   private void placeHubs(int processes) {
     Set<Integer> named = market.scenario().namedHubs();
     List<String> shared = IntStream.range(0, processes).mapToObj(i -> "hubs-" + i).toList();
-    // The busiest hubs come first, so each going to the least loaded process evens them out.
-    Comparator<String> byLoad = Comparator.comparingLong(name -> contracts.getOrDefault(name, -1L));
     for (int hub = 0; hub < market.roster().hubs(); hub++) {
-      host(named.contains(hub) ? "hub-" + hub : Collections.min(shared, byLoad));
+      host(named.contains(hub) ? "hub-" + hub : leastLoaded(shared));
     }
   }
 
-  private void host(String process) {
-    contracts.merge(process, market.funding().contractsOf(hosts.size()), Long::sum);
-    hosts.add(process);
+  private void placeTraders(int processes) {
+    List<List<String>> sides = List.of(new ArrayList<>(), new ArrayList<>());
+    IntStream.range(0, processes).forEach(i -> sides.get(i % 2).add("traders-" + i));
+    for (int trader = 0; trader < market.roster().traders(); trader++) {
+      host(leastLoaded(sides.get(trader % 2)));
+    }
   }
 
-  /** The nodes, in the order of their machines. */
-  private List<String> seating() {
-    List<String> nodes = List.copyOf(contracts.keySet());
-    List<Integer> seats =
-        IntStream.range(0, nodes.size())
-            .boxed()
-            .sorted(Comparator.comparing(seat -> FILLING_ORDER.indexOf(seat % 4)))
-            .toList();
-    return IntStream.range(0, nodes.size())
-        .mapToObj(seat -> nodes.get(seats.indexOf(seat)))
-        .toList();
+  /** The busiest parties come first, so each going to the least loaded process evens them out. */
+  private String leastLoaded(List<String> processes) {
+    return Collections.min(
+        processes, Comparator.comparingLong(name -> load.getOrDefault(name, 0L)));
+  }
+
+  private void host(String process) {
+    // A party with no contract still costs a little.
+    load.merge(process, 1 + market.funding().contractsOf(hosts.size()), Long::sum);
+    hosts.add(process);
   }
 }
