@@ -21,7 +21,7 @@ import org.keelrow.net.Transport;
 final class SyncLoop implements AutoCloseable {
   /** The least time from one sync to the next while requests come faster than that. */
   private static final long PACE_NANOS =
-      Runtime.getRuntime().availableProcessors() == 1 ? 4_000_000 : 250_000;
+      Runtime.getRuntime().availableProcessors() == 1 ? 2_000_000 : 250_000;
 
   private static final long TICK_MILLIS = 100;
 

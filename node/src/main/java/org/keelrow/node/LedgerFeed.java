@@ -39,7 +39,7 @@ final class LedgerFeed implements Follower {
   private final List<Shard> shards;
   private final Sentry sentry;
   private final BiFunction<Integer, Signer, Setup> setups;
-  private final Map<Integer, Shard> hosted = new ConcurrentHashMap<>();
+  private final Map<Integer, Shard> hosted;
   private final Set<Fingerprint> listedNodes = ConcurrentHashMap.newKeySet();
 
   private final CompletableFuture<Following> following = new CompletableFuture<>();
@@ -51,16 +51,21 @@ final class LedgerFeed implements Follower {
   private final Map<Blob, Signer> unhosted;
   private final Set<Integer> followed = new HashSet<>();
 
+  /**
+   * @param hosted gets the shard of each party once it is loaded
+   */
   LedgerFeed(
       Fingerprint self,
       Directory directory,
       List<Shard> shards,
+      Map<Integer, Shard> hosted,
       Sentry sentry,
       Map<Blob, Signer> signers,
       BiFunction<Integer, Signer, Setup> setups) {
     this.self = self;
     this.directory = directory;
     this.shards = shards;
+    this.hosted = hosted;
     this.sentry = sentry;
     this.unhosted = new HashMap<>(signers);
     this.setups = setups;
@@ -75,11 +80,6 @@ final class LedgerFeed implements Follower {
     }
     following.complete(ledger.follow(List.copyOf(followed), this));
     return loaded;
-  }
-
-  /** The shard of each party that is loaded. */
-  Map<Integer, Shard> hosted() {
-    return hosted;
   }
 
   /** Whether any account's listing has named this node. */

@@ -54,6 +54,10 @@ public final class Node implements Host, AutoCloseable {
   private final Directory directory = new Directory(Ed25519.SCHEME);
   private final Tally tally = new Tally();
   private final List<Shard> shards = new ArrayList<>();
+
+  /** The shard of each party that is loaded. */
+  private final Map<Integer, Shard> hosted = new ConcurrentHashMap<>();
+
   private final Map<Integer, Long> lastEvents = new ConcurrentHashMap<>();
   private final AtomicReference<State> state = new AtomicReference<>(State.RESTORING);
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
@@ -64,6 +68,7 @@ public final class Node implements Host, AutoCloseable {
   private final LedgerFeed feed;
 
   private final Transport transport;
+  private final Peers peers;
   private final Crew crew;
 
   /** As of the last tick, so that parties take no lock for it. */
@@ -82,12 +87,14 @@ public final class Node implements Host, AutoCloseable {
     this.cache = new RocksCache(config.data().resolve("records"));
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.transport = new Transport(identity, config.proxy(), 1);
-    this.saver = new Saver(store, tally, this::onSaved, this::onFenced);
+    this.saver = new Saver(store, tally, this::onSaved, this::onFenced, this::turnIn);
     // The last shard to end its turn commits for all.
     this.crew = new Crew(config.threads(), last -> saver.commit(!last));
     this.ledger = new LedgerClient(transport, config.ledger(), network);
 
-    Outbound outbound = new Outbound(transport, directory, tally);
+    Inbound inbound = new Inbound(network.id(), directory, hosted, tally, this::onInput);
+    this.peers = new Peers(transport, config.proxy() == null, inbound);
+    Outbound outbound = new Outbound(peers, directory, tally);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, staleAfter));
@@ -97,6 +104,7 @@ public final class Node implements Host, AutoCloseable {
             identity.fingerprint(),
             directory,
             shards,
+            hosted,
             new Sentry(store, this::toLedger),
             signers,
             (account, signer) ->
@@ -130,10 +138,7 @@ public final class Node implements Host, AutoCloseable {
             .scheduler()
             .scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
     CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
-    transport.listen(
-        config.listen(),
-        feed::isListed,
-        new Inbound(network.id(), directory, feed.hosted(), tally, this::onInput));
+    transport.listen(config.listen(), feed::isListed, peers.listener());
     if (state.compareAndSet(State.LOADING, State.SERVING)) {
       LOG.info(
           "Serving {} parties at height {}, after {} ms for the keepers and {} ms to load",
@@ -176,7 +181,7 @@ public final class Node implements Host, AutoCloseable {
 
   @Override
   public Set<Integer> accounts() {
-    return Collections.unmodifiableSet(feed.hosted().keySet());
+    return Collections.unmodifiableSet(hosted.keySet());
   }
 
   @Override
@@ -259,6 +264,11 @@ public final class Node implements Host, AutoCloseable {
     crew.call();
   }
 
+  private void turnIn(long nanos) {
+    var _ =
+        transport.scheduler().schedule(shards.getFirst()::takeTurn, nanos, TimeUnit.NANOSECONDS);
+  }
+
   /** Bounds the wait of work that came during a slow save, or is behind a long turn. */
   private void tick() {
     overQuota = saver.isOverQuota();
@@ -272,7 +282,7 @@ public final class Node implements Host, AutoCloseable {
 
   private Shard shardOf(int account) {
     requireServing();
-    Shard shard = feed.hosted().get(account);
+    Shard shard = hosted.get(account);
     if (shard == null) {
       throw Refusal.NOT_FOUND.because("this node does not host account " + account);
     }

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
-import org.keelrow.net.Link;
-import org.keelrow.net.Transport;
+import org.keelrow.node.Peers.Peer;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -19,44 +18,43 @@ import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 
 /**
- * Sends mail to the nodes that the directory names, on one link to each. Mail between two parties
- * of this node goes the same way, so it is checked like any other. Nothing is sent twice: the
- * parties repeat what goes unanswered.
+ * Sends mail to the nodes that the directory names. Mail between two parties of this node goes the
+ * same way, so it is checked like any other. Nothing is sent twice: the parties repeat what goes
+ * unanswered.
  */
 final class Outbound {
   private static final int FRAME_BYTES = 64 << 10;
 
-  private final Transport transport;
+  private final Peers peers;
   private final Directory directory;
   private final Tally tally;
-  private final Map<Endpoint, Link> links = new ConcurrentHashMap<>();
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
 
-  /** The link is null if that revision of the listing has no usable address. */
-  private record Route(long revision, @Nullable Link link) {}
+  /** The peer is null if that revision of the listing has no usable address. */
+  private record Route(long revision, @Nullable Peer peer) {}
 
-  Outbound(Transport transport, Directory directory, Tally tally) {
-    this.transport = transport;
+  Outbound(Peers peers, Directory directory, Tally tally) {
+    this.peers = peers;
     this.directory = directory;
     this.tally = tally;
   }
 
   /** Mail that leaves together, encoded into frames for each node. One thread at a time. */
   final class Parcel {
-    private final Map<Link, Frame> filling = new HashMap<>();
+    private final Map<Peer, Frame> filling = new HashMap<>();
     private final List<Frame> frames = new ArrayList<>();
 
     void add(int from, List<Effects.Send> sends) {
       for (Effects.Send send : sends) {
-        Link link = linkTo(send.to());
-        if (link == null) {
+        Peer peer = peerOf(send.to());
+        if (peer == null) {
           tally.messagesDropped.increment();
           continue;
         }
-        Frame frame = filling.get(link);
+        Frame frame = filling.get(peer);
         if (frame == null || frame.bytes.size() >= FRAME_BYTES) {
-          frame = new Frame(link);
-          filling.put(link, frame);
+          frame = new Frame(peer);
+          filling.put(peer, frame);
           frames.add(frame);
         }
         frame.bytes.put(new Mail(from, send.to(), send.message()));
@@ -67,7 +65,7 @@ final class Outbound {
     /** Sends what it holds, and is then empty. */
     void send() {
       for (Frame frame : frames) {
-        boolean taken = frame.link.send(frame.bytes.toBytes());
+        boolean taken = frame.peer.send(frame.bytes.toBytes());
         (taken ? tally.messagesSent : tally.messagesDropped).add(frame.count);
       }
       frames.clear();
@@ -76,37 +74,35 @@ final class Outbound {
   }
 
   private static final class Frame {
-    final Link link;
+    final Peer peer;
     final Out bytes = new Out().u8(Message.FORMAT);
     int count;
 
-    Frame(Link link) {
-      this.link = link;
+    Frame(Peer peer) {
+      this.peer = peer;
     }
   }
 
-  private @Nullable Link linkTo(int account) {
+  private @Nullable Peer peerOf(int account) {
     Status.Listing listing = directory.listing(account);
     if (listing == null) {
       return null;
     }
     Route route = routes.get(account);
     if (route == null || route.revision != listing.revision()) {
-      route = new Route(listing.revision(), linkTo(listing.profile()));
+      route = new Route(listing.revision(), peerOf(listing.profile()));
       routes.put(account, route);
     }
-    return route.link;
+    return route.peer;
   }
 
-  private @Nullable Link linkTo(Profile profile) {
+  private @Nullable Peer peerOf(Profile profile) {
     Address address;
     try {
       address = Address.parse(profile.address());
     } catch (IllegalArgumentException notAnAddress) {
       return null;
     }
-    return links.computeIfAbsent(
-        new Endpoint(address, Fingerprint.of(profile.node().encode())),
-        endpoint -> transport.connectOnDemand(endpoint, (connection, _) -> connection.close()));
+    return peers.at(new Endpoint(address, Fingerprint.of(profile.node().encode())));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
@@ -18,33 +19,45 @@ import org.keelrow.protocol.store.Write;
 final class Saver implements KeeperLog.Listener, AutoCloseable {
   private static final long GROUP_BYTES = 1 << 20;
 
-  /** A single core cannot afford the wake-ups that buy a short wait. */
-  private static final boolean ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
-
   /** The least time between two group commits. */
-  private static final Duration PACE = Duration.ofMillis(ONE_CORE ? 8 : 1);
+  private static final Duration PACE = Duration.ofMillis(1);
 
   /** How long one shard's writes wait for another that is still at work. */
   private static final long GATHER_NANOS = Duration.ofMillis(1).toNanos() / 2;
+
+  private record Sent(List<Write> writes, long atNanos) {}
 
   private final WriteBehindStore store;
   private final Tally tally;
   private final Runnable whenSaved;
   private final Runnable whenFenced;
+  private final LongConsumer turnIn;
+  private final Beat beat = Beat.forCores(Runtime.getRuntime().availableProcessors());
 
   /** In order of ticket. Tickets count up from 1, so the head's is {@code saved + 1}. */
-  private final Queue<List<Write>> unsaved = new ConcurrentLinkedQueue<>();
+  private final Queue<Sent> unsaved = new ConcurrentLinkedQueue<>();
 
   private volatile @Nullable KeeperLog log;
   private volatile long saved;
+  private volatile boolean awaitsBeat;
 
   // Guarded by this.
   private List<Write> group = new ArrayList<>();
   private long groupBytes;
   private long groupSinceNanos;
   private long committed;
+  private long beatNanos = System.nanoTime();
 
-  Saver(WriteBehindStore store, Tally tally, Runnable whenSaved, Runnable whenFenced) {
+  /**
+   * @param turnIn asks for a turn of the shards, and so a {@link #commit}, after some nanoseconds
+   */
+  Saver(
+      WriteBehindStore store,
+      Tally tally,
+      Runnable whenSaved,
+      Runnable whenFenced,
+      LongConsumer turnIn) {
+    this.turnIn = turnIn;
     this.store = store;
     this.tally = tally;
     this.whenSaved = whenSaved;
@@ -61,7 +74,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     tally.recordsWritten.add(batch.size());
     tally.bytesWritten.add(bytes);
     if (groupBytes + bytes > GROUP_BYTES) {
-      commit(false);
+      send();
     }
     if (group.isEmpty()) {
       groupSinceNanos = System.nanoTime();
@@ -73,8 +86,23 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   /** Sends the batches so far to the keepers, unless more are coming and these can wait. */
   synchronized void commit(boolean moreComing) {
-    if (!group.isEmpty() && (!moreComing || System.nanoTime() - groupSinceNanos > GATHER_NANOS)) {
-      unsaved.add(group);
+    long now = System.nanoTime();
+    if (group.isEmpty() || (moreComing && now - groupSinceNanos <= GATHER_NANOS)) {
+      return;
+    }
+    if (now - beatNanos >= 0) {
+      beatNanos = now + beat.nanos();
+      awaitsBeat = false;
+      send();
+    } else if (!awaitsBeat) {
+      awaitsBeat = true;
+      turnIn.accept(beatNanos - now);
+    }
+  }
+
+  private void send() {
+    if (!group.isEmpty()) {
+      unsaved.add(new Sent(group, System.nanoTime()));
       committed = Objects.requireNonNull(log).append(group);
       group = new ArrayList<>();
       groupBytes = 0;
@@ -86,9 +114,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return saved;
   }
 
-  /** Whether a group is on its way to the keepers. Their answer will be heard of. */
+  /** Whether a group is on its way to the keepers or waits for its beat. A turn follows either. */
   boolean isSaving() {
-    return !unsaved.isEmpty();
+    return awaitsBeat || !unsaved.isEmpty();
   }
 
   /** Whether new work must wait for the keepers or the local disk. */
@@ -115,7 +143,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   public void onSaved(long ticket, byte[] watermark) {
     List<Write> writes = new ArrayList<>();
     for (long next = saved + 1; next <= ticket; next++) {
-      writes.addAll(unsaved.remove());
+      Sent sent = unsaved.remove();
+      writes.addAll(sent.writes);
+      beat.onSaved(System.nanoTime() - sent.atNanos);
     }
     store.put(writes, watermark);
     saved = ticket;

@@ -180,6 +180,12 @@ final class Shard {
     }
   }
 
+  /** Has it take a turn now, even with nothing to do. */
+  void takeTurn() {
+    seat.ready();
+    crew.call();
+  }
+
   /** Answers every command that waits, once the crew has stopped. Nothing unsaved is released. */
   void abandon() {
     Reply unknown = new Reply.Pending("the node to start again");
@@ -189,8 +195,7 @@ final class Shard {
 
   private void post(Runnable task) {
     fromLedger.add(task);
-    seat.ready();
-    crew.call();
+    takeTurn();
   }
 
   private Crew.Next turn(boolean atLeisure) {

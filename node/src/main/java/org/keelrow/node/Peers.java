@@ -1,0 +1,103 @@
+package org.keelrow.node;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Link;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.message.Message;
+
+/**
+ * The connections that carry mail. Two nodes use one for both directions, because TCP's
+ * acknowledgements then ride on the replies and are not packets of their own.
+ */
+final class Peers {
+  /** A frame with no mail in it, by which the node that dialled says that it reads replies here. */
+  private static final byte[] INVITATION = new Out().u8(Message.FORMAT).toBytes();
+
+  private final Transport transport;
+  private final boolean direct;
+  private final FrameHandler inbound;
+  private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
+
+  /**
+   * @param direct false if all that the node sends must go through its proxy
+   */
+  Peers(Transport transport, boolean direct, FrameHandler inbound) {
+    this.transport = transport;
+    this.direct = direct;
+    this.inbound = inbound;
+  }
+
+  /** Another node, or this one. */
+  final class Peer {
+    private final Link link;
+
+    /** If both have dialled, whether its connection is the one to keep using. */
+    private final boolean leads;
+
+    private Peer(Endpoint endpoint) {
+      this.link = transport.connectOnDemand(endpoint, new Side(true));
+      this.leads =
+          Arrays.compare(endpoint.fingerprint().bytes(), transport.identity().fingerprint().bytes())
+              < 0;
+    }
+
+    /** Returns false if the frame was dropped at once. */
+    boolean send(byte[] frame) {
+      Connection theirs = invited.get(link.endpoint().fingerprint());
+      boolean prefersTheirs = leads || link.connection() == null;
+      return prefersTheirs && theirs != null ? theirs.send(frame) : link.send(frame);
+    }
+  }
+
+  Peer at(Endpoint endpoint) {
+    return peers.computeIfAbsent(endpoint, Peer::new);
+  }
+
+  /** For the connections that other nodes dial. */
+  FrameHandler listener() {
+    return new Side(false);
+  }
+
+  private final class Side implements FrameHandler {
+    private final boolean dialled;
+
+    Side(boolean dialled) {
+      this.dialled = dialled;
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      if (direct && dialled) {
+        connection.send(INVITATION);
+      }
+    }
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      if (!Arrays.equals(frame, INVITATION)) {
+        inbound.onFrame(connection, frame);
+      } else if (direct) {
+        invited.put(connection.peer(), connection);
+      }
+    }
+
+    @Override
+    public void onReadComplete(Connection connection) {
+      inbound.onReadComplete(connection);
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      invited.remove(connection.peer(), connection);
+      inbound.onClose(connection);
+    }
+  }
+}

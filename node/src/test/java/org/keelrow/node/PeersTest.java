@@ -1,0 +1,85 @@
+package org.keelrow.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.net.Address;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.Transport;
+
+class PeersTest {
+  private static final byte[] MAIL = {1, 2, 3};
+
+  private static final class End implements AutoCloseable {
+    final Transport transport = new Transport(Identity.generate(), null, 1);
+    final BlockingQueue<Connection> heardOn = new LinkedBlockingQueue<>();
+    final Peers peers;
+    final Endpoint endpoint;
+    final AtomicInteger callers = new AtomicInteger();
+
+    End(boolean direct) {
+      peers =
+          new Peers(
+              transport,
+              direct,
+              (connection, frame) -> {
+                assertThat(frame).isEqualTo(MAIL);
+                heardOn.add(connection);
+              });
+      endpoint =
+          transport
+              .listen(Address.loopback(0), _ -> callers.incrementAndGet() > 0, peers.listener())
+              .endpoint();
+    }
+
+    /** Returns the other's end of the connection that carried it. */
+    Connection mail(End other) throws InterruptedException {
+      peers.at(other.endpoint).send(MAIL);
+      return requireNonNull(other.heardOn.poll(20, SECONDS));
+    }
+
+    @Override
+    public void close() {
+      transport.close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true,0", "true,false,1", "false,true,1"})
+  void aReplyNeedsNoConnectionOfItsOwnUnlessOneEndHasAProxy(
+      boolean firstIsDirect, boolean secondIsDirect, int callsBack) throws Exception {
+    try (End first = new End(firstIsDirect);
+        End second = new End(secondIsDirect)) {
+      first.mail(second);
+      second.mail(first);
+
+      assertThat(first.callers).hasValue(callsBack);
+    }
+  }
+
+  @Test
+  void dialsOnceTheOthersConnectionHasClosed() throws Exception {
+    try (End first = new End(true);
+        End second = new End(true)) {
+      first.mail(second).close();
+
+      // Mail that meets the close is lost, and a party would repeat it.
+      for (int tries = 0; tries < 200 && first.callers.get() == 0; tries++) {
+        second.peers.at(first.endpoint).send(MAIL);
+        Thread.sleep(100);
+      }
+
+      assertThat(first.callers).hasValue(1);
+      assertThat(first.heardOn.poll(20, SECONDS)).isNotNull();
+    }
+  }
+}
