@@ -1,6 +1,7 @@
 package org.keelrow.drill.run;
 
-import java.time.Duration;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -20,6 +21,9 @@ public final class Bulk<T> implements Driver.Source {
   private static final int FEWEST = 32;
   private static final int MOST = 32_768;
   private static final long LONGEST_PROMPT_MS = 600;
+
+  /** Among many machines some are slow even with no queue, and a narrow lane holds up the rest. */
+  private static final long PROMPT_MS_A_LANE = 60;
 
   /** A call that takes this many times too long waits for something else, and frees its place. */
   private static final int STRAGGLER = 4;
@@ -55,7 +59,7 @@ public final class Bulk<T> implements Driver.Source {
   private final List<T> items;
   private final Function<T, Collection<?>> lanesOf;
   private final Job<T> job;
-  private final long prompt;
+  private final long mostPromptMs;
   private final Map<Object, Lane> lanes = new HashMap<>();
   private final Deque<Place> places = new ArrayDeque<>();
   private final AtomicInteger finished = new AtomicInteger();
@@ -67,8 +71,7 @@ public final class Bulk<T> implements Driver.Source {
     this.items = items;
     this.lanesOf = lanesOf;
     this.job = job;
-    this.prompt =
-        Duration.ofMillis(Math.min(LONGEST_PROMPT_MS, ledger.staleAfterMs() / 2)).toNanos();
+    this.mostPromptMs = ledger.staleAfterMs() / 2;
   }
 
   /** For calls that have no deadline to miss, and whose node may be away. */
@@ -117,6 +120,8 @@ public final class Bulk<T> implements Driver.Source {
 
   /** On a network with long round trips, even a call that waits in no queue is slow. */
   private long limit() {
+    long usualMs = Math.max(LONGEST_PROMPT_MS, PROMPT_MS_A_LANE * lanes.size());
+    long prompt = MILLISECONDS.toNanos(Math.min(usualMs, mostPromptMs));
     return fastest == Long.MAX_VALUE ? prompt : Math.max(prompt, 2 * fastest);
   }
 

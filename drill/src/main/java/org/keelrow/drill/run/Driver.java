@@ -30,8 +30,10 @@ public final class Driver {
   /** A message costs a node far more than a request in it, so requests are gathered this long. */
   private static final long TICK = Duration.ofMillis(2).toNanos();
 
-  /** With many nodes, it gathers longer, so that it sends 10,000 messages a second at most. */
-  private static final long TICK_A_NODE = Duration.ofNanos(100_000).toNanos();
+  /** With many nodes it gathers longer, up to a limit, since the wait counts in every latency. */
+  private static final long TICK_A_NODE = Duration.ofNanos(40_000).toNanos();
+
+  private static final long LONGEST_TICK = Duration.ofMillis(5).toNanos();
 
   /** Hears a call's outcome, on the driver's thread. */
   public interface Callback {
@@ -138,7 +140,7 @@ public final class Driver {
   }
 
   void loop() {
-    long tick = Math.max(TICK, TICK_A_NODE * pipes.size());
+    long tick = Math.clamp(TICK_A_NODE * pipes.size(), TICK, LONGEST_TICK);
     while (!Thread.currentThread().isInterrupted()) {
       long started = System.nanoTime();
       for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
@@ -34,5 +36,31 @@ class BulkTest {
 
     assertThat(bulk.finished() + atSlowHub.size()).isEqualTo(10_000);
     assertThat(longestQueue).isLessThan(100);
+  }
+
+  @Test
+  void aFarAwayMachineAmongManyDoesNotHoldTheRestUp() {
+    List<Runnable> near = new ArrayList<>();
+    Map<Long, List<Runnable>> farByTick = new HashMap<>();
+    long[] tick = {0};
+    Bulk<Integer> bulk =
+        new Bulk<>(
+            IntStream.range(0, 200_000).boxed().toList(),
+            Params.DEFAULT,
+            item -> List.of("node " + item % 100),
+            (item, done) ->
+                (item % 100 == 0
+                        ? farByTick.computeIfAbsent(tick[0] + 30, _ -> new ArrayList<>())
+                        : near)
+                    .add(done));
+
+    // It answers in 3 s however much it is asked. With 32 at a time, its 2,000 would take 187 s.
+    while (bulk.tick(Duration.ofMillis(100 * tick[0]).toNanos())) {
+      near.addAll(farByTick.getOrDefault(++tick[0], List.of()));
+      near.forEach(Runnable::run);
+      near.clear();
+    }
+
+    assertThat(Duration.ofMillis(100 * tick[0])).isLessThan(Duration.ofSeconds(60));
   }
 }
