@@ -28,6 +28,9 @@ public final class Bulk<T> implements Driver.Source {
   /** A call that takes this many times too long waits for something else, and frees its place. */
   private static final int STRAGGLER = 4;
 
+  /** Any sooner, and the calls in a slow hub's queue would free their places and lengthen it. */
+  private static final long SOONEST_STRAGGLER_MS = 8_000;
+
   /** Starts the work for one item, on the driver's thread, and calls back once when it is over. */
   public interface Job<T> {
     void start(T item, Runnable done);
@@ -88,7 +91,7 @@ public final class Bulk<T> implements Driver.Source {
   public boolean tick(long now) {
     lastTick = now;
     while (!places.isEmpty()
-        && (places.element().free || now - places.element().taken > STRAGGLER * limit())) {
+        && (places.element().free || now - places.element().taken > straggling())) {
       release(places.remove(), now);
     }
     while (started < items.size() && start(items.get(started), now)) {
@@ -123,6 +126,11 @@ public final class Bulk<T> implements Driver.Source {
     long usualMs = Math.max(LONGEST_PROMPT_MS, PROMPT_MS_A_LANE * lanes.size());
     long prompt = MILLISECONDS.toNanos(Math.min(usualMs, mostPromptMs));
     return fastest == Long.MAX_VALUE ? prompt : Math.max(prompt, 2 * fastest);
+  }
+
+  private long straggling() {
+    long soonestMs = Math.min(SOONEST_STRAGGLER_MS, STRAGGLER * mostPromptMs);
+    return Math.max(STRAGGLER * limit(), MILLISECONDS.toNanos(soonestMs));
   }
 
   private void release(Place place, long now) {
