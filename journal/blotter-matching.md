@@ -22,5 +22,15 @@ reads all of a party's contracts. Passes run only on news, and rest four times a
 At first the buyer saw only that it was refused. A rejection now carries a line of text, in which the seller words the
 differences from the buyer's side. It is sent once and not stored for repeats, since the buyer's next offer draws another.
 
+**Two sales.** Neither side offered, so both waited with no word of why. Only the last of these was built.
+
+- The seller offers too. With trust on both sides a correct trade would open twice.
+- A new message. It adds to the protocol, and the receiver must store it for a row that comes later.
+- A notice: an open on a path that does not exist, withdrawn once it has arrived. Approving it opens nothing, and it stays at both ends as
+  a failed contract, which is the storage that a later row needs.
+
+A sale that waits for its buyer is normal, and each notice costs both ends a record. So a row keeps quiet for a window, only the
+lower account speaks first, and a notice is repeated once in a longest term.
+
 **A wrong guess.** The rejected offers were expected to go unnoticed. On the first run one differing trade put six failed
 contracts into `contract list`, which now leaves failed ones out unless asked.

@@ -24,6 +24,17 @@ With 512 it found 3,023 for 1,800 young ones, where we expected 2,400: records l
 
 **Age, not a time.** The client sends how long ago it first tried, so its clock need not agree with the node's.
 
+**Clients that give no age.** A curl script that retried after 15 minutes applied its mark again.
+
+| option | why not, or the cost |
+|---|---|
+| Refuse a mark with no age | Breaks every documented JSON program. |
+| Keep such marks for 90 days | Needs a second kind of mark in the party, and a read on every filed mark to tell them apart. Not built. |
+| **Save the first try's height, in the API** | One more save before the mark, and one record for 90 days. The party is unchanged. |
+
+The record is a refusal under an id of its own, since a party already keeps those and repeats the first one's words. Streams are left out:
+they carry the volume that the 9 GB an hour was computed for, and plain HTTP clients cannot open one.
+
 **Wrong guess.** We meant to skip the read for contracts that had filed nothing. But a mark can fail
 before its contract exists, and that failure must be found too.
 
