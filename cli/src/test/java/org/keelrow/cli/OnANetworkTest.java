@@ -16,7 +16,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.AddressFile;
 import org.keelrow.cli.network.Background;
+import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
@@ -43,6 +45,8 @@ class OnANetworkTest {
   @BeforeAll
   static void up() {
     assertThat(keelrow("up --fast").done()).contains("leader", "charterer");
+    Home hubs = site().home("hubs");
+    assertThat(new AddressFile(hubs.folder()).read(hubs.configFile())).contains(hubs.api().uri());
   }
 
   @AfterAll

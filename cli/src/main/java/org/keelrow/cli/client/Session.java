@@ -18,6 +18,7 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.AddressFile;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
 import org.keelrow.api.v1.NodeQuery;
@@ -141,14 +142,18 @@ public final class Session {
 
   HttpChannel channel() {
     if (channel == null) {
-      channel = new HttpChannel(address(), token(), sockets());
+      URI address = address();
+      channel =
+          new HttpChannel(address, token(), address.getScheme().equals("https") ? sockets() : null);
     }
     return channel;
   }
 
   URI address() {
     if (url.isEmpty()) {
-      return home().api().uri();
+      return new AddressFile(home().folder())
+          .read(home().configFile())
+          .orElseGet(() -> home().api().uri());
     }
     if (!url.matches("https?://[\\w.:\\[\\]-]+/?")) {
       throw Failure.usage("--node must look like http://127.0.0.1:7401 or https://HOST:PORT.");

@@ -16,10 +16,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import org.keelrow.api.AddressFile;
+import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
@@ -88,7 +92,18 @@ public final class ApiServer implements AutoCloseable {
     blotters.resume();
     ApiServer started = new ApiServer(server, loops, blotters);
     LOG.info("The API is on {}:{}", settings.api().host(), started.port());
+    announce(settings, started.port());
     return started;
+  }
+
+  private static void announce(ProcessConfig.NodeSettings settings, int port) {
+    URI plain = URI.create("http://" + new Address(settings.api().host(), port));
+    try {
+      new AddressFile(settings.tokens().resolveSibling(""))
+          .write(settings.tls() == null ? Optional.of(plain) : Optional.empty());
+    } catch (IOException e) {
+      LOG.warn("Commands will start more slowly, since a file cannot be written: {}", e.toString());
+    }
   }
 
   public int port() {
