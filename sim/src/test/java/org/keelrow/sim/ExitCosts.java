@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,9 @@ final class ExitCosts {
   /** All that hubs have asked of the ledger, however often each was repeated. */
   private final Set<Step> asked = new HashSet<>();
 
+  /** By hub and lease. */
+  private final Map<List<Object>, Step> lastClaims = new HashMap<>();
+
   ExitCosts(World world) {
     this.world = world;
   }
@@ -37,11 +42,9 @@ final class ExitCosts {
   private void onSubmission(Submission submission) {
     if (submission instanceof Tx tx && isAnHonestHub(tx.sender())) {
       for (Item item : tx.items()) {
-        // A claim with CLOSED opens no window, so no status says whose it was.
-        if (asked.add(stepOf(tx.sender(), item))
-            && item instanceof Item.ClaimLease claim
-            && closes(claim)) {
-          takeLeaseClaim(tx.sender(), claim.terms().address());
+        boolean isNew = asked.add(stepOf(tx.sender(), item));
+        if (item instanceof Item.ClaimLease claim) {
+          onLeaseClaim(tx.sender(), claim, isNew);
         }
       }
     }
@@ -55,7 +58,7 @@ final class ExitCosts {
         && window.opened() == world.height()
         && isAnHonestHub(window.sender())) {
       if (status instanceof Status.Lease lease && lease.pot() == null) {
-        takeLeaseClaim(window.sender(), lease.address());
+        take(requireNonNull(lastClaims.get(List.of(window.sender(), lease.address()))));
       } else {
         take(
             new Step(
@@ -75,12 +78,21 @@ final class ExitCosts {
   }
 
   /** A hub that signs another version has chosen to stay, and leaves afresh from that one. */
-  private void takeLeaseClaim(int hub, Hash lease) {
+  private void onLeaseClaim(int hub, Item.ClaimLease claim, boolean isNew) {
+    Hash lease = claim.terms().address();
+    // One that shows nothing was made when version 1 was the last, whatever was signed on its way.
     long signed =
-        world.archive.versionsOfLease(lease).stream()
-            .filter(version -> world.archive.hasSigned(hub, lease, version))
-            .count();
-    take(new Step(hub, "lease claim", List.of(lease, signed)));
+        claim.version() == null
+            ? 1
+            : world.archive.versionsOfLease(lease).stream()
+                .filter(version -> world.archive.hasSigned(hub, lease, version))
+                .count();
+    Step step = new Step(hub, "lease claim", List.of(lease, signed));
+    lastClaims.put(List.of(hub, lease), step);
+    // A claim with CLOSED opens no window, so no status says whose it was.
+    if (isNew && closes(claim)) {
+      take(step);
+    }
   }
 
   private void take(Step step) {
