@@ -34,9 +34,9 @@ Each pair below was timed back to back with hyperfine, 8 or 10 runs, on eight cr
 | **No config read**, as with `api.url` (CPU time) | 692 ms | 492 ms |
 | picocli first on the class path (CPU time). Not kept. | 702 ms | 692 ms |
 
-Only the named subcommand is read now; that was not timed alone. The cache wins this time because the gRPC client is gone. The first command
+Only the named subcommand is read now; that was not timed alone. The cache won this time, against the earlier trial. The first command
 records it, and it is made in the background. What is left is mostly picocli: its classes are too old a format for the cache, so 170 are loaded from the jar on every run.
 
 **A hub's statement** took 3.4 s. Each line went through a list of strings, a CSV writer, two regular expressions and a decode and encode in the
 command, all on one thread. Lines are now written straight into text, six chunks at a time with only the sums in order, and the command copies bytes.
-It took 1.1 s; see [the timings](../docs/performance-api.md).
+On another day and under other load it took 1.1 s; see [the timings](../docs/performance-api.md).
