@@ -28,5 +28,15 @@ sorted batches. The lazier compactions save under 2 µs and cost disk, of which 
 **Wrong guess.** We expected compaction to be the main cost. It is a quarter or less; the read is over half. Keys
 are hashes, so a cached block holds nothing else that is hot, and filling the cache only costs time.
 
-With the whole book open, on an overloaded machine, the read was 29% of a trader's shard threads, twice their signing.
-It is the next thing to make cheaper.
+## Contracts' records stay on the heap
+
+With the whole book open, the two reads of an update were 14% of a trader's process at 20,000 a second (32 µs each, cold), and
+10% at its limit. All its contracts' records come to under 400 MB, while its heap was three quarters garbage.
+
+A map of byte arrays would promote a new object for every update and fill the old generation in minutes, so we did not try one.
+`HotRecords` keeps them in large arrays instead, in up to a quarter of the heap, and is filled only by writes, so it has no race with a read.
+The reads are now about 1% of the process. On a book of 500,000, 100,000 updates a second no longer fell behind.
+
+The first version gave each record the next multiple of 128 bytes. Nearly all then outgrew their place with their first marks, the
+cache overflowed at full size, and a fixing took as long as before. Places are now multiples of 256 bytes, and vacant ones are reused.
+The read that is left, of a mark's request id, finds nothing and takes 2 to 5%.

@@ -24,6 +24,17 @@ the median, with the worst in brackets. Every audit was clean.
 also waits for the faster two keepers and not for a fixed two, and the third's watchtower is never 20 ms behind. The four
 changes were timed together, so we do not know each one's share.
 
+**Once more, for six cores.** With [reads from the heap](node-store.md), on 120,000 contracts and a busy machine, one run each:
+
+| | cores | p50, ms |
+|---|---|---|
+| As shipped | 8.7 | 8.3 |
+| Two trader processes, not four | 7.8 | 11.2 |
+| Commits every 2.5 ms, syncs every 0.6, a thread woken after 0.6 | 8.5 | 14.7 |
+| Both | 6.9 | 16.0 |
+
+Doubling the median does not reach six cores, so nothing changed. The crews cost 4.5 to 5 cores in every row, of which signatures are 2.5.
+
 **No result.** The first seconds of an exit take code paths that the compiler has pruned, and it then used about 4 cores to
 compile them again. We turned that pruning off (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). In three
 alternating runs, the p99 of updates in an exit was 191, 296 and 731 ms, against 170, 353 and 1,055. The spread followed

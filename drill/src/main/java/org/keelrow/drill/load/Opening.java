@@ -38,6 +38,7 @@ public final class Opening {
   private final Complaints complaints;
   private final List<Contract> opened = new ArrayList<>();
   private int retried;
+  private long startHeight;
   private long firstHeight;
   private long sharedDeadline;
   private double seconds;
@@ -48,6 +49,7 @@ public final class Opening {
   }
 
   public void open() {
+    startHeight = run.chain().height();
     Map<Boolean, List<Deal>> deals =
         run.market().book().stream().collect(Collectors.partitioningBy(Deal::sharesDeadline));
 
@@ -125,7 +127,8 @@ public final class Opening {
     if (deal.sharesDeadline()) {
       route.setDeadline(sharedDeadline).setRenewAt(firstHeight).setStay(true);
     }
-    long cutOff = (deal.sharesDeadline() ? sharedDeadline : run.chain().height()) + deal.life();
+    long from = run.scenario().book().lifeFromStart() ? startHeight : run.chain().height();
+    long cutOff = (deal.sharesDeadline() ? sharedDeadline : from) + deal.life();
     run.driver()
         .send(
             deal.first(),

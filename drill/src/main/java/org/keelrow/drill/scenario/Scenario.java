@@ -45,6 +45,7 @@ public record Scenario(
       int contracts,
       Range collateral,
       Range lifeBlocks,
+      boolean lifeFromStart,
       int indexes,
       @Nullable ThroughHub throughHub,
       @Nullable SharedDeadline sharedDeadline) {}
