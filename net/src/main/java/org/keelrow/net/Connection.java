@@ -30,6 +30,9 @@ public final class Connection {
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean wroteLately;
 
+  /** What Netty holds. Used on the connection's thread only. */
+  private int writingBytes;
+
   Connection(Channel channel, Fingerprint peer, FrameHandler handler) {
     this.channel = channel;
     this.peer = peer;
@@ -60,9 +63,7 @@ public final class Connection {
     }
     queuedBytes.addAndGet(Integer.BYTES + frame.length);
     queue.add(frame);
-    if (drainScheduled.compareAndSet(false, true)) {
-      execute(this::drain);
-    }
+    drainSoon();
     return true;
   }
 
@@ -121,6 +122,12 @@ public final class Connection {
     return wrote;
   }
 
+  private void drainSoon() {
+    if (drainScheduled.compareAndSet(false, true)) {
+      execute(this::drain);
+    }
+  }
+
   private void drain() {
     drainScheduled.set(false);
     try {
@@ -133,11 +140,13 @@ public final class Connection {
 
   private void writeQueued() {
     long budget = queuedBytes.get(); // So a busy sender cannot hold the I/O thread for ever.
-    while (budget > 0 && !queue.isEmpty()) {
+    // A backlog stays in the queue: in Netty's buffers, each small frame can pin megabytes.
+    while (budget > 0 && writingBytes < WRITE_CHUNK_BYTES && !queue.isEmpty()) {
       ByteBuf chunk = channel.alloc().directBuffer((int) Math.min(budget, WRITE_CHUNK_BYTES));
       fill(chunk);
       int length = chunk.readableBytes();
       budget -= length;
+      writingBytes += length;
       wroteLately = true;
       channel
           .writeAndFlush(chunk)
@@ -159,6 +168,10 @@ public final class Connection {
   }
 
   private void onWritten(int length) {
+    writingBytes -= length;
+    if (!queue.isEmpty() && isOpen()) {
+      drainSoon();
+    }
     long left = queuedBytes.addAndGet(-length);
     if (left < WRITABLE_BYTES && left + length >= WRITABLE_BYTES && isOpen()) {
       handler.onWritable(this);

@@ -20,6 +20,9 @@ final class Peers {
   /** A frame with no mail in it, by which the node that dialled says that it reads replies here. */
   private static final byte[] INVITATION = new Out().u8(Message.FORMAT).toBytes();
 
+  /** Mail behind more than this would be sent again before it was read. */
+  private static final int MOST_QUEUED_BYTES = 16 << 20;
+
   private final Transport transport;
   private final boolean direct;
   private final FrameHandler inbound;
@@ -52,8 +55,11 @@ final class Peers {
     /** Returns false if the frame was dropped at once. */
     boolean send(byte[] frame) {
       Connection theirs = invited.get(link.endpoint().fingerprint());
-      boolean prefersTheirs = leads || link.connection() == null;
-      return prefersTheirs && theirs != null ? theirs.send(frame) : link.send(frame);
+      Connection own = link.connection();
+      Connection open = theirs != null && (leads || own == null) ? theirs : own;
+      return open == null
+          ? link.send(frame)
+          : open.queuedBytes() < MOST_QUEUED_BYTES && open.send(frame);
     }
   }
 
