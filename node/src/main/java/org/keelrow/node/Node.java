@@ -31,6 +31,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.SettlementPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
@@ -99,6 +100,7 @@ public final class Node implements Host, AutoCloseable {
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, staleAfter));
     }
+    SettlementPace pace = new SettlementPace();
     this.feed =
         new LedgerFeed(
             identity.fingerprint(),
@@ -116,7 +118,8 @@ public final class Node implements Host, AutoCloseable {
                     StandardRules.BOOK,
                     store,
                     policy,
-                    () -> overQuota));
+                    () -> overQuota,
+                    pace));
   }
 
   /** Once started, changes to these keepers, of which at most one may be new. */

@@ -14,6 +14,7 @@ import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
+import org.keelrow.protocol.party.SettlementPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.rules.StandardRules;
@@ -77,7 +78,8 @@ final class PartyProcess {
                 StandardRules.BOOK,
                 store,
                 host.policy,
-                () -> host.overQuota));
+                () -> host.overQuota,
+                new SettlementPace()));
     show(snapshot);
   }
 

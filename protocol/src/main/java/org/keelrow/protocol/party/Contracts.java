@@ -83,6 +83,10 @@ final class Contracts {
       return;
     }
     if (repeat && (contract.side == Side.FIRST || c.height > maturity)) {
+      if (!mayBeginSettling(c, contract, maturity)) {
+        contract.wakeBy(c.margins.nextTurn(c.height, contract.address));
+        return;
+      }
       long gain = new ContractSteps(c, contract).outcome();
       Step step =
           new Step(contract.side, AT_MATURITY, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO);
@@ -92,6 +96,13 @@ final class Contracts {
     if (c.height >= c.outOfPatience(maturity)) {
       ContractClaims.claim(c, contract, "the other end did not settle at maturity");
     }
+  }
+
+  /** It waits for the node's pace only so long that the other end will not lose patience. */
+  private static boolean mayBeginSettling(Context c, ContractState contract, long maturity) {
+    return c.height >= maturity + c.margins.patience() / 2
+        || contract.queue.containsKey(new ContractState.StepId(contract.side, AT_MATURITY))
+        || c.setup.pace().tryBegin(c.height);
   }
 
   /**
@@ -132,6 +143,9 @@ final class Contracts {
         return;
       }
       contract.endedAt = Math.max(1, c.height);
+      if (contract.side == Side.FIRST && contract.versions.held.settled()) {
+        c.setup.pace().ended(contract.since, c.height);
+      }
       c.contracts.changed(contract);
       if (contract.failure == null) {
         c.journal.note(

@@ -31,6 +31,12 @@ record Margins(Params params) {
     return declinedAt + 1 + lease.spread((long) tries * window() / 3);
   }
 
+  /** The next of a contract's turns, which are a third of a window apart and spread evenly. */
+  long nextTurn(long now, Hash contract) {
+    int apart = Math.max(1, window() / 3);
+    return now + 1 + Math.floorMod(contract.spread(apart) - now, apart);
+  }
+
   long earliestDeadline(LeaseTerms terms) {
     return terms.armBy() + 2L * window() + 1;
   }

@@ -14,6 +14,7 @@ import org.keelrow.protocol.store.Store;
  * @param store has every write of a batch by the time the party hears that the batch is saved
  * @param policy applies until the party has saved one of its own
  * @param overQuota whether its records take too much room, so that it should take on nothing new
+ * @param pace shared by the parties of a node
  */
 public record Setup(
     int account,
@@ -23,4 +24,5 @@ public record Setup(
     RuleBook rules,
     Store store,
     Policy policy,
-    BooleanSupplier overQuota) {}
+    BooleanSupplier overQuota,
+    SettlementPace pace) {}
