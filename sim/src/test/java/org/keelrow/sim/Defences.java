@@ -11,6 +11,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.ContractMessage;
 
 /**
  * What each honest party saved while the ledger showed no dispute about it. No lower version may
@@ -26,6 +27,8 @@ final class Defences {
   private final Map<Holding, NavigableMap<Long, Answer>> held = new HashMap<>();
   private final Map<Hash, NavigableMap<Long, LeaseVersion.Active>> shown = new HashMap<>();
   private final Map<Holding, NavigableMap<Long, LeaseVersion.Active>> saved = new HashMap<>();
+
+  private final Map<Holding, Long> heldWhenAsked = new HashMap<>();
 
   Defences(World world) {
     this.world = world;
@@ -44,6 +47,17 @@ final class Defences {
     if (dispute == null || (dispute.window() == null && !dispute.decided())) {
       of(account, Subject.of(answer)).put(Subject.rank(answer), answer);
     }
+  }
+
+  void onAsked(int account, ContractMessage.Request request) {
+    heldWhenAsked.put(
+        new Holding(account, List.of(request.contract(), request.ask().step().id())),
+        highest(account, request.contract()));
+  }
+
+  /** The version of a contract that an end had saved when an ask last reached it, or 0. */
+  long heldWhenAsked(int account, Hash contract, long ask) {
+    return heldWhenAsked.getOrDefault(new Holding(account, List.of(contract, ask)), 0L);
   }
 
   /** By rank. */

@@ -42,17 +42,7 @@ final class ReplyAudit {
         case Command.Settle settle -> checkStep(request, settle.contract());
         case Command.Reroute reroute -> checkStep(request, reroute.contract());
         case Command.WithdrawAsk(Hash contract, long ask) when request.isDone() ->
-            Check.REPLIES_TRUE.that(
-                history(contract).stream()
-                    .noneMatch(
-                        proposals ->
-                            isInEach(
-                                proposals,
-                                step ->
-                                    step.id() == ask
-                                        && (request.asker == null || step.by() == request.asker))),
-                "a step was signed after %s",
-                request);
+            checkWithdrawal(request, contract, ask);
         default -> {}
       }
     }
@@ -72,6 +62,17 @@ final class ReplyAudit {
     return done(command -> command instanceof Command.Transfer transfer ? transfer.amount() : 0);
   }
 
+  /** An ask that comes again after it was carried out is a new one, and can be withdrawn. */
+  private void checkWithdrawal(Clients.Request request, Hash contract, long ask) {
+    Predicate<Step> withdrawn =
+        step -> step.id() == ask && (request.asker == null || step.by() == request.asker);
+    Check.REPLIES_TRUE.that(
+        history(contract, world.defences.heldWhenAsked(account, contract, ask)).stream()
+            .noneMatch(proposals -> isInEach(proposals, withdrawn)),
+        "a step was signed after %s",
+        request);
+  }
+
   private void checkStep(Clients.Request request, Hash address) {
     ContractTerms terms = requireNonNull(world.archive.contracts.get(address));
     Side side = account == terms.first() ? Side.FIRST : Side.SECOND;
@@ -81,7 +82,7 @@ final class ReplyAudit {
     }
     long id = Domain.REQUEST.address(out -> out.count(account).text(request.id)).w0();
     long times =
-        history(address).stream()
+        history(address, 0).stream()
             .flatMap(proposals -> proposals.getFirst().stream())
             .filter(step -> step.by() == side && step.id() == id)
             .count();
@@ -102,9 +103,10 @@ final class ReplyAudit {
   }
 
   /**
-   * The steps of each version that led to the one that stood, as each of its proposals gave them.
+   * The steps of each version above a number that led to the one that stood, as each of its
+   * proposals gave them.
    */
-  private List<SequencedSet<List<Step>>> history(Hash contract) {
+  private List<SequencedSet<List<Step>>> history(Hash contract, long above) {
     Status.Contract frozen = world.chain.ledger.contract(contract);
     ContractView view = world.host(account).views().contract(contract);
     long number =
@@ -112,7 +114,7 @@ final class ReplyAudit {
             ? frozen.shown().number()
             : view == null ? 0 : view.version().number();
     List<SequencedSet<List<Step>>> steps = new ArrayList<>();
-    while (number > 0) {
+    while (number > above) {
       ContractVersion version = signed(contract, number);
       Optional.ofNullable(world.archive.steps.get(version)).ifPresent(steps::add);
       number = version.base();

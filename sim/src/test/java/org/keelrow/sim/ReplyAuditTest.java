@@ -58,6 +58,20 @@ class ReplyAuditTest {
     assertThatCode(new ReplyAudit(world, scene.clients, ALICE)::run).doesNotThrowAnyException();
   }
 
+  @Test
+  void theWithdrawalIsTrueIfTheAskCameAgainAfterItWasCarriedOut() {
+    Step opening = move(requireNonNull(world.archive.steps.get(held)).getFirst().getFirst().id());
+    // An end remembers only its last few steps.
+    for (int i = 0; i < 20; i++) {
+      scene.done(scene.pay(BOB, contract, 1));
+    }
+    world.host(ALICE).kill();
+    Ask ask = new Ask(opening, Route.ANY, world.height() + 9, Ask.Stage.SENT);
+    deliver(new ContractMessage.Request(scene.view(BOB, contract).terms(), "", ask));
+    scene.done(scene.clients.withdraw(BOB, contract, opening));
+    assertThatCode(new ReplyAudit(world, scene.clients, BOB)::run).doesNotThrowAnyException();
+  }
+
   private ReplyAudit signAndWithdraw() {
     world.host(ALICE).kill();
     Ask ask = new Ask(move(ASKED), Route.ANY, world.height() + 9, Ask.Stage.SENT);

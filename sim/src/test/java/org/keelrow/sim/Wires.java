@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Message;
 
 /** Carries messages between parties as bytes, and may lose, repeat, delay or reorder them. */
@@ -56,6 +57,9 @@ final class Wires {
     byte[] bytes = letter.message().encode();
     world.trace.mix(bytes);
     log(letter, "-> ");
+    if (letter.message() instanceof ContractMessage.Request request) {
+      world.defences.onAsked(letter.to(), request);
+    }
     if (letter.to() < world.hosts.size()) {
       world.host(letter.to()).receive(letter.from(), In.decode(bytes, Message::read));
     }
