@@ -77,6 +77,9 @@ final class Context {
 
   int marksSinceSweep;
 
+  /** Planned anew for what is left after a restart. */
+  LeaseExit.@Nullable Drain drain;
+
   long height;
   long startedAt = -1;
 

@@ -17,6 +17,9 @@ final class LeaseExit {
    */
   private static final int MOST_UNMERGED = 48;
 
+  /** The blocks over which a draining hub declines its leases, since each starts a re-route. */
+  record Drain(long from, long blocks) {}
+
   private LeaseExit() {}
 
   /** Hands off as soon as it can. */
@@ -62,7 +65,18 @@ final class LeaseExit {
       return;
     }
     if (lease.isHub() && c.policy().lending().draining()) {
-      LeaseRounds.decline(c, lease, lease.signedNumber + 1L, lease.position, Refusal.DECLINED);
+      if (c.drain == null) {
+        c.drain = new Drain(c.height, c.margins.drainSpan(c.tally.openLeases()));
+      }
+      long at =
+          Math.min(
+              c.drain.from + lease.address.spread(c.drain.blocks),
+              LeaseDrafts.renewAt(lease, term));
+      if (c.height < at) {
+        lease.wakeBy(at);
+      } else {
+        LeaseRounds.decline(c, lease, lease.signedNumber + 1L, lease.position, Refusal.DECLINED);
+      }
       return;
     }
     long giveUp = c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline());

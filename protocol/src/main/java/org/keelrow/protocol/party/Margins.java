@@ -37,6 +37,11 @@ record Margins(Params params) {
     return now + 1 + Math.floorMod(contract.spread(apart) - now, apart);
   }
 
+  /** Over how many blocks a hub declines so many leases: 1,000 in each, within a 16th of a term. */
+  long drainSpan(int leases) {
+    return Math.min(leases / 1000, params.lease() / 16);
+  }
+
   long earliestDeadline(LeaseTerms terms) {
     return terms.armBy() + 2L * window() + 1;
   }

@@ -9,17 +9,20 @@ public final class SettlementPace {
   /** These may begin even if none ended, so that absent parties cannot stop the rest. */
   static final int FEWEST = 128;
 
+  private static final double KEPT_A_BLOCK = 0.875;
+
   private long height;
   private int allowed = FEWEST;
+  private int begun;
   private int endedPromptly;
   private int endedLate;
 
   synchronized boolean tryBegin(long now) {
     moveTo(now);
-    if (allowed == 0) {
+    if (begun == allowed) {
       return false;
     }
-    allowed--;
+    begun++;
     return true;
   }
 
@@ -36,7 +39,10 @@ public final class SettlementPace {
   private void moveTo(long now) {
     if (now > height) {
       int earned = endedPromptly * 5 / 4 + (endedLate == 0 ? FEWEST : endedLate / 2);
-      allowed = now == height + 1 ? Math.max(FEWEST, earned) : FEWEST;
+      // A block in which few wanted to begin says nothing against the pace.
+      double kept = endedLate == 0 ? allowed * Math.pow(KEPT_A_BLOCK, (double) (now - height)) : 0;
+      allowed = Math.max(FEWEST, Math.max((int) kept, now == height + 1 ? earned : 0));
+      begun = 0;
       endedPromptly = 0;
       endedLate = 0;
       height = now;

@@ -4,10 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SettlementPaceTest {
+  @Test
+  void aQuietBlockCostsLittleOfThePaceAndAQuietMonthAllOfIt() {
+    SettlementPace pace = new SettlementPace();
+    int before = 0;
+    for (long height = 1; height <= 10; height++) {
+      before = settleAll(pace, height);
+    }
+    assertThat(settleAll(pace, 12)).isGreaterThan(before * 3 / 4).isGreaterThan(2000);
+    assertThat(settleAll(pace, 1_000_000)).isEqualTo(SettlementPace.FEWEST);
+  }
+
+  private static int settleAll(SettlementPace pace, long height) {
+    int count = 0;
+    for (; pace.tryBegin(height); count++) {
+      pace.ended(height, height);
+    }
+    return count;
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {300, 2_000, 20_000})
   void itFindsWhatTheNetworkCanDoAndKeepsItsQueueShort(int capacity) {
