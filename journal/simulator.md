@@ -14,6 +14,10 @@ lookup, and they can complete any document that an honest party has let out.
 **The verdict is the cash-out.** We check what each account holds at the end against the signed
 documents, and do not compare internal states. The audit therefore survives changes to the party.
 
+**One party in some schedules has real keepers.** At first a party's keepers were one store that never lost anything,
+and only a second simulator, with no parties, gave keepers old disks. So nothing showed that a party which restarts from
+such a quorum is safe. A quorum probes ten times a block, so only one party has one, in a quarter of the schedules with faults.
+
 **Uniformly random cheats were too weak.** We guessed that enough seeds would make up for them.
 
 | cheats | mutations tried | survived | seeds each |
@@ -61,68 +65,78 @@ They now also alter single fields (`Replays`), which found nothing in its first 
 | No channel between honest parties is claimed, also with cheats about | A first end sent CLOSED to every hub but one. That hub had to refuse its neighbour's removal, and the neighbour closed their channel. | 3 of 10,000 | A party passes CLOSED to a neighbour that has not paid out. |
 | A withdrawn ask is in no later version | A party that trusts anyone confirmed the withdrawal, and signed the proposal that crossed it. | 9 of 10,000 | Policy does not overrule a rejection. |
 | The quick seeds must reach each `Situation` | None reached a window longer than usual, so that ledger rule went unsimulated. | | A flood books the budget as a hand-off arrives. |
+| A hub makes one lease claim | It claimed a torn open, learnt that it had armed, signed CLOSED, and had to claim with that when its channel closed. | 4 of 10,000 | None: it could have handed off after the first claim. The count starts again at each signature, and the protocol's limits say so. |
 | Decoders outside `protocol` and stored records are fuzzed | Four kinds of damage threw something other than `Malformed`. | | Each is checked. |
 
 ## Mutations
 
-Run with `sim/mutate` at `e00451e`. Of 52, 45 lose money or an answer, 3 stop progress, 1 keeps a hub
-past its deadline, 2 give a false reply, and 1 is harmless and was given 2,500 seeds. Each seed passes
+Run with `sim/mutate` at `f8198a9`. Of 61, 52 lose money, a save or an answer, 3 stop progress, 3 make a hub's
+exit late or dear, 2 give a false reply, and 1 is harmless and was given 30,000 seeds. Each seed passes
 without its mutation.
 
 | mutation | what it does | check that fails | first seed |
 |---|---|---|---|
-| `r1-send-unsaved` | the host lets a signature leave before it is saved | NO_BOND_LOST | 169 |
-| `r1-rely-unsaved` | relies on a complete version before it is saved | END_PAID | 4419 |
-| `r1-keeper-unsaved` | a keeper answers with a version that only it holds | PROGRESS | 10719 |
-| `r1-twice` | reuses the number of a refused proposal | HUB_REPAID | 165 |
-| `r2-dead` | forgets a refused channel proposal | HUB_REPAID | 7 |
-| `r2-pending-move` | refunds a lease that a pending contract version names | END_PAID | 609 |
-| `r3-channel` | a channel version counts during a claim | END_PAID | 2779 |
-| `r3-overtaken` | forgets its proposals once a higher version is complete, before that counts | END_PAID | 19 |
-| `r3-lease` | a lease version counts during a window | NO_BOND_LOST | 303 |
-| `r3-contract` | a contract version counts during a claim | END_PAID | 1227 |
-| `r4-unsigned` | refunds a lease that it signed and never got back | CHANNEL_PAYS | 279 |
-| `r4-closed` | pays by a CLOSED version that it has only signed | NO_BOND_LOST | 2644 |
-| `r4-highest` | pays by a pending hand-off that shows less than it signed | HUB_REPAID | 11493 |
-| `r4-active` | pays by a pending hand-off after it signed CLOSED | END_PAID | 427 |
-| `r5-one` | signs a second CLOSED version | HUB_REPAID | 155 |
-| `r5-hand-off` | goes on signing a lease after a hand-off | END_PAID | 4 |
-| `r5-arm-by` | adds proxies and signs version 1 after arm-by | PROGRESS | 8 |
-| `r5-unarmed` | a hub signs any CLOSED version of a lease that it never signed | HUB_REPAID | 185 |
+| `r1-send-unsaved` | the host lets a signature leave before it is saved | NO_BOND_LOST | 159 |
+| `r1-rely-unsaved` | relies on a complete version before it is saved | HUB_REPAID | 5639 |
+| `r1-keeper-unsaved` | a keeper answers with a version that only it holds | PROGRESS | 6839 |
+| `r1-twice` | reuses the number of a refused proposal | END_PAID | 58 |
+| `r2-dead` | forgets a refused channel proposal | END_PAID | 98 |
+| `r2-pending-move` | refunds a lease that a pending contract version names | END_PAID | 1869 |
+| `r3-channel` | a channel version counts during a claim | END_PAID | 737 |
+| `r3-overtaken` | forgets its proposals once a higher version is complete, before that counts | END_PAID | 1939 |
+| `r3-lease` | a lease version counts during a window | NO_BOND_LOST | 191 |
+| `r3-contract` | a contract version counts during a claim | END_PAID | 305 |
+| `r4-unsigned` | refunds a lease that it signed and never got back | CHANNEL_PAYS | 235 |
+| `r4-closed` | pays by a CLOSED version that it has only signed | HUB_REPAID | 3217 |
+| `r4-highest` | pays by a pending hand-off that shows less than it signed | HUB_REPAID | 697 |
+| `r4-active` | pays by a pending hand-off after it signed CLOSED | HUB_REPAID | 46 |
+| `r5-one` | signs a second CLOSED version | HUB_REPAID | 1326 |
+| `r5-after` | goes on renewing a lease after it has signed CLOSED | HUB_REPAID | 4108 |
+| `r5-hand-off` | goes on signing a lease after a hand-off | END_PAID | 44 |
+| `r5-arm-by` | adds proxies and signs version 1 after arm-by | PROGRESS | 9 |
+| `r5-unarmed` | a hub signs any CLOSED version of a lease that it never signed | HUB_REPAID | 1138 |
 | `r6-refund` | an end signs CLOSED at the stakes while the contract lives | END_PAID | 6 |
-| `r6-split` | an end releases a pot at any split | END_PAID | 18 |
-| `r6-any-lease` | an end signs a contract version that names a lease which does not count | CONTRACT_OUTLIVES_LOCKS | 997 |
-| `r6-higher` | an end signs a contract version above a settled one | END_PAID | 214 |
-| `r7-claim` | goes on signing a contract after it has made or seen a claim | NO_BOND_LOST | 31 |
-| `r7-own-claim` | goes on signing a channel while its own claim is on its way | NO_BOND_LOST | 93 |
-| `r7-stale` | acts on a stale view of the ledger | END_PAID | 13089 |
-| `r8-no-keeper` | keepers answer nothing | CHANNEL_PAYS | 6 |
-| `r8-early` | forgets a closed lease as soon as its proxies are gone | CHANNEL_PAYS | 47 |
-| `r8-arm-by` | a hub closes a lease that it never armed, and forgets it before arm-by | HUB_REPAID | 148 |
-| `r8-greatest` | signs an earlier deadline, and keeps the lease only until that one | CHANNEL_PAYS | 1765 |
-| `r8-window` | forgets a closed lease at its deadline, although a hand-off's window is open | CHANNEL_PAYS | 687 |
-| `open-early` | signs a lease before its proxies are in place | END_PAID | 1 |
-| `late-arm` | takes a lease whose arm-by is as late as its first deadline | LEAVES_ALONE | 435 |
-| `no-reserve` | signs a term that its left reserve does not cover | HUB_REPAID | 435 |
+| `r6-split` | an end releases a pot at any split | END_PAID | 135 |
+| `r6-any-lease` | an end signs a contract version that names a lease which does not count | CONTRACT_OUTLIVES_LOCKS | 307 |
+| `r6-highest` | an end closes a lease by a settled version although it has signed a higher one | END_PAID | 3336 |
+| `r6-higher` | an end signs a contract version above a settled one | END_PAID | 53 |
+| `r7-claim` | goes on signing a contract after it has made or seen a claim | NO_BOND_LOST | 1 |
+| `r7-own-claim` | goes on signing a channel while its own claim is on its way | NO_BOND_LOST | 44 |
+| `r7-stale` | acts on a stale view of the ledger | END_PAID | 18529 |
+| `r8-no-keeper` | keepers answer nothing | END_PAID | 2 |
+| `r8-early` | forgets a closed lease as soon as its proxies are gone | CHANNEL_PAYS | 15 |
+| `r8-arm-by` | a hub closes a lease that it never armed, and forgets it before arm-by | HUB_REPAID | 326 |
+| `r8-greatest` | signs an earlier deadline, and keeps the lease only until that one | CHANNEL_PAYS | 1455 |
+| `r8-window` | forgets a closed lease at its deadline, although a hand-off's window is open | CHANNEL_PAYS | 2717 |
+| `open-early` | signs a lease before its proxies are in place | END_PAID | 0 |
+| `late-arm` | takes a lease whose arm-by is as late as its first deadline | LEAVES_ALONE | 18 |
+| `claims-again` | a hub claims a lease again although the ledger has shown it armed | LEAVES_ALONE | 84 |
+| `closes-both` | a hub that one neighbour will not pay claims both its channels | LEAVES_ALONE | 67 |
+| `no-reserve` | signs a term that its left reserve does not cover | HUB_REPAID | 15 |
 | `no-paid-field` | a proxy's payout ignores the interest that has already moved | END_PAID | 0 |
 | `unlock-handed` | unlocks the stakes that a hand-off took out of the channel | CHANNEL_PAYS | 0 |
 | `one-cent` | a hand-off pays each hub one cent too little interest | HUB_REPAID | 0 |
-| `retry-acts-twice` | forgets the ids of old marks | REPLIES_TRUE | 44 |
-| `failure-not-final` | forgets that it refused a request | REPLIES_TRUE | 13 |
-| `closing-is-closed` | a channel with a pending claim takes a late hand-off | CHANNEL_PAYS | 5596 |
-| `no-late-hand-off` | a closed channel takes no hand-off | PROGRESS | 634 |
-| `partial-pot` | a short channel hands off what it has | MONEY_CONSERVED | 115 |
-| `early-pot` | a pot pays before the verdict | MONEY_CONSERVED | 177 |
-| `hand-off-after-verdict` | a hand-off is taken after a verdict | CHANNEL_PAYS | 56 |
-| `alias-hop` | a hand-off draws on the sender's other channel | CHANNEL_PAYS | 4 |
+| `torn-renewal` | a hub forgets the interest of a renewal that it signed and never got back | HUB_REPAID | 307 |
+| `backdated` | a hub lets its lowered price start before it lowered it | HUB_REPAID | 16 |
+| `overcharged` | the first end signs a close with any interest | END_PAID | 947 |
+| `retry-acts-twice` | forgets the ids of old marks | REPLIES_TRUE | 203 |
+| `failure-not-final` | forgets that it refused a request | REPLIES_TRUE | 38 |
+| `old-disk-counts` | a keeper counts as soon as it starts, whatever its disk | SAVES_KEPT | 9294 |
+| `one-keeper-saves` | an entry is saved once one keeper holds it | SAVES_KEPT | 83 |
+| `closing-is-closed` | a channel with a pending claim takes a late hand-off | CHANNEL_PAYS | 3808 |
+| `no-late-hand-off` | a closed channel takes no hand-off | PROGRESS | 469 |
+| `partial-pot` | a short channel hands off what it has | MONEY_CONSERVED | 8 |
+| `early-pot` | a pot pays before the verdict | MONEY_CONSERVED | 48 |
+| `hand-off-after-verdict` | a hand-off is taken after a verdict | CHANNEL_PAYS | 37 |
+| `alias-hop` | a hand-off draws on the sender's other channel | CHANNEL_PAYS | 2 |
 | `highest-deadline` | a hand-off is judged by the highest version on the ledger, not the one that it shows | harmless |  |
-| `no-deadline` | an open channel takes a hand-off after the deadline | CHANNEL_PAYS | 5118 |
-| `no-wait` | a payment that a channel is short of is dropped | HUB_REPAID | 1728 |
-| `no-cap` | a channel pays more than it holds | MONEY_CONSERVED | 48 |
-| `no-expiry` | an expired release is taken | END_PAID | 197 |
-| `settled-at-once` | a settled version pays with no window | END_PAID | 347 |
-| `naive` | each proxy has its own deadline and refund | HUB_REPAID | 25219 |
-| `no-budget` | a block opens more windows than one can answer, and answers have no priority | ANSWERS_LAND | 19 |
+| `no-deadline` | an open channel takes a hand-off after the deadline | CHANNEL_PAYS | 3808 |
+| `no-wait` | a payment that a channel is short of is dropped | HUB_REPAID | 13486 |
+| `no-cap` | a channel pays more than it holds | MONEY_CONSERVED | 8 |
+| `no-expiry` | an expired release is taken | END_PAID | 435 |
+| `settled-at-once` | a settled version pays with no window | END_PAID | 20998 |
+| `naive` | each proxy has its own deadline and refund | CHANNEL_PAYS | 7999 |
+| `no-budget` | a block opens more windows than one can answer, and answers have no priority | ANSWERS_LAND | 603 |
 
 **`highest-deadline` changes nothing here.** It differs from the real ledger only when a hand-off
 shows a lower version than the ledger holds, and then uses the held version's deadline.
@@ -140,9 +154,8 @@ also lets a hub close a lease that it never armed, as the model's hub may and ou
 `r8-window` takes out three guards and `r3-contract` three; each survived with two edits. `naive` is a
 refund of a closed channel's proxy once its deadline has passed, with no verdict.
 
-We had guessed that `late-arm` costs a hub a channel claim, and that we would have to count claims. It
-was simpler to check the deadline. The four mutations that the model itself does not catch were not
-tried, nor its `r5after` and `r6highest`.
+`r6-highest` also makes an end take the late acceptance of a version that was refused, which ours ignores.
+The four mutations that the model itself does not catch were not tried.
 
 ## Long runs
 
@@ -191,7 +204,27 @@ did not finish. No principal was lost.
 
 | seed | cause | state |
 |---|---|---|
-| 12402315 | The first end withheld its signature on a renewal, agreed a later one, and then showed the first on the ledger. The later one counts interest from the term before, whose rate was lower, so the hub got 155 cents and not 171. | **Open**, and in the protocol's known limits. The hub would have to demand the greater of two accruals, and the first end to remember drafts that it gave up. The seed still fails. |
+| 12402315 | The first end withheld its signature on a renewal, agreed a later one, and then showed the first on the ledger. The later one counts interest from the term before, whose rate was lower, so the hub got 155 cents and not 171. | [Fixed](torn-renewals.md), with two more ways to underpay a hub. The seed passes. |
 | 12058046, 12331578, 12605668, 12709546, 12963719 | Cheats who held a whole path signed a CLOSED version that does not fit its lease. The ledger refused it, and the audit took that for an answer that missed its window. | The audit's fault. It now expects only answers that fit, and the seeds pass. |
-| 12542556 | A cheat sent one version under two step ids, and it was signed as a plain move, which needs no approval. The audit took that for the withdrawn ask. | The audit's fault, by our reading of the trace. Not mended. |
-| 12608019 | The cheats' invented releases multiplied, to 375,000 refused transactions by block 29. We stopped it. | The simulator's fault. Not mended. |
+| 12542556 | A cheat sent one version under two step ids, and it was signed as a plain move, which needs no approval. The audit took that for the withdrawn ask. | The audit's fault: steps are not signed, and it read only the first list that it saw. It now reads them all, and the seed passes. |
+| 12608019 | The cheats' invented releases multiplied, to 375,000 refused transactions by block 29. We stopped it. | The simulator's fault. Two cheats retried every release that they had invented, at each of a flood's windows. They now try each once, and a storm of submissions fails a schedule instead of hanging it. |
+
+A run from seed 20,000,000 at `4775963`, the first with quorums, was stopped after some 100,000 schedules for two faults of the simulator.
+
+| seed | cause | state |
+|---|---|---|
+| 20011445 | Our first fix of the multiplying releases only ignored floods. Thirty-four pots did the same. | Mended as above. |
+| 20080279, 20094049 | A dead node's fence arrived late, with a higher epoch than its successor's, and stopped that one. A real node takes its epoch from the clock, and the simulated one did not. | It now does. [With a wrong clock](../docs/keepers.md#limits) a real node needs another start. |
+
+Fuzzing also found a damaged lease record that threw the wrong exception, which is fixed.
+
+**The fourth million**, from seed 21,000,000 at `f8198a9`, took 51 minutes on three to five threads of a busy machine. It found no
+loss and no fault of the party. Three schedules failed by faults of the checks. Each is mended, and its seed passes.
+
+| seed | cause |
+|---|---|
+| 21050077 | A cheat asked under the id of its victim's own open. The audit took that open for the ask that was withdrawn. |
+| 21635278 | An ask was replayed after its end had forgotten carrying it out, and so was a new one. The audit took the old step for it. |
+| 21253496 | A hub signed CLOSED while its claim was on its way. The count put that claim after the signature. |
+
+Seeds 22,000,000 to 22,074,999 then passed at `485fecf`.
