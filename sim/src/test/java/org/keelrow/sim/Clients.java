@@ -30,6 +30,9 @@ final class Clients {
     /** For a withdrawal, whose ask its owner means. The two ends' ids may collide. */
     @Nullable Side asker;
 
+    /** For a withdrawal, the version held when that ask last came, as of the outcome. */
+    long heldWhenAsked;
+
     Request(int account, String id, Command command, long sentAt, long sentIn) {
       this.sentAt = sentAt;
       this.sentIn = sentIn;
@@ -140,6 +143,9 @@ final class Clients {
     }
     if (!request.hasEnded()) {
       request.outcome = reply;
+      if (request.command instanceof Command.WithdrawAsk(Hash contract, long ask)) {
+        request.heldWhenAsked = world.defences.heldWhenAsked(request.account, contract, ask);
+      }
     }
     if (isTooOld(reply) || isTooOld(request.outcome)) {
       return;

@@ -67,7 +67,7 @@ final class ReplyAudit {
     Predicate<Step> withdrawn =
         step -> step.id() == ask && (request.asker == null || step.by() == request.asker);
     Check.REPLIES_TRUE.that(
-        history(contract, world.defences.heldWhenAsked(account, contract, ask)).stream()
+        history(contract, request.heldWhenAsked).stream()
             .noneMatch(proposals -> isInEach(proposals, withdrawn)),
         "a step was signed after %s",
         request);

@@ -45,6 +45,15 @@ class ReplyAuditTest {
   }
 
   @Test
+  void aRepeatOfTheAskAfterTheWithdrawalExcusesNothing() {
+    world.archive.note(proposal(ASKED));
+    ReplyAudit audit = signAndWithdraw();
+    Ask ask = new Ask(move(ASKED), Route.ANY, world.height() + 9, Ask.Stage.SENT);
+    deliver(new ContractMessage.Request(scene.view(BOB, contract).terms(), "", ask));
+    assertThatThrownBy(audit::run).hasMessageContaining("a step was signed after");
+  }
+
+  @Test
   void theWithdrawalIsTrueIfOnlyTheOtherEndsStepWithThatIdWasSigned() {
     long opening = requireNonNull(world.archive.steps.get(held)).getFirst().getFirst().id();
     Step borrowed = new Step(Side.SECOND, opening, Step.Kind.MOVE, Blob.EMPTY, 0, Hash.ZERO);
