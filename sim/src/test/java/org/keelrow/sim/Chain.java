@@ -3,12 +3,15 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
@@ -27,6 +30,12 @@ final class Chain {
 
   final Ledger ledger;
   final FixingBook fixings = new FixingBook();
+
+  /** As of genesis, for the parties' keys. */
+  final Directory directory = new Directory(Stamps.SCHEME);
+
+  /** The accounts whose merged hand-offs the ledger has queued. */
+  final Set<Integer> mergers = new HashSet<>();
 
   /** Those who hear of each block at once: checks, cheats and the feeds' sources. */
   final List<Consumer<Block>> watchers = new ArrayList<>();
@@ -52,6 +61,7 @@ final class Chain {
     this.world = world;
     dice = world.dice.fork();
     ledger = new Ledger(world.genesis, Stamps.SCHEME, StandardRules.BOOK);
+    directory.apply(ledger.snapshot(List.of()));
     checks = new LedgerChecks(world, ledger);
     world.clock.every(Clock.BLOCK, this::beat);
   }
@@ -104,6 +114,11 @@ final class Chain {
     world.trace.log(who, refusal == null ? "submits" : "submits in vain, " + refusal, submission);
     if (submission instanceof Answer answer) {
       checks.onAnswer(answer);
+    } else if (submission instanceof Tx tx
+        && refusal == null
+        && tx.items().getFirst() instanceof Item.HandOff handOff
+        && handOff.merged() != null) {
+      mergers.add(tx.sender());
     }
     return refusal;
   }

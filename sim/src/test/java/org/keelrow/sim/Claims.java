@@ -3,6 +3,7 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Withdrawal;
@@ -99,15 +101,34 @@ final class Claims {
                   && version.signatures().size() == terms.parties().size()
                   && dice.percent(50)) {
                 int sender = dice.pick(cheatsAmong(terms.parties().subList(hop, hop + 2)));
-                submit(
-                    List.of(sender),
-                    Item.HandOff.brief(terms, named, version, terms.parties().indexOf(sender)));
+                handOffBriefly(sender, terms, named, version);
               } else {
                 submit(
                     terms.parties().subList(hop, hop + 2),
                     new Item.HandOff(terms, named, version, proxy));
               }
             });
+  }
+
+  /** Half are merged. Each of those follows a try with the signatures of one term on another. */
+  private void handOffBriefly(int sender, LeaseTerms terms, int hop, SignedLease signed) {
+    int position = terms.parties().indexOf(sender);
+    if (world.clock.now() % 2 == 0) {
+      submit(List.of(sender), Item.HandOff.brief(terms, hop, signed, position));
+      return;
+    }
+    Item.HandOff merged =
+        Item.HandOff.merged(
+            world.network.id(), world.chain.directory, terms, hop, signed, position);
+    if (signed.version() instanceof LeaseVersion.Active term
+        && terms.parties().stream().anyMatch(world.plan::isHonest)) {
+      List<LeaseVersion.Loan> free = Collections.nCopies(terms.hubs(), new LeaseVersion.Loan(0, 0));
+      LeaseVersion invented =
+          new LeaseVersion.Active(term.number() + 99, term.from(), term.deadline(), free);
+      SignedLease shown = new SignedLease(invented, List.of());
+      world.chain.submitNow(sender, new Item.HandOff(terms, hop, shown, null, merged.merged()));
+    }
+    submit(List.of(sender), merged);
   }
 
   void handOffEveryLeaseOf(int channel) {

@@ -81,6 +81,10 @@ enum Situation {
       run ->
           run.world.hosts.stream()
               .anyMatch(host -> host.quorum != null && host.quorum.savesRolledBack > 0)),
+  AN_HONEST_MERGED_HAND_OFF(
+      run -> run.world.chain.mergers.stream().anyMatch(run.world.plan::isHonest)),
+  A_CHEATS_MERGED_HAND_OFF(
+      run -> run.world.plan.cheats().stream().anyMatch(run.world.chain.mergers::contains)),
   A_LONGER_WINDOW(run -> run.world.chain.longestWindow > run.world.window()),
   A_BLOCK_FULL_OF_LAST_MINUTE_ANSWERS(
       run -> run.world.chain.mostLastAnswers == run.world.plan.params().blockCap());

@@ -68,8 +68,9 @@ final class Workload {
     for (int i = dice.below(5); i > 0; i--) {
       world.clock.at(dice.between(0, end), this::publishFixing);
     }
-    if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT && dice.percent(8)) {
-      world.clock.at(dice.between(0, end / 4), this::crowd);
+    boolean large = world.plan.seed() / 10 % 3 == 1;
+    if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT && dice.percent(large ? 30 : 8)) {
+      world.clock.at(dice.between(0, end / 4), () -> crowd(large ? 56 : 34));
     }
     for (int hub : world.plan.hubAccounts()) {
       if (dice.percent(50)) {
@@ -146,11 +147,11 @@ final class Workload {
 
   /**
    * So many leases on one path that, when one of its channels closes, the hand-offs come in a
-   * batch.
+   * batch. With the larger number they are merged too.
    */
-  private void crowd() {
+  private void crowd(int leases) {
     List<Integer> via = dice.shuffled(world.plan.hubAccounts());
-    for (int i = 0; i < 34; i++) {
+    for (int i = 0; i < leases; i++) {
       Blob params =
           new BalanceTerms(new Amounts(1_000_00 + i, 500_00), world.plan.blocks()).toBlob();
       Command.Open open =
