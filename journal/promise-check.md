@@ -105,3 +105,28 @@ Runs had 60 to 120 s of faults, on a machine with load averages from 50 to 180.
 | 2691dde, run by a model that had written none of the code or the check | 3001, 3002 | held |
 
 Both scenarios were clean again at 2691dde.
+
+## After 0.2.0
+
+A model that had written none of the round's code read its changes, and every change to a test or an audit. It found no fault in the product.
+
+**Merged signatures** were read against RFC 8032's formulas and the source of Bouncy Castle 1.83's field. `CraftedSignaturesTest` compares them with affine
+arithmetic on `BigInteger`. At 150 rounds, that was 30,160 encodings, 1,800 sums and 316 crafted signatures, with no difference. The plain verifier takes
+a neutral R and keys of secret 1 or -1, and so does the merged one. It takes no R with a small-order part and no second encoding, which merging could not carry.
+The simulator's cheats now send merged hand-offs, stale and forged, and seeds 41,000,000 to 41,014,999 pass. No cryptographer has read the scheme.
+
+| change to a check | as strict? |
+|---|---|
+| The simulator excuses a withdrawn ask that came again | **No.** A repeat that came after the withdrawal hid a step signed in between. Only earlier repeats count now, and the mutation `withdrawn-ask-signed` is caught. |
+| The drill's audit takes a close that pays past the held term's deadline | The old rule is wrong after a torn renewal. The new one is looser: the drill sees no drafts, so it takes either sum for any late close. |
+| `MassExitTest` needs 2 blocks, not 3 | Yes for merged hand-offs. Unmerged ones lost their count of blocks, and keep `WindowBudgetTest`. |
+| The simulator's interest audit | Stricter: it takes the most that signed terms pay, where it took the least. |
+| Its lists of steps, the two ends' ids, the dates of claims, the cheats' releases and the epochs | Each original was wrong, and the new rule excuses only that case. |
+
+The check ran for 90 s of faults each time, and the drills with `--cores 4`, on eight cores shared with other work.
+
+| product | run | result |
+|---|---|---|
+| 485fecf | seed 4001 | held |
+| 485fecf | `merged-exit-old-disks` | clean; 132 of 132 stale claims answered; 2,344 contracts repaid in 24 s |
+| 485fecf | `torn-month-end` | clean; 29 of 29 |
