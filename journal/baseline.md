@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `d02fadc2ba7ef42ccab4fac83a48552dc34a75fe`, the first at which a contract's whole life ran on real
+`baseline` is commit `d02fadc2ba7ef42ccab4fac83a48552dc34a75fe`, the first at which a contract's whole life ran on real
 processes under the audit: open, updates, renewals, re-routes, hand-offs, maturity and cash-out.
 Later versions are timed against it in `docs/performance.md`.
 
