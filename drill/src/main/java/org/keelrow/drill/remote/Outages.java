@@ -27,12 +27,18 @@ final class Outages implements Hooks {
     this.run = run;
   }
 
-  static void awaitServing(List<NodeApi> nodes) {
-    for (NodeApi node : nodes) {
-      if (!Threads.await(RETURN_PATIENCE, () -> serves(node) && !node.isDown())) {
-        throw new DrillException(
-            "%s did not serve within %d s.".formatted(node.name(), RETURN_PATIENCE.toSeconds()));
-      }
+  /** Asks all at once, since a node that has just started is slow to give its first answer. */
+  static void awaitServing(List<NodeApi> nodes, Threads threads) {
+    nodes.stream()
+        .map(node -> threads.start("attach", () -> awaitServing(node)))
+        .toList()
+        .forEach(Threads::join);
+  }
+
+  private static void awaitServing(NodeApi node) {
+    if (!Threads.await(RETURN_PATIENCE, () -> serves(node) && !node.isDown())) {
+      throw new DrillException(
+          "%s did not serve within %d s.".formatted(node.name(), RETURN_PATIENCE.toSeconds()));
     }
   }
 
@@ -44,7 +50,7 @@ final class Outages implements Hooks {
   @Override
   public void atLastPhaseEnd() {
     run.log("waiting until every node serves");
-    awaitServing(run.nodes());
+    awaitServing(run.nodes(), run.threads());
   }
 
   @Override

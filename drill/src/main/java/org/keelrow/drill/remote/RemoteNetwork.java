@@ -103,7 +103,7 @@ public final class RemoteNetwork implements Testbed {
 
   @Override
   public void awaitReady(Threads threads) {
-    Outages.awaitServing(access.nodes());
+    Outages.awaitServing(access.nodes(), threads);
   }
 
   @Override
