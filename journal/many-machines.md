@@ -1,6 +1,6 @@
 # Many machines: what broke at each size
 
-The figures are in [many-machines-runs.md](many-machines-runs.md). What came after them is [at the end](#after-010).
+The first part is about the [runs before 0.1.0](many-machines-runs.md). The [second](#after-020) is about those in [the manual](../docs/performance-cluster.md).
 
 ## The design
 
@@ -82,8 +82,7 @@ installs ran at a quarter to a third of their target rates.
 
 ## After 0.1.0
 
-No machines could be had: six requests for 13 or 26 were refused over 80 minutes. So nothing below has
-run on real machines, and the misses above stand.
+No machines could be had: six requests for 13 or 26 were refused over 80 minutes. So this work was tried on one machine only.
 
 **The book.** `Bulk` now keeps a window for each node, and an open waits until every node on its path has
 room. The slowest node sees all of its opens come late, so its window shrinks, however few paths cross it.
@@ -100,4 +99,50 @@ replica replaced while running, an emptied disk, a node run twice and a new oper
 replacements need `--invitation`, a machine with several parties needs `--as`, and a fenced copy stays down until `run`
 is restarted. Under heavy load `status` also showed a replica that had caught up as `starting` once; it allows an answer one second.
 
-**The one-core tail** is in [one-core.md](one-core.md).
+## After 0.2.0
+
+### 12 machines
+
+Nothing broke. A restart on a busy core still takes 19 to 43 s, and I again restarted machines faster than that. My first try at the
+leader's power loss hit a follower, so it was done again when that replica was replaced.
+
+### 100 machines
+
+**Five of 58 traders' machines fell behind** at 20,000 even updates a second, and p99 was 7 s. Each also ran a keeper. Their parties got 13 to 21%
+of the core; packets, syncs and the host took most of the rest. The 39 machines of hubs were 30% busy, since no update passes through a hub.
+p50 / p99 in ms on a small book, in order, on the same machines:
+
+| | p50 / p99 | a traders' machine is busy |
+|---|---|---|
+| A keeper on every machine, 58 for traders | 63 / 7,074 | 76% |
+| Keepers only on the hubs' machines, 68 for traders, one connection for two nodes | 52 / 107 to 1,036 | 53% |
+| And traders placed by their contracts, and the changes for [one core](one-core.md#on-real-machines) | 35 / 79, on the full book | 58% |
+
+The busiest trader had doubled its machine's load, because traders were dealt round by number. I also weighed putting hubs and traders in every
+process. By the measured cost of a commit and of a message that gave 68% busy against 55%, so it was not built.
+
+**The price is paid by hubs.** Their machines now carry all keepers, and are the ones at 100% when the book opens or a hub exits. In the first exit,
+six nodes briefly stopped serving. The one that I looked at had lost a keeper with hub 0's machine, and had another on the slowest machine of all.
+
+**The book** opened whole, with no retry, but at the slowest machine's pace. At first that machine's lane stayed at 32 opens, since its replies
+counted as late even with no queue. The limit now grows with the number of nodes. That raised the rate from about 950 to 1,200 a second, in runs that differed in more.
+
+**The exit took 224.65 s and 224.66 s**, on different builds and with machines of different speed. So a count of blocks sets it, and not the machines. A third of the
+neighbours cheated in these runs. Which wait it is has not been found.
+
+**Torn installs** were not profiled. The opens may queue at the one-core hubs beside hub 3, as they do for the book.
+
+**Wrong guesses.** A two-second benchmark of each machine did not predict which would be slow a minute later, so placing by speed was dropped. Starting
+a Python sampler on each machine raised p99 from about 100 ms to 200 and more, so the later runs only read `/proc/stat`.
+
+### 250 machines
+
+Every audit was clean, and the one-core replicas were about a quarter busy with 247 nodes and 69 keepers following. But at 320 updates a second for each machine, a
+traders' machine was 62% busy on 25 machines, 67% on 100 and 78% on 250. It has 8, 35 and 89 other ends to talk to, so fewer messages share a frame and fewer
+acknowledgements ride on one. That is my reading, and it was not isolated. The 80% target is missed, and 1,000 machines were not tried.
+
+- **Fewer drivers did not help.** I guessed that four drivers' small messages made the difference, and ran two that gathered for 10 ms. Machines were as busy,
+  p99 was 106 ms at the lowest step, and the drivers could not send 120,000 a second. The hosts had also slowed. That change was dropped.
+- **Attaching took over two minutes**, though a node that I looked at served after 30 s. The drill asked the nodes one after another. It now asks all at once,
+  which has run on 25 machines only.
+- **A false regression.** A later build had a p50 of 33 ms on 25 machines, where the earlier had 28. The earlier, run again straight after, had 32.5.

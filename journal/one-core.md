@@ -1,7 +1,7 @@
 # The tail on one core
 
 On 100 one-core machines p99 was 567 ms, against a goal of 50. With no machines to be had, I pinned processes to cores of one host,
-as [the manual](../docs/performance-cluster.md#one-core-for-a-node-and-a-keeper) describes, and read each thread's CPU time and
+with [`one-core.toml`](../scenarios/one-core.toml) on loopback, and read each thread's CPU time and
 wait for the core from `/proc`. Five other runs were thrown away, because other work took the same cores.
 
 **That did not reproduce the tail.** At the same mean load a machine, p99 was 48 to 57 ms once warm. The stand-in lacks the tunnels,
@@ -36,7 +36,35 @@ save, from 2 to 8 ms, with 1 ms syncs. The settings were switched every 10 s in 
 | 4,000 | 37 / 77, 59%; 35 / 54, 60% | 23 / 137, 71%; 19 / 47, 65% | 26 / 99, 60% |
 
 It halves the median. But p99 is the goal, and that did not clearly move, while the socket threads woke about twice as often. On real machines
-a frame is dearer, and a fixed 2 ms [had lost there](many-machines.md#25-machines-the-price-of-a-commit). So 8 and 4 ms stay until it can be
+a frame is dearer, and a fixed 2 ms [had lost there](many-machines.md#25-machines-the-price-of-a-commit). So 8 and 4 ms stayed until it could be
 compared on such machines. [The patch](alternatives/adaptive-pace.patch) is a tidied form of what was measured, and has not been through the tests.
 
-Not tried: an ahead-of-time cache for the first minute, keepers on machines of their own, and placing parties by a machine's speed.
+## On real machines
+
+100 one-core machines at 20,000 even updates a second, with keepers [off the traders' machines](many-machines.md#100-machines-1). Settings were switched
+every 20 s in a warm run, so each cell has two periods of 10 s. The slow machines changed from minute to minute, and p99 with them.
+
+**Input waited for a commit that was itself waiting.** Each ms of pace added 3 ms to the median, and not the 1.5 of three average waits. A group went to the
+log at the end of a turn, and waited there for the pace. New input did not wake the node meanwhile, so it missed that commit. Now the group stays
+open in the node, which takes a turn at the *beat* and commits all that has come.
+
+| | p50 ms | p99 ms |
+|---|---|---|
+| Paced in the log at 8 ms, keepers sync every 4 ms | 49, 49 | 140, 138 |
+| No beat, syncs every 2 ms from here on | 39, 38 | 172, 145 |
+| Beat of 4 ms | 35, 34 | 144, 141 |
+| Beat of 6 ms | 34, 35 | 174, 188 |
+| Beat of 8 ms | 38, 38 | 146, 127 |
+| Beat of 12 ms | 44, 44 | 108, 115 |
+| Beat of 6 ms, and one connection for two nodes | 33, 33 | 105, 127 |
+
+**One connection.** With one for each direction, TCP acknowledged every frame in a packet of its own. Sharing cut a trader's packets by 13%.
+
+**Choice.** One connection, and a beat of twice the usual save, from 7 to 16 ms, so that only the slow machines pay for a long one. On 25 machines the two together
+took p99 from 105 to 86 ms at 5,000 a second, and from 442 to 198 at 10,000, for about 2 ms more at the median under light load. They were not timed apart.
+
+**The compiler.** Flags differed by machine in one run, 16 to 18 machines a group. With less inlining the optimising compiler used 8 s of its first three
+minutes, against 19, and the node's threads used 24.5% of a core against 23%. That is the default on one core. Huge pages changed nothing.
+
+**What is left.** On a slow machine the kernel had half of the samples, compiled Java a quarter, and signatures 7%. A frame to another node almost
+always holds one message. Not tried: relays that would let many messages share a frame, delaying TCP's acknowledgements, and an ahead-of-time cache.
