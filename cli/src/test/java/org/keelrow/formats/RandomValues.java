@@ -21,11 +21,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Write;
@@ -71,6 +76,10 @@ final class RandomValues {
       return Hash.of(bytes(8));
     } else if (plain == Signature.class) {
       return new Signature(bytes(64));
+    } else if (plain == Merged.class) {
+      return merged(1 + random.nextInt(7));
+    } else if (plain == Item.HandOff.class && random.nextInt(3) == 0) {
+      return mergedHandOff();
     } else if (plain == Fingerprint.class) {
       return Fingerprint.of(bytes(Fingerprint.BYTES));
     } else if (plain == byte[].class) {
@@ -128,6 +137,17 @@ final class RandomValues {
       }
     }
     throw new AssertionError("no valid " + type);
+  }
+
+  /** Its parts must fit each other, which chance alone would seldom bring about. */
+  private Item.HandOff mergedHandOff() {
+    LeaseTerms terms = (LeaseTerms) of(LeaseTerms.class);
+    SignedLease version = new SignedLease((LeaseVersion) of(LeaseVersion.class), List.of());
+    return new Item.HandOff(terms, number(), version, null, merged(terms.parties().size() - 1));
+  }
+
+  private Merged merged(int signers) {
+    return new Merged(new Blob(bytes(32 * (signers + 1))));
   }
 
   private int number() {
