@@ -130,3 +130,6 @@ The check ran for 90 s of faults each time, and the drills with `--cores 4`, on 
 | 485fecf | seed 4001 | held |
 | 485fecf | `merged-exit-old-disks` | clean; 132 of 132 stale claims answered; 2,344 contracts repaid in 24 s |
 | 485fecf | `torn-month-end` | clean; 29 of 29 |
+| a6272b1 | seeds 4002, 4003 | held |
+| a6272b1 | `month-end-in-the-dark` | clean |
+| a6272b1 | `merged-exit-full-stop` | **not clean**: 48 of 1,434 leases missed their deadline, by 11 to 17 blocks. No money or contract was lost. See [the cause](packed-hand-offs.md). |

@@ -45,10 +45,10 @@ final class Chain implements Machine<List<Receipt>> {
     return switch (In.decode(entry, Entry::read)) {
       case Entry.Batch(List<Blob> checked) ->
           locked(_ -> checked.stream().map(this::offer).toList());
-      case Entry.Tick(long height, int blankClaims) -> {
+      case Entry.Tick(long height, int blankClaims, boolean packsHandOffs) -> {
         if (height == ledger.height() + 1) {
           ticker.blockMade(System.nanoTime());
-          feed.publish(locked(state -> state.nextBlock(blankClaims)));
+          feed.publish(locked(state -> state.nextBlock(blankClaims, packsHandOffs)));
         }
         yield List.of();
       }

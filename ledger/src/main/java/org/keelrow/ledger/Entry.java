@@ -12,10 +12,11 @@ import org.keelrow.protocol.codec.Writable;
 sealed interface Entry extends Writable {
   static Entry read(In in) {
     return switch (in.u8()) {
-      case 1 -> new Tick(in.count(), Tick.UNBOUNDED);
+      case 1 -> new Tick(in.count(), Tick.UNBOUNDED, false);
       case 2 ->
           new Batch(in.list(Integer.MAX_VALUE, i -> Blob.read(i, ReplicatedLog.MAX_ENTRY_BYTES)));
-      case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1));
+      case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1), false);
+      case 4 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true);
       default -> throw new Malformed("unknown log entry");
     };
   }
@@ -24,13 +25,16 @@ sealed interface Entry extends Writable {
    * Makes this block. A repeat does nothing, so retries cannot hurry the ledger.
    *
    * @param blankClaims its bound on lease claims that show nothing; logs of release 0.1.0 have none
+   * @param packsHandOffs false in logs of releases up to 0.2.0, where a place held one transaction
    */
-  record Tick(long height, int blankClaims) implements Entry {
+  record Tick(long height, int blankClaims, boolean packsHandOffs) implements Entry {
     static final int UNBOUNDED = Integer.MAX_VALUE;
 
     @Override
     public void write(Out out) {
-      if (blankClaims == UNBOUNDED) {
+      if (packsHandOffs) {
+        out.u8(4).count(height).count(blankClaims);
+      } else if (blankClaims == UNBOUNDED) {
         out.u8(1).count(height);
       } else {
         out.u8(3).count(height).count(blankClaims);

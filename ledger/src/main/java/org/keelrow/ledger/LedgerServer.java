@@ -93,7 +93,7 @@ public final class LedgerServer implements AutoCloseable {
     if (wait.isPositive()) {
       Thread.sleep(wait);
     } else if (log.leads()) {
-      log.append(new Entry.Tick(height + 1, blankClaims).encode());
+      log.append(new Entry.Tick(height + 1, blankClaims, true).encode());
     } else {
       Thread.sleep(GLANCE);
     }

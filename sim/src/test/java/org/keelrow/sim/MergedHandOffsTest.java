@@ -59,6 +59,7 @@ class MergedHandOffsTest {
 
     assertThat(sent.stream().map(Item.HandOff::terms).distinct()).hasSize(leases);
     assertThat(sent).allMatch(item -> item.isBrief() && (item.merged() != null) == merged);
+    assertThat(sent.subList(0, leases)).map(item -> item.due(0)).as("the urgent first").isSorted();
     assertThat(sent)
         .extracting(item -> world.chain.ledger.lease(item.terms().address()))
         .allMatch(lease -> lease != null && lease.verdict() instanceof Verdict.HandedOff);

@@ -211,6 +211,18 @@ public sealed interface Item extends Writable {
       return new HandOff(terms, hop, new SignedLease(version, List.of()), null, merged);
     }
 
+    /**
+     * What it is queued by: the deadline that it shows. One that shows none, or is bound by none,
+     * goes by its transaction's expiry.
+     */
+    public long due(long expiry) {
+      return proxy == null
+              && version != null
+              && version.version() instanceof LeaseVersion.Active active
+          ? active.deadline()
+          : expiry;
+    }
+
     private static <T> List<T> without(int position, List<T> all) {
       List<T> others = new ArrayList<>(all);
       others.remove(position);

@@ -20,7 +20,7 @@ public record Tx(int sender, long expiry, List<Item> items, Signature signature)
   static final int TAG = 1;
 
   /** The most bytes of a transaction that are not its items. */
-  private static final int OVERHEAD = 20 + Signature.BYTES;
+  public static final int OVERHEAD = 20 + Signature.BYTES;
 
   public Tx {
     Malformed.unless(!items.isEmpty(), "a transaction has no items");

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.rules.Refused;
 
 /** Fills one block: the answers that cannot wait, then each lane's floor, then by priority. */
@@ -25,6 +26,7 @@ final class BlockMaker {
   private final TxQueue queue;
   private final Params params;
   private final long height;
+  private final boolean packsHandOffs;
   private final int[] byLane = new int[Lane.values().length];
   private int placesLeft;
   private int blankClaimsLeft;
@@ -32,7 +34,14 @@ final class BlockMaker {
   /** The places used so far, each counted by its budget for windows if that is more. */
   private double charged;
 
-  BlockMaker(State state, Answers answers, TxQueue queue, long height, int blankClaims) {
+  BlockMaker(
+      State state,
+      Answers answers,
+      TxQueue queue,
+      long height,
+      int blankClaims,
+      boolean packsHandOffs) {
+    this.packsHandOffs = packsHandOffs;
     this.blankClaimsLeft = blankClaims;
     this.state = state;
     this.answers = answers;
@@ -84,7 +93,15 @@ final class BlockMaker {
 
   private Source transactionsOf(Lane lane) {
     FairLane.Round round = queue.lane(lane).round(height);
-    return new Source(lane, () -> round.fillPlace(this::run));
+    boolean packs = packsHandOffs && lane == Lane.HAND_OFFS;
+    return new Source(
+        lane,
+        () -> {
+          Place place = new Place(packs);
+          boolean filled = round.fillPlace(place);
+          charged += place.extra();
+          return filled;
+        });
   }
 
   private @Nullable Dispute nextLastAnswer() {
@@ -116,43 +133,6 @@ final class BlockMaker {
     return packed > 0;
   }
 
-  /** Applies a transaction's acceptable items, up to the first whose window has no budget. */
-  private FairLane.Outcome run(Waiting tx) {
-    List<Waiting.Entry> entries = tx.entries();
-    boolean placed = false;
-    long booked = 0;
-    int done = 0;
-    for (; done < entries.size(); done++) {
-      long fee = placed ? 0 : params.fee();
-      Plan plan = plan(tx.sender(), entries.get(done), fee);
-      if (plan == null) {
-        continue;
-      }
-      boolean blank =
-          entries.get(done).item() instanceof Item.ClaimLease claim && claim.version() == null;
-      // Every place can still open one, so that a flood takes no more from others than its places.
-      if (blank && placed && blankClaimsLeft <= 0) {
-        break;
-      }
-      long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
-      if (end == WindowBudget.NO_ROOM) {
-        break;
-      }
-      if (plan.opensWindow()) {
-        booked += state.budget.cost(plan.answerBytes());
-      }
-      state.accounts.burnFee(tx.sender(), fee);
-      plan.effect().accept(end);
-      placed = true;
-      blankClaimsLeft -= blank ? 1 : 0;
-    }
-    queue.forget(tx.sender(), entries.subList(0, done));
-    double extra = Math.max(0, (double) booked / WindowBudget.PLACE - 1);
-    charged += extra;
-    return new FairLane.Outcome(
-        placed ? 1 + extra : 0, done == entries.size() ? null : tx.from(done));
-  }
-
   /** Null if the item is refused, which costs its sender nothing. */
   private @Nullable Plan plan(int sender, Waiting.Entry entry, long fee) {
     if (queue.expiry(entry) < height) {
@@ -163,6 +143,91 @@ final class BlockMaker {
       return plan.cents() + fee <= state.accounts.get(sender).free() ? plan : null;
     } catch (Refused refused) {
       return null;
+    }
+  }
+
+  /**
+   * A place holds one transaction, or as many of one sender's hand-offs as it could have sent in
+   * one. Hand-offs fall due a few at a time, and others on the path send the same leases, so their
+   * transactions as sent would leave most places nearly empty.
+   */
+  private final class Place implements FairLane.Place {
+    private final boolean packs;
+    private int items;
+    private int bytes = Tx.OVERHEAD;
+    private long booked;
+    private boolean full;
+
+    Place(boolean packs) {
+      this.packs = packs;
+    }
+
+    /** Applies the acceptable items, up to the first that has no room or no budget. */
+    @Override
+    public @Nullable Waiting take(Waiting tx) {
+      List<Waiting.Entry> entries = tx.entries();
+      // Admission has seen to it that a transaction fits an empty place.
+      boolean shared = items > 0;
+      int done = 0;
+      while (done < entries.size() && settle(tx.sender(), entries.get(done), shared)) {
+        done++;
+      }
+      queue.forget(tx.sender(), entries.subList(0, done));
+      if (done == entries.size()) {
+        return null;
+      }
+      return full ? queue.byOwnDeadline(tx.from(done)) : tx.from(done);
+    }
+
+    @Override
+    public boolean isFull() {
+      return full;
+    }
+
+    @Override
+    public boolean wantsMore() {
+      return packs && !full && items > 0 && items < params.itemsPerTx();
+    }
+
+    @Override
+    public double charge() {
+      return items > 0 ? 1 + extra() : 0;
+    }
+
+    /** The budget for windows that it used beyond one place's. */
+    double extra() {
+      return Math.max(0, (double) booked / WindowBudget.PLACE - 1);
+    }
+
+    /** Applies or refuses an item. False if it must wait. */
+    private boolean settle(int sender, Waiting.Entry entry, boolean shared) {
+      long fee = items > 0 ? 0 : params.fee();
+      Plan plan = plan(sender, entry, fee);
+      if (plan == null) {
+        return true;
+      }
+      if (shared && (items == params.itemsPerTx() || bytes + entry.size() > Params.MAX_TX_BYTES)) {
+        full = true;
+        return false;
+      }
+      boolean blank = entry.item() instanceof Item.ClaimLease claim && claim.version() == null;
+      // Every place can still open one, so that a flood takes no more from others than its places.
+      if (blank && items > 0 && blankClaimsLeft <= 0) {
+        return false;
+      }
+      long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
+      if (end == WindowBudget.NO_ROOM) {
+        return false;
+      }
+      if (plan.opensWindow()) {
+        booked += state.budget.cost(plan.answerBytes());
+      }
+      state.accounts.burnFee(sender, fee);
+      plan.effect().accept(end);
+      items++;
+      bytes += entry.size();
+      blankClaimsLeft -= blank ? 1 : 0;
+      return true;
     }
   }
 }

@@ -10,7 +10,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +27,20 @@ final class FairLane {
 
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  /**
-   * What became of a transaction that had its turn.
-   *
-   * @param charge the places that count against its sender; 0 if it took none
-   * @param rest the items that wait for the budget of a later block
-   */
-  record Outcome(double charge, @Nullable Waiting rest) {}
+  /** One place in a block, which the first sender with an acceptable item takes. */
+  interface Place {
+    /** Applies what it can of a transaction, and returns what must wait, if any must. */
+    @Nullable Waiting take(Waiting tx);
+
+    /** Whether an item has had to wait for want of room here, and not of budget for windows. */
+    boolean isFull();
+
+    /** Whether it is taken, and has room for more of its sender's transactions. */
+    boolean wantsMore();
+
+    /** The places that count against its sender; 0 while it is not taken. */
+    double charge();
+  }
 
   /** A sender's transactions that draw on one budget, and so wait for it together. */
   private record Line(int sender, boolean waitsApart) {}
@@ -124,19 +130,24 @@ final class FairLane {
      * Gives turns until a transaction takes a place, and says whether one did. Among hand-offs
      * every other place goes to the earliest deadline, so false deadlines cannot starve anyone.
      */
-    boolean fillPlace(Function<Waiting, Outcome> run) {
+    boolean fillPlace(Place place) {
       while (!fair.isEmpty()) {
         Turn turn = urgentIsNext && !urgent.isEmpty() ? urgent.first() : fair.first();
         fair.remove(turn);
         urgent.remove(turn);
-        remove(turn.head);
-        Outcome outcome = run.apply(turn.head);
-        if (outcome.rest != null) {
-          add(outcome.rest);
-          outOfBudget.add(lineOf(outcome.rest));
+        int sender = turn.head.sender();
+        for (Waiting tx = turn.head; tx != null; tx = place.wantsMore() ? headOf(sender) : null) {
+          remove(tx);
+          Waiting rest = place.take(tx);
+          if (rest != null) {
+            add(rest);
+            if (!place.isFull()) {
+              outOfBudget.add(lineOf(rest));
+            }
+          }
         }
-        line(turn.head.sender(), turn.used + outcome.charge);
-        if (outcome.charge > 0) {
+        line(sender, turn.used + place.charge());
+        if (place.charge() > 0) {
           urgentIsNext = !urgentIsNext;
           return true;
         }
@@ -144,19 +155,23 @@ final class FairLane {
       return false;
     }
 
-    private void line(int sender, double used) {
-      linesOf(sender)
+    private @Nullable Waiting headOf(int sender) {
+      return linesOf(sender)
           .map(NavigableSet::first)
           .filter(head -> !outOfBudget.contains(lineOf(head)))
           .min(Waiting.DUE_FIRST)
-          .map(head -> new Turn(used / (double) weights.applyAsLong(sender), used, head))
-          .ifPresent(
-              turn -> {
-                fair.add(turn);
-                if (turn.at <= urgentUpTo) {
-                  urgent.add(turn);
-                }
-              });
+          .orElse(null);
+    }
+
+    private void line(int sender, double used) {
+      Waiting head = headOf(sender);
+      if (head != null) {
+        Turn turn = new Turn(used / (double) weights.applyAsLong(sender), used, head);
+        fair.add(turn);
+        if (turn.at <= urgentUpTo) {
+          urgent.add(turn);
+        }
+      }
     }
   }
 }

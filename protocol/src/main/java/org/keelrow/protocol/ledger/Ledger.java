@@ -106,13 +106,19 @@ public final class Ledger {
 
   /** Fills a block from the queue, and decides the disputes whose windows end in it. */
   public Block nextBlock() {
-    return nextBlock(Capacity.blankClaimsPerBlock(network.params()));
+    return nextBlock(Capacity.blankClaimsPerBlock(network.params()), true);
   }
 
-  /** The same, with the bound on claims that show nothing as a stored log gives it. */
-  public Block nextBlock(int blankClaims) {
+  /**
+   * The same, by the rules that a stored log gives.
+   *
+   * @param blankClaims the bound on claims that show nothing
+   * @param packsHandOffs whether a place is filled up from its sender's other hand-offs
+   */
+  public Block nextBlock(int blankClaims, boolean packsHandOffs) {
     long next = height + 1;
-    List<Integer> byLane = new BlockMaker(state, answers, queue, next, blankClaims).fill();
+    List<Integer> byLane =
+        new BlockMaker(state, answers, queue, next, blankClaims, packsHandOffs).fill();
     state.endWindows(next);
     height = next;
     return new Block(next, false, byLane, state.changes.drain());

@@ -154,6 +154,16 @@ final class TxQueue {
     lane(waiting.lane()).add(waiting);
   }
 
+  /** What is left of a transaction, no longer as urgent as the items that have gone. */
+  Waiting byOwnDeadline(Waiting rest) {
+    long due =
+        rest.entries().stream()
+            .mapToLong(entry -> due(entry.item(), expiry(entry)))
+            .min()
+            .orElseThrow();
+    return new Waiting(rest.arrival(), rest.sender(), due, rest.entries());
+  }
+
   /** Forgets items that have left their lane. */
   void forget(int sender, List<Waiting.Entry> entries) {
     for (Waiting.Entry entry : entries) {
@@ -240,16 +250,8 @@ final class TxQueue {
     }
   }
 
-  /** A hand-off that shows no deadline, or is bound by none, goes by its transaction's expiry. */
   private static long due(Item item, long expiry) {
-    if (!(item instanceof Item.HandOff handOff)) {
-      return 0;
-    }
-    return handOff.proxy() == null
-            && handOff.version() != null
-            && handOff.version().version() instanceof LeaseVersion.Active active
-        ? active.deadline()
-        : expiry;
+    return item instanceof Item.HandOff handOff ? handOff.due(expiry) : 0;
   }
 
   private static long bytesOf(List<Waiting.Entry> entries) {

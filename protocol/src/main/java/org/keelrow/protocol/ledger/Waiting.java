@@ -30,6 +30,11 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
       byte[] encoded = new Out().count(sender).put(item).toBytes();
       return new Entry(Hash.of(encoded), item, encoded.length + BOOKKEEPING);
     }
+
+    /** The bytes of the item and of its sender's id. */
+    int size() {
+      return bytes - BOOKKEEPING;
+    }
   }
 
   Lane lane() {

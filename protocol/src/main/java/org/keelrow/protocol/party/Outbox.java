@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,11 @@ final class Outbox {
   void pack(boolean moreMayCome) {
     if (waiting == 0 || (moreMayCome && waiting < MOST_WAITING_ITEMS)) {
       return;
+    }
+    // The ledger takes a transaction whole, so the urgent must not be scattered over them all.
+    List<Item> handOffs = items.get(Item.HandOff.class);
+    if (handOffs != null) {
+      handOffs.sort(Comparator.comparingLong(item -> ((Item.HandOff) item).due(expiry)));
     }
     items.values().forEach(sameClass -> submitAll(sameClass, expiry));
     items.clear();

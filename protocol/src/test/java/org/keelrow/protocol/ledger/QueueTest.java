@@ -136,6 +136,53 @@ class QueueTest {
   }
 
   @Test
+  void aPlaceIsFilledWithOneSendersMostUrgentHandOffs() {
+    Market m = new Market(params(1, WINDOW, 10));
+    m.queue(
+        H1,
+        IntStream.range(0, 10)
+            .mapToObj(i -> Item.HandOff.brief(tiny(i), 0, m.active(tiny(i), 1, 40), 1))
+            .toArray(Item[]::new));
+    m.queue(A, briefs(m, 30, 40, 99));
+    m.queue(A, briefs(m, 20, 28, 60));
+    IntStream.range(0, 16).forEach(i -> m.queue(A, brief(m, i, i < 10 ? 40 : 50)));
+    m.until(2);
+    assertThat(handedOff(m, 40)).as("the ten that both sent take one place").hasSize(20);
+    assertThat(handedOff(m, 40)).containsSequence(9, 10, 11, 12, 13, 14, 15, 20, 21, 22, 23);
+    m.until(4);
+    assertThat(handedOff(m, 40)).hasSize(34);
+    assertThat(m.balance(A).feesPaid() + m.balance(H1).feesPaid()).isEqualTo(4 * FEE);
+  }
+
+  @Test
+  void whatIsLeftOfASplitTransactionWaitsByItsOwnDeadline() {
+    Market m = new Market(params(1, WINDOW, 2));
+    m.queue(A, brief(m, 0, 40));
+    m.queue(A, brief(m, 1, 41), brief(m, 4, 99));
+    m.queue(A, brief(m, 2, 50), brief(m, 3, 50));
+    m.until(2);
+    assertThat(handedOff(m, 5)).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void aPlaceHoldsNoMoreBytesThanATransaction() {
+    Market m = new Market(params(1, WINDOW, Params.AS_MANY_AS_FIT));
+    List<Item> all = List.of(briefs(m, 0, 120, 99));
+    all.forEach(item -> m.queue(A, item));
+    m.block();
+    int fit = Tx.pack(m.ledger.network(), A, m.key(A), 99, all).getFirst().items().size();
+    assertThat(handedOff(m, 120)).hasSizeBetween(fit - 1, fit);
+  }
+
+  @Test
+  void aLogFromBeforePackingKeepsATransactionToAPlace() {
+    Market m = new Market(params(1, WINDOW, 10));
+    IntStream.range(0, 3).forEach(i -> m.queue(A, brief(m, i, 99)));
+    m.ledger.nextBlock(1, false);
+    assertThat(handedOff(m, 3)).containsExactly(0);
+  }
+
+  @Test
   void falseDeadlinesLeaveOthersHalfTheirShare() {
     Market m = new Market(params(40, WINDOW, 1));
     for (int i = 0; i < 100; i++) {
@@ -237,6 +284,21 @@ class QueueTest {
 
   private static Item timely(Market m, long nonce, long deadline) {
     return handOff(tiny(nonce), 0, m.active(tiny(nonce), 1, deadline));
+  }
+
+  private static Item brief(Market m, long nonce, long deadline) {
+    return Item.HandOff.brief(tiny(nonce), 0, m.active(tiny(nonce), 1, deadline), 0);
+  }
+
+  private static Item[] briefs(Market m, int from, int to, long deadline) {
+    return IntStream.range(from, to).mapToObj(i -> brief(m, i, deadline)).toArray(Item[]::new);
+  }
+
+  private static List<Integer> handedOff(Market m, int below) {
+    return IntStream.range(0, below)
+        .filter(i -> m.ledger.lease(tiny(i).address()) != null)
+        .boxed()
+        .toList();
   }
 
   private Item fixing() {

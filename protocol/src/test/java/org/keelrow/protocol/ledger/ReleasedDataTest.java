@@ -55,7 +55,7 @@ class ReleasedDataTest {
       Ledger ledger = new Market(log.params).ledger;
       for (Step step : log.steps) {
         step.offered.forEach(ledger::offer);
-        assertThat(Hash.of(ledger.nextBlock(ANY).encode())).isEqualTo(step.block);
+        assertThat(Hash.of(ledger.nextBlock(ANY, false).encode())).isEqualTo(step.block);
       }
     }
   }
