@@ -1,7 +1,7 @@
 package org.keelrow.cli.text;
 
 import java.math.BigDecimal;
-import java.util.Locale;
+import java.math.RoundingMode;
 import java.util.Set;
 import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.SheetException;
@@ -56,7 +56,8 @@ public record Dollars(BigDecimal amount) {
 
   private static String show(BigDecimal dollars) {
     int decimals = Math.max(2, dollars.stripTrailingZeros().scale());
-    String digits = String.format(Locale.US, "%,." + decimals + "f", dollars.abs());
+    String digits =
+        Words.grouped(dollars.abs().setScale(decimals, RoundingMode.UNNECESSARY).toPlainString());
     return (dollars.signum() < 0 ? "-$" : "$") + digits;
   }
 }

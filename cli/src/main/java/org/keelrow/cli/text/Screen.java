@@ -32,8 +32,10 @@ public final class Screen {
   }
 
   public void show(Table table) {
-    table.lines().forEach(out()::println);
-    out().flush();
+    PrintWriter out = out();
+    // println would flush each line.
+    table.lines().forEach(line -> out.append(line).append(System.lineSeparator()));
+    out.flush();
   }
 
   public void show(Table table, String ifEmpty) {

@@ -2,7 +2,6 @@ package org.keelrow.cli.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Text in aligned columns. */
 public final class Table {
@@ -28,7 +27,11 @@ public final class Table {
   }
 
   public Table row(Object... cells) {
-    rows.add(Stream.of(cells).map(cell -> Words.plain(cell.toString())).toList());
+    List<String> row = new ArrayList<>(cells.length);
+    for (Object cell : cells) {
+      row.add(Words.plain(cell.toString()));
+    }
+    rows.add(row);
     return this;
   }
 
@@ -63,9 +66,9 @@ public final class Table {
   private String line(List<String> row) {
     StringBuilder line = new StringBuilder();
     for (int i = 0; i < row.size(); i++) {
-      String padding = " ".repeat(widths[i] - row.get(i).length());
-      boolean right = headings.get(i).startsWith(">");
-      line.append(right ? padding + row.get(i) : row.get(i) + padding).append("  ");
+      int padding = widths[i] - row.get(i).length();
+      int before = headings.get(i).startsWith(">") ? padding : 0;
+      line.repeat(' ', before).append(row.get(i)).repeat(' ', padding - before + 2);
     }
     return line.toString().stripTrailing();
   }

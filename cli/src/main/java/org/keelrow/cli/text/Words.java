@@ -16,11 +16,27 @@ public final class Words {
 
   /** Keeps what another party wrote from moving the cursor or starting a line of its own. */
   public static String plain(String text) {
-    return CONTROLS.matcher(text).replaceAll("?");
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+        return CONTROLS.matcher(text).replaceAll("?");
+      }
+    }
+    return text;
   }
 
   public static String number(long number) {
-    return String.format(Locale.US, "%,d", number);
+    return grouped(Long.toString(number));
+  }
+
+  /** Puts commas into a plain decimal. A formatter would take most of a long list's time. */
+  static String grouped(String decimal) {
+    StringBuilder text = new StringBuilder(decimal);
+    int first = decimal.startsWith("-") ? 1 : 0;
+    int point = decimal.indexOf('.');
+    for (int at = (point < 0 ? decimal.length() : point) - 3; at > first; at -= 3) {
+      text.insert(at, ',');
+    }
+    return text.toString();
   }
 
   /** "1 lot", "2 lots". */
