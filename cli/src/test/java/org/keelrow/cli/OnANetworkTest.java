@@ -149,6 +149,17 @@ class OnANetworkTest {
   }
 
   @Test
+  void aDeskIsToldWhichHubRefusedItsLease() {
+    String open = "contract open" + FORWARD.replace("shipowner", "athens");
+    as("athens", "policy --trust dubai").done();
+    as("london", "policy --cap dubai=150,000").done();
+    assertThat(as("dubai", open + " --via london").failed(1))
+        .contains("NO_CAPACITY", "not opened by london: it is at one of its limits");
+    assertThat(as("london", "policy --uncap athens").failed(1)).contains("athens has no cap");
+    as("london", "policy --uncap dubai").done();
+  }
+
+  @Test
   void aDrainedHubIsNoLongerQuoted() {
     assertThat(as("dubai", "hub drain").done()).contains("7.5% a year is withdrawn");
     await("quote --as charterer" + FORWARD, "athens");

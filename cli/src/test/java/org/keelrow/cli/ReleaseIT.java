@@ -17,6 +17,7 @@ class ReleaseIT {
     Path unpacked = Files.createDirectory(folder.resolve("unpacked"));
     Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
     run(unpacked, "tar", "xzf", System.getProperty("archive"), "--strip-components=1");
+    assertThat(unpacked.resolve("LICENSE")).content().contains("Apache License");
 
     String story = run(elsewhere, unpacked.resolve("keelrow").toString(), "demo");
 

@@ -128,7 +128,7 @@ class SafeDefaultsTest {
     world.wires.deliver(held.getFirst());
     scene.done(open);
     assertThat(requireNonNull(world.host(ALICE).views().lease(terms.address())).reason())
-        .contains("OVERLOADED");
+        .contains("it is too busy");
     assertThat(world.host(HUB).views().lease(terms.address())).isNull();
     assertThat(scene.transactions()).isZero();
     scene.audit();

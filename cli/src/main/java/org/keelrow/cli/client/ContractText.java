@@ -1,5 +1,7 @@
 package org.keelrow.cli.client;
 
+import com.google.protobuf.ByteString;
+import java.util.Base64;
 import java.util.List;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -7,6 +9,7 @@ import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Split;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Times;
@@ -102,6 +105,9 @@ final class ContractText {
       addForward(facts, contract);
     } else {
       facts.row("Rules", rules(contract));
+      facts.any("Parameters", base64(contract.getTerms().getRaw().getParams()));
+      facts.any("State", base64(contract.getState().getRaw()));
+      facts.row("Collateral", collateral(contract));
     }
     facts.row(
         contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED
@@ -180,7 +186,7 @@ final class ContractText {
                   Dollars.of(operation.getCollateral().getBuyer()),
                   Dollars.of(operation.getCollateral().getSeller()));
       case PAY -> "pay " + Dollars.of(operation.getPay());
-      case RAW -> "an operation of " + rules(contract);
+      case RAW -> "the operation " + base64(operation.getRaw()) + " of " + rules(contract);
       case KIND_NOT_SET -> "move to another path";
     };
   }
@@ -198,6 +204,20 @@ final class ContractText {
             terms.getMonth(),
             Dollars.price(terms.getPrice(), terms.getUnit()),
             Words.of(terms.getUnit()));
+  }
+
+  private static String collateral(Contract contract) {
+    Split stakes = contract.getStakes();
+    boolean first = contract.getEnd() == End.FIRST;
+    return "%s from you and %s from %s"
+        .formatted(
+            Dollars.of(first ? stakes.getFirst() : stakes.getSecond()),
+            Dollars.of(first ? stakes.getSecond() : stakes.getFirst()),
+            peer(contract));
+  }
+
+  private static String base64(ByteString bytes) {
+    return Base64.getEncoder().encodeToString(bytes.toByteArray());
   }
 
   private static String rules(Contract contract) {

@@ -68,7 +68,7 @@ public final class PolicyCommand implements Runnable {
       names = "--renew",
       paramLabel = "true|false",
       arity = "1",
-      description = "As a hub, renew leases")
+      description = "As a hub, renew leases. New ones are taken either way")
   private Optional<Boolean> renew;
 
   @Option(names = "--budget", paramLabel = "DOLLARS", description = "The most to lend in all")
@@ -119,7 +119,7 @@ public final class PolicyCommand implements Runnable {
       }
     }
     PartySummary summary = session.summary();
-    session.print(summary.getPolicy(), screen -> screen.show(facts(summary)));
+    session.print(summary.getPolicy(), screen -> screen.show(facts(summary, isForHubs(change))));
   }
 
   private PartyPolicy change(PartyPolicy now) {
@@ -145,7 +145,12 @@ public final class PolicyCommand implements Runnable {
     if (!caps.isEmpty() || !uncap.isEmpty()) {
       var all = now.getCaps().toBuilder();
       caps.forEach((neighbour, cap) -> all.putByNeighbour(neighbour, cap.cents()));
-      uncap.forEach(all::removeByNeighbour);
+      for (String party : uncap) {
+        if (!all.containsByNeighbour(party)) {
+          throw Failure.refused(party + " has no cap of its own, so nothing was changed.");
+        }
+        all.removeByNeighbour(party);
+      }
       change.setCaps(all);
     }
     if (!rebalance.isEmpty()) {
@@ -156,7 +161,15 @@ public final class PolicyCommand implements Runnable {
     return change.build();
   }
 
-  private static Table facts(PartySummary summary) {
+  private static boolean isForHubs(PartyPolicy change) {
+    return change.hasRenew()
+        || change.hasBudget()
+        || change.hasNeighbourCap()
+        || change.hasCaps()
+        || change.hasUnarmedCap();
+  }
+
+  private static Table facts(PartySummary summary, boolean lendingChanged) {
     PartyPolicy policy = summary.getPolicy();
     List<String> trusted = policy.getTrusted().getPartiesList();
     Table facts =
@@ -177,7 +190,7 @@ public final class PolicyCommand implements Runnable {
                         + Dollars.of(policy.getRebalanceLow())
                         + " and "
                         + Dollars.of(policy.getRebalanceHigh()));
-    if (HubCommands.isHub(summary)) {
+    if (lendingChanged || HubCommands.isHub(summary)) {
       facts.row(
           "Renews leases",
           policy.getDraining() ? "no, it is draining" : policy.getRenew() ? "yes" : "no");

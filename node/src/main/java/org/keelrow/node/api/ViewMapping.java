@@ -118,7 +118,7 @@ record ViewMapping(Host host, Names names) {
             .setPhase(Contract.Phase.valueOf(view.phase().name()))
             .setTerms(TermsMapping.show(terms, names))
             .setState(TermsMapping.show(terms.rules(), version).setLease(hex(version.lease())))
-            .setStakes(split(view.stakes()))
+            .setStakes(split(view.isOpened() ? view.stakes() : rules.stakes(terms.params(), state)))
             .addAllLeases(view.leases().stream().map(Hash::toString).toList())
             .addAllAsks(view.asks().stream().map(ask -> show(ask, view)).toList())
             .setPending(view.pending())

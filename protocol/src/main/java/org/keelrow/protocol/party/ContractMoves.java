@@ -156,7 +156,8 @@ final class ContractMoves {
     }
     Refusal.NO_PATH.unless(
         !hubs.isEmpty(),
-        "no "
+        (failed == null || failed.reason.isEmpty() ? "" : failed.reason + "; ")
+            + "no "
             + (contract.avoid.isEmpty() && !contract.isOpened() ? "" : "other ")
             + "path of hubs can carry "
             + Amounts.dollars(stakes.total()));

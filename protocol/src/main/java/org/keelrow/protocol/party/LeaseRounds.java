@@ -227,7 +227,8 @@ final class LeaseRounds {
     String who = listing == null ? "party " + lease.partyAt(by) : listing.profile().name();
     lease.declinedBy = by;
     lease.declinedFor = code;
-    lease.reason = (lease.term == null ? "not opened" : "not renewed") + " by " + who + ": " + code;
+    lease.reason =
+        (lease.term == null ? "not opened" : "not renewed") + " by " + who + ": " + inWords(code);
     lease.draft = lease.draft instanceof LeaseVersion.Closed ? lease.draft : null;
     abandonIfUnsigned(c, lease, lease.reason);
     if (lease.term != null) {
@@ -239,6 +240,20 @@ final class LeaseRounds {
     }
     c.changed(lease);
     return true;
+  }
+
+  /** Only the code travels along the path, so a hub's limits stay its own. */
+  private static String inWords(Refusal code) {
+    return switch (code) {
+      case NO_CAPACITY -> "it is at one of its limits, or a channel has too little free";
+      case DECLINED -> "its policy declines it";
+      case RATE_TOO_LOW -> "its rate has gone up";
+      case OVERLOADED -> "it is too busy";
+      case EXPIRED -> "the time ran out";
+      case DISPUTED -> "a channel is closing";
+      case INSUFFICIENT_FUNDS -> "its ledger account could not pay for a hand-off";
+      default -> code.name();
+    };
   }
 
   private static void sign(Context c, LeaseState lease, SignedLease offered) {
