@@ -25,6 +25,9 @@ import org.keelrow.protocol.doc.Withdrawal;
 
 /** The cheats take any document that they can complete to the ledger, however stale. */
 final class Claims {
+  /** Each sweep tries everything, and too many would be taken for the honest parties' storm. */
+  private static final int MOST_SWEEPS_A_BLOCK = 8;
+
   private final World world;
   private final Loot loot;
   private final Dice dice;
@@ -32,6 +35,9 @@ final class Claims {
 
   /** Whether they keep a release until it has expired. */
   private final boolean hoards;
+
+  private long sweptAt;
+  private int sweeps;
 
   Claims(World world, Loot loot) {
     this.world = world;
@@ -140,6 +146,11 @@ final class Claims {
 
   /** Takes whatever the ledger will pay, before the honest parties do. */
   void collect() {
+    sweeps = sweptAt == world.height() ? sweeps + 1 : 1;
+    sweptAt = world.height();
+    if (sweeps > MOST_SWEEPS_A_BLOCK) {
+      return;
+    }
     for (Status.Channel channel : world.chain.channels()) {
       proxiesIn(channel)
           .forEach(proven -> submit(channel.accounts(), new Item.PayProxy(channel.id(), proven)));
