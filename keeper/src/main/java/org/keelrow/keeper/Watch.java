@@ -60,11 +60,21 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   private volatile long height = -1;
   private volatile boolean closed;
 
+  /** A block's reviews are spread over this long, or they would take every core at once. */
+  private final long spreadNanos;
+
+  private volatile long blockAtNanos = System.nanoTime();
+
+  // Used by the watch's thread only.
+  private long nextReviewNanos = System.nanoTime();
+  private boolean reviewsLeft;
+
   Watch(KeeperServer server, Params params, Consumer<Answer> submit) {
     this.vault = server.vault();
     this.loop = server.loop();
     this.submit = submit;
     this.tower = new Watchtower(params);
+    this.spreadNanos = Duration.ofMillis(params.blockMs()).toNanos() * 3 / 4;
   }
 
   /** Starts to check saves, and to pass on the accounts whose disputes {@link #onBlock} needs. */
@@ -85,6 +95,7 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
 
   @Override
   public void onBlock(Block block) {
+    blockAtNanos = System.nanoTime();
     locked(() -> tower.onBlock(block));
     height = block.height();
     news.release();
@@ -143,7 +154,8 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     long nextFollow = System.nanoTime();
     try {
       while (!closed) {
-        var _ = news.tryAcquire(FOLLOW_NANOS, NANOSECONDS);
+        long rest = reviewsLeft ? nextReviewNanos - System.nanoTime() : FOLLOW_NANOS;
+        var _ = news.tryAcquire(rest, NANOSECONDS);
         news.drainPermits();
         locked(this::work);
         if (System.nanoTime() - nextFollow >= 0 && vault.accounts().size() > followed.size()) {
@@ -161,7 +173,10 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     if (missedSaves.getAndSet(false)) {
       tower.onRecordsReplaced();
     }
-    if (tower.isReviewDue()) {
+    long now = System.nanoTime();
+    if (tower.isReviewDue() && now - nextReviewNanos >= 0) {
+      int reviews = tower.reviewsThatCanWait();
+      nextReviewNanos = now + (reviews > 1 ? (blockAtNanos + spreadNanos - now) / reviews : 0);
       send(tower.review(new ParallelReads()));
     }
     for (int left = saves.size(); left > 0; left--) {
@@ -169,9 +184,7 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
       roomForSaves.release(size(write));
       send(tower.onSave(write));
     }
-    if (tower.isReviewDue()) {
-      news.release();
-    }
+    reviewsLeft = tower.isReviewDue();
   }
 
   private static int size(Write write) {

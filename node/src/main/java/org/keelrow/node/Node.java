@@ -98,7 +98,7 @@ public final class Node implements Host, AutoCloseable {
     Outbound outbound = new Outbound(peers, directory, tally);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
-      shards.add(new Shard(crew, outlets, tally, staleAfter));
+      shards.add(new Shard(crew, outlets, tally, network.params()));
     }
     SettlementPace pace = new SettlementPace();
     this.feed =

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.command.Command;
@@ -74,7 +75,7 @@ final class Shard {
   private final AtomicInteger commands = new AtomicInteger();
   private final Unsaved<Held> unsaved;
 
-  /** Whether it has left work undone because the node was full. */
+  /** Whether it has left work undone because the node was full, or to keep its pace. */
   private volatile boolean heldBack;
 
   // Used in its turns only.
@@ -86,6 +87,7 @@ final class Shard {
   private final Queue<Hosted> backlog = new ArrayDeque<>();
 
   private final Outbound.Parcel mailNow;
+  private final StatusPace pace;
 
   /** How long the backlog may run; below zero after a flush that ran over. */
   private long backlogCreditNanos;
@@ -96,12 +98,13 @@ final class Shard {
   /** Whether some party may have work that waits for a fresh view. */
   private boolean sawStale;
 
-  Shard(Crew crew, Outlets outlets, Tally tally, Duration staleAfter) {
+  Shard(Crew crew, Outlets outlets, Tally tally, Params params) {
     this.outlets = outlets;
     this.tally = tally;
     this.unsaved = new Unsaved<>(outlets.saver, outlets.outbound);
     this.mailNow = outlets.outbound.new Parcel();
-    this.staleAfterNanos = staleAfter.toNanos();
+    this.pace = new StatusPace(Duration.ofMillis(params.blockMs()));
+    this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
     this.currentAsOfNanos = System.nanoTime() - staleAfterNanos;
     this.crew = crew;
     this.seat = crew.seat(this::turn);
@@ -141,10 +144,13 @@ final class Shard {
     post(
         () -> {
           newParties.forEach(this::load);
+          int statuses = 0;
           for (Hosted hosted : parties.values()) {
             hosted.party.onBlock(height, byAccount.getOrDefault(hosted.account, List.of()));
+            statuses += hosted.party.statusesWaiting();
             queueIfWork(hosted);
           }
+          pace.onBlock(statuses, System.nanoTime());
           given.complete(null);
         });
     return given;
@@ -173,7 +179,7 @@ final class Shard {
     }
   }
 
-  /** Looks again whether the node has room, since its own disk tells nobody. */
+  /** Looks again at what held it back, since neither its disk nor its pace tells anybody. */
   void onTick() {
     if (heldBack) {
       seat.ready();
@@ -213,7 +219,8 @@ final class Shard {
     if (cutShort || unsaved.hasSaved()) {
       return Crew.Next.AT_ONCE;
     }
-    return full || backlog.isEmpty() ? Crew.Next.WHEN_READY : Crew.Next.AT_LEISURE;
+    heldBack |= pace.isAhead(System.nanoTime());
+    return heldBack || backlog.isEmpty() ? Crew.Next.WHEN_READY : Crew.Next.AT_LEISURE;
   }
 
   /** Returns whether it may have left some for the next turn, as the other two steps do. */
@@ -295,12 +302,12 @@ final class Shard {
     backlogCreditNanos =
         atLeisure ? LEISURE_NANOS_PER_TURN : backlogCreditNanos + (now - began) / 2;
     end = now + backlogCreditNanos;
-    while (!backlog.isEmpty() && System.nanoTime() - end < 0) {
+    while (!backlog.isEmpty() && System.nanoTime() - end < 0 && !pace.isAhead(now)) {
       Hosted hosted = backlog.remove();
       hosted.backlogged = false;
       flush(hosted, Party::flush);
     }
-    backlogCreditNanos = backlog.isEmpty() ? 0 : end - System.nanoTime();
+    backlogCreditNanos = backlog.isEmpty() || pace.isAhead(now) ? 0 : end - System.nanoTime();
     unsaved.startSaving();
     return !toFlush.isEmpty();
   }
@@ -308,11 +315,12 @@ final class Shard {
   private void flush(Hosted hosted, BiFunction<Party, Boolean, Effects> how) {
     boolean fresh = isFresh();
     long renewals = hosted.party.renewals();
+    int statuses = hosted.party.statusesWaiting();
     carryOut(hosted, how.apply(hosted.party, fresh));
+    pace.onTaken(statuses - hosted.party.statusesWaiting());
     tally.renewals.add(hosted.party.renewals() - renewals);
     if (fresh) {
       queueIfWork(hosted);
-
     } else {
       sawStale = true;
     }

@@ -134,6 +134,11 @@ public final class Party {
     return c.tally.renewals;
   }
 
+  /** How many statuses of leases and contracts it has yet to take in. */
+  public int statusesWaiting() {
+    return c.unseen.size() + c.unseenContracts.size();
+  }
+
   /** Whether a flush with a fresh view would do something. */
   public boolean hasWork() {
     return hasInput() || hasBackgroundWork();

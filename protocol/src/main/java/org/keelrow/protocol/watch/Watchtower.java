@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.protocol.chain.Answer;
@@ -41,6 +42,7 @@ public final class Watchtower {
   private static final int DISPUTES_A_REVIEW = 512;
 
   private final int repeatBlocks;
+  private final int halfWindow;
 
   /** By subject. */
   private final Map<Blob, Watched> open = new ConcurrentHashMap<>();
@@ -54,8 +56,8 @@ public final class Watchtower {
   private long height;
 
   public Watchtower(Params params) {
-
     this.repeatBlocks = Math.max(1, params.window() / 10);
+    this.halfWindow = params.window() / 2;
   }
 
   public int openDisputes() {
@@ -105,6 +107,13 @@ public final class Watchtower {
 
   public boolean isReviewDue() {
     return !due.isEmpty();
+  }
+
+  /** How many reviews are due, or 0 if one of them is of a window that is half over. */
+  public int reviewsThatCanWait() {
+    return due.isEmpty() || due.firstKey() - height <= halfWindow
+        ? 0
+        : Math.ceilDiv(due.values().stream().mapToInt(Set::size).sum(), DISPUTES_A_REVIEW);
   }
 
   /** Looks at some of the disputes that need it, the most urgent first. Returns what to submit. */

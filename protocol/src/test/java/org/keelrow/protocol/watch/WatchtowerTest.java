@@ -164,6 +164,16 @@ class WatchtowerTest {
         .containsExactly(encoded(onChannel(9)), encoded(onLease(CLOSED)));
   }
 
+  @Test
+  void reviewsCanWaitOnlyWhileEveryWindowIsInItsFirstHalf() {
+    assertThat(tower.reviewsThatCanWait()).isZero();
+    tower.onBlock(new Block(100, false, List.of(), List.of(handOff(active(1)))));
+    assertThat(tower.reviewsThatCanWait()).isEqualTo(1);
+    Status urgent = channel(4, new Status.Window(CLAIMANT, 86, 116));
+    tower.onBlock(new Block(101, false, List.of(), List.of(urgent)));
+    assertThat(tower.reviewsThatCanWait()).isZero();
+  }
+
   private List<Long> heightsAnswered(long first, long last) {
     List<Long> heights = new ArrayList<>();
     for (long height = first; height <= last; height++) {
