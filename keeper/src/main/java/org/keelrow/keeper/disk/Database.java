@@ -120,6 +120,7 @@ final class Database implements AutoCloseable {
         (family, path) ->
             Rocks.run(
                 () -> db.ingestExternalFile(family, List.of(path.toString()), tuning.ingestion)));
+    tuning.paceMerges(families.stream().mapToLong(this::filesIn).max().orElseThrow());
   }
 
   /** Stores the checkpoints and drops the spaces, in one step and on disk. */
@@ -192,6 +193,10 @@ final class Database implements AutoCloseable {
 
   static byte[] prefix(int space) {
     return key(space, EMPTY);
+  }
+
+  private long filesIn(ColumnFamilyHandle family) {
+    return db.getColumnFamilyMetaData(family).fileCount();
   }
 
   /** Takes a space and an account as one number, and says whether they are to be stored. */

@@ -1,6 +1,11 @@
 package org.keelrow.keeper.disk;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -9,7 +14,7 @@ import org.rocksdb.SstFileWriter;
 
 /** Writes records that come in order as one file for RocksDB to take over. */
 final class SortedFile implements Stage.Visitor, AutoCloseable {
-  private static final int STEP_BYTES = 1 << 20;
+  static final int STEP_BYTES = 1 << 20;
 
   private final SstFileWriter writer;
   private final Path path;
@@ -61,6 +66,7 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
   boolean finish() {
     if (bytes > 0) {
       Rocks.run(writer::finish);
+      readIntoCache();
     }
     return bytes > 0;
   }
@@ -68,5 +74,17 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
   @Override
   public void close() {
     writer.close();
+  }
+
+  /**
+   * The writer drops its file from the system's cache. A merge would then read ahead in dozens of
+   * files at once, and every save would wait behind those reads.
+   */
+  private void readIntoCache() {
+    try (InputStream in = Files.newInputStream(path)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + path, e);
+    }
   }
 }

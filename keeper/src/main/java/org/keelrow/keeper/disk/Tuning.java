@@ -26,13 +26,23 @@ final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   /** A family's files are merged when there are this many, so that each merge is a wide one. */
-  private static final int FILES_TO_MERGE = 16;
+  private static final int QUIET_FILES = 16;
+
+  /** More, since a merge of a busy family nearly always rewrites all of it. */
+  private static final int BUSY_FILES = 32;
+
+  /** With this many in a family, merges are behind. */
+  private static final int MANY_FILES = 40;
+
+  private static final long MERGE_BYTES_A_SECOND = 128 * MIB;
 
   static {
     RocksDB.loadLibrary();
   }
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+
+  private final RateLimiter mergePace = own(new RateLimiter(MERGE_BYTES_A_SECOND, 8_000));
 
   final DBOptions database =
       own(new DBOptions())
@@ -42,11 +52,11 @@ final class Tuning implements AutoCloseable {
           .setMaxTotalWalSize(16 * MIB)
           // A backlog of writes would hold up the append log's.
           .setBytesPerSync(MIB)
-          .setRateLimiter(own(new RateLimiter(128 * MIB, 8_000)))
+          .setRateLimiter(mergePace)
           .setSstFileManager(
               own(
                   Rocks.call(
-                      () -> new SstFileManager(Env.getDefault(), null, 192 * MIB, 1, 2 * MIB))))
+                      () -> new SstFileManager(Env.getDefault(), null, 384 * MIB, 1, 2 * MIB))))
           .setAllowFAllocate(false)
           .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL) // It warns of every file that it is given.
           .setKeepLogFileNum(2);
@@ -54,8 +64,8 @@ final class Tuning implements AutoCloseable {
   /** For the families that hold no records. */
   final ColumnFamilyOptions small = own(new ColumnFamilyOptions()).setWriteBufferSize(4 * MIB);
 
-  private final ColumnFamilyOptions busy = records(CompressionType.NO_COMPRESSION);
-  private final ColumnFamilyOptions quiet = records(CompressionType.LZ4_COMPRESSION);
+  private final ColumnFamilyOptions busy = records(CompressionType.NO_COMPRESSION, BUSY_FILES);
+  private final ColumnFamilyOptions quiet = records(CompressionType.LZ4_COMPRESSION, QUIET_FILES);
 
   /** For new files, which are not compressed since most of what they hold is soon replaced. */
   final Options newFile = own(new Options(database, busy));
@@ -70,12 +80,18 @@ final class Tuning implements AutoCloseable {
     return Family.isBusy(family) ? busy : quiet;
   }
 
+  /** Files that wait for a merge are full of old values, so merges hurry once they are behind. */
+  void paceMerges(long mostFilesInAFamily) {
+    mergePace.setBytesPerSecond(
+        mostFilesInAFamily > MANY_FILES ? 2 * MERGE_BYTES_A_SECOND : MERGE_BYTES_A_SECOND);
+  }
+
   @Override
   public void close() {
     owned.forEach(AbstractNativeReference::close);
   }
 
-  private ColumnFamilyOptions records(CompressionType compression) {
+  private ColumnFamilyOptions records(CompressionType compression, int filesToMerge) {
     return own(new ColumnFamilyOptions())
         .setCompressionType(compression)
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
@@ -85,9 +101,9 @@ final class Tuning implements AutoCloseable {
                 .setSizeRatio(30))
         .setNumLevels(1)
         .setWriteBufferSize(MIB)
-        .setLevel0FileNumCompactionTrigger(FILES_TO_MERGE)
-        .setLevel0SlowdownWritesTrigger(6 * FILES_TO_MERGE)
-        .setLevel0StopWritesTrigger(8 * FILES_TO_MERGE)
+        .setLevel0FileNumCompactionTrigger(filesToMerge)
+        .setLevel0SlowdownWritesTrigger(96)
+        .setLevel0StopWritesTrigger(128)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockSize(16 << 10)

@@ -16,8 +16,8 @@ final class WriteBehind implements AutoCloseable {
   /** With this many stages on their way the keeper stops taking writes, which bounds its memory. */
   private static final int MAX_WAITING = 2;
 
-  /** The rest after each megabyte while there is time, so that saves find the disk free. */
-  private static final long REST_NANOS = 12_000_000;
+  /** The longest rest after each megabyte, so that saves find the disk free. */
+  private static final int REST_MILLIS = 12;
 
   private final Database database;
   private final Limits limits;
@@ -62,7 +62,8 @@ final class WriteBehind implements AutoCloseable {
     Stage stage = takeFilling();
     thread.execute(
         () -> {
-          database.add(stage, this::restIfThereIsTime);
+          long[] written = {0};
+          database.add(stage, () -> restWhileAhead(written[0] += SortedFile.STEP_BYTES));
           database.commit(checkpoints, dropped);
           durableBelow = address;
           recycle();
@@ -105,10 +106,14 @@ final class WriteBehind implements AutoCloseable {
     spare.element().clear();
   }
 
-  private void restIfThereIsTime() {
-    boolean pressed = room.availablePermits() == 0 || room.hasQueuedThreads();
-    if (!pressed && filling.bytes() < limits.stageBytes() / 2) {
-      LockSupport.parkNanos(REST_NANOS);
+  /** Writes half as fast again as the next stage fills, so that it never has to hurry. */
+  private void restWhileAhead(long written) {
+    for (int i = 0; i < REST_MILLIS && !isPressed() && written > filling.bytes() * 3 / 2; i++) {
+      LockSupport.parkNanos(1_000_000);
     }
+  }
+
+  private boolean isPressed() {
+    return room.availablePermits() == 0 || room.hasQueuedThreads();
   }
 }
