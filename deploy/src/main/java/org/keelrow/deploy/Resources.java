@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one process may use.
@@ -25,6 +26,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
           "-XX:LoopOptsCount=5");
 
   private static final int YOUNG_MB = 500;
+  private static final int SPARING_YOUNG_MB = 192;
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
   private static final int GIVING_WAY_NICENESS = 10;
 
@@ -50,9 +52,12 @@ public record Resources(int threads, int heapMb, List<String> flags) {
 
   /** The same, for a process that should give way when a shared machine is short of cores. */
   public Resources givingWay() {
-    List<String> more = new ArrayList<>(flags);
-    more.add("-XX:JavaPriority5_To_OSPriority=" + GIVING_WAY_NICENESS);
-    return new Resources(threads, heapMb, more);
+    return with("-XX:JavaPriority5_To_OSPriority=" + GIVING_WAY_NICENESS);
+  }
+
+  /** The same, for a process whose heap is large only for the sake of a rare burst. */
+  public Resources sparing() {
+    return with("-XX:MaxNewSize=" + Math.min(SPARING_YOUNG_MB, heapMb / 4) + "m");
   }
 
   List<String> jvmFlags() {
@@ -84,11 +89,19 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     return all;
   }
 
+  private Resources with(String flag) {
+    return new Resources(threads, heapMb, Stream.concat(flags.stream(), Stream.of(flag)).toList());
+  }
+
   private List<String> collector(int cores) {
-    // Nothing runs beside the serial collector, so only a small young generation keeps pauses
-    // short.
-    return cores == 1 || heapMb <= LARGEST_SERIAL_HEAP_MB
-        ? List.of("-XX:+UseSerialGC", "-Xmn" + Math.min(64, heapMb / 4) + "m")
-        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
+    if (cores > 1 && heapMb > LARGEST_SERIAL_HEAP_MB) {
+      return List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
+    }
+    // Only a small young generation keeps pauses short. With cores to spare, old objects are
+    // collected beside the work, in regions that are large enough for a keeper's entries.
+    String young = "-Xmn" + Math.min(64, heapMb / 4) + "m";
+    return cores > 2
+        ? List.of("-XX:+UseG1GC", "-XX:G1HeapRegionSize=4m", young)
+        : List.of("-XX:+UseSerialGC", young);
   }
 }
