@@ -46,3 +46,16 @@ bench's store is too small to show merges. In a full-size run, half way through 
   file systems refuse it.
 - Sorting a stage through one small object a record gave pauses of 7 to 12 ms. It now sorts numbers.
 - We expected less memory. A keeper with a 768 MB heap was still resident at 1,050 MB, since huge pages kept the whole heap in.
+
+## The keepers alone, at 0.2.0
+
+One run of `KeeperBench` before the [shorter waits](short-waits.md), at idle priority with a load average near 130.
+Three keeper processes hold a million records of 4 nodes that only save. An update is three saves in a row of 350 bytes.
+
+| | cores of each keeper | p50 | p99 |
+|---|---|---|---|
+| 20,000 updates a second | 0.35, 0.35, 0.32 | 22 ms | 50 ms |
+| the same, with a keeper down | 0.35, 0.00, 0.44 | 39 ms | 72 ms |
+| while it restarts and catches up on 10 s (11 s) | 0.59, 1.23, 0.41 | 38 ms | 76 ms |
+| while it copies everything to an empty disk (24 s) | 0.40, 0.78, 0.36 | 45 ms | 107 ms |
+| 100,000 updates a second | 0.77, 0.77, 0.87 | 117 ms | 301 ms |
