@@ -18,6 +18,9 @@ final class Outbox {
   /** Items wait for company while more is on the way, so that transactions leave full. */
   private static final int MOST_WAITING_ITEMS = 4096;
 
+  /** An overloaded party always has more on the way, and its items have deadlines. */
+  private static final int MOST_WAITING_BLOCKS = 2;
+
   private final Setup setup;
   private final List<Effects.Send> sends = new ArrayList<>();
   private final List<Submission> submissions = new ArrayList<>();
@@ -25,6 +28,7 @@ final class Outbox {
   private final List<Effects.Answered> confirmations = new ArrayList<>();
   private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
   private int waiting;
+  private long waitingSince = Long.MAX_VALUE;
   private long expiry = Long.MAX_VALUE;
 
   Outbox(Setup setup) {
@@ -63,9 +67,15 @@ final class Outbox {
     return waiting + sends.size() + submissions.size() + replies.size() + confirmations.size() == 0;
   }
 
-  /** Signs the waiting items into transactions, unless they are few and more may come. */
-  void pack(boolean moreMayCome) {
-    if (waiting == 0 || (moreMayCome && waiting < MOST_WAITING_ITEMS)) {
+  /** Signs the waiting items into transactions, unless they are few, new and more may come. */
+  void pack(long height, boolean moreMayCome) {
+    if (waiting == 0) {
+      return;
+    }
+    waitingSince = Math.min(waitingSince, height);
+    if (moreMayCome
+        && waiting < MOST_WAITING_ITEMS
+        && height - waitingSince < MOST_WAITING_BLOCKS) {
       return;
     }
     // The ledger takes a transaction whole, so the urgent must not be scattered over them all.
@@ -76,6 +86,7 @@ final class Outbox {
     items.values().forEach(sameClass -> submitAll(sameClass, expiry));
     items.clear();
     waiting = 0;
+    waitingSince = Long.MAX_VALUE;
     expiry = Long.MAX_VALUE;
   }
 

@@ -191,7 +191,7 @@ public final class Party {
     }
     if (fresh) {
       work(mostDue);
-      c.outbox.pack(hasBacklog());
+      c.outbox.pack(c.height, hasBacklog());
     }
     return effects();
   }
