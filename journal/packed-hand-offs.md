@@ -41,5 +41,5 @@ This scenario does not need the sorting. We kept it because otherwise a sender w
 Spammers' hand-offs are packed too. An exit whose transactions are full gains nothing: 40,000 contracts at 30 places a block were repaid in 42.9 s before and 43.2 s after, in one run each.
 
 **Checked.** `cheats`, `stop-mid-exit` and `merged-exit-old-disks` were clean, and the promise check's seed 5001 held. Of the simulator's seeds
-52,000,000 to 52,099,999, all pass but 52,046,596. That one also fails without this change, and is not mended: the simulated cheats
-alone pass the limit of 20,000 submissions in a block, by collecting every pot and proxy again and again.
+52,000,000 to 52,099,999, all pass but 52,046,596. That one also failed without this change: the simulated cheats
+alone passed the limit of 20,000 submissions in a block, by collecting every pot and proxy again and again. [Only eight such sweeps a block](review.md#review-of-packed-hand-offs-and-pacing) now count.

@@ -97,6 +97,13 @@ final class Chain {
     }
   }
 
+  /** Runs a task of the cheats whose submissions do not add up to a storm. */
+  void uncounted(Runnable task) {
+    int before = submissions;
+    task.run();
+    submissions = before;
+  }
+
   /** Signs one item with a key that the caller controls. */
   @Nullable Refusal submitNow(int sender, Item item) {
     long expiry = ledger.height() + world.window();

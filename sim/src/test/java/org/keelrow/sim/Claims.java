@@ -25,8 +25,8 @@ import org.keelrow.protocol.doc.Withdrawal;
 
 /** The cheats take any document that they can complete to the ledger, however stale. */
 final class Claims {
-  /** Each sweep tries everything, and too many would be taken for the honest parties' storm. */
-  private static final int MOST_SWEEPS_A_BLOCK = 8;
+  /** Each sweep tries everything, and more would be taken for the honest parties' storm. */
+  private static final int SWEEPS_COUNTED_A_BLOCK = 8;
 
   private final World world;
   private final Loot loot;
@@ -148,9 +148,14 @@ final class Claims {
   void collect() {
     sweeps = sweptAt == world.height() ? sweeps + 1 : 1;
     sweptAt = world.height();
-    if (sweeps > MOST_SWEEPS_A_BLOCK) {
-      return;
+    if (sweeps > SWEEPS_COUNTED_A_BLOCK) {
+      world.chain.uncounted(this::sweep);
+    } else {
+      sweep();
     }
+  }
+
+  private void sweep() {
     for (Status.Channel channel : world.chain.channels()) {
       proxiesIn(channel)
           .forEach(proven -> submit(channel.accounts(), new Item.PayProxy(channel.id(), proven)));
