@@ -160,7 +160,10 @@ class QueueTest {
     m.queue(A, brief(m, 0, 40));
     m.queue(A, brief(m, 1, 41), brief(m, 4, 99));
     m.queue(A, brief(m, 2, 50), brief(m, 3, 50));
-    m.until(2);
+    m.block();
+    Ledger restored =
+        Ledger.read(m.genesis, m.scheme, Bet.BOOK, chunks(m.ledger.image()).iterator());
+    assertThat(restored.nextBlock()).isEqualTo(m.block());
     assertThat(handedOff(m, 5)).containsExactly(0, 1, 2, 3);
   }
 
