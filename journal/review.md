@@ -102,7 +102,7 @@ are used as before.
 ## Left
 
 - After a stop of everything with one keeper still down, a save that only it and one other held is not shown by the
-  watchtower. With the lazy third keeper that can be the last 20 ms.
+  watchtower. The lazy third keeper, which widened that to the last 20 ms, has [since gone](short-waits.md).
 - A mark that is repeated after 15 minutes with no `age_ms` is applied again, and `TOO_OLD` is a failure that says
   nothing about the first try. The id of a mark that is not filed can be used again unnoticed.
 - A 0.1.0 ledger with a stranger's bare hand-off still open does not start under the new rules. It stops, changes
@@ -144,3 +144,46 @@ A search for repeated code listed 195 pairs, all but six alike only in shape. Tw
   who have lost a bond is undone by a fresh account for each block. Holding blocks back while answers wait needs measuring under overload.
 - **Strangers' channels** leave a record each, as they do on the ledger itself.
 - A name in a sheet that is spelled with combining accents differs from the same name without. Joining them would change the ids of rows already imported.
+
+# Review of packed hand-offs and pacing
+
+A fourth model, which wrote none of the code, read the code of the commits after a6272b1 up to c593d11, the ledger's queue, lanes, admission and
+answers, and the party against docs/protocol.md and docs/ledger-rules.md. Of the party it did not read `Commands`, `Journal`, `Paths`, `PartyState`,
+`Places`, `RequestState`, `SettlementPace`, `Tally` or most of `Views`. It ran no drill and no real keeper or node.
+
+## Fixed
+
+| what could happen | fix | evidence |
+|---|---|---|
+| A party whose backlog never emptied sent no claim, hand-off or payout until 4,096 had gathered. They waited for company, past any deadline. Paced statuses make a lasting backlog likelier. | Items wait two blocks at most. | reproduced, with a claim still held after 200 blocks; `BacklogTest` |
+| A quota that was set by 0.2.0's advice could be passed, since twice as many old values now wait for a merge. | The changelog says to raise it. | by reading |
+
+## Suspected, and found sound
+
+- **Old logs.** A scratch program gave 0.2.0 and this code the same 300 random histories of 40 crowded blocks, with brief and complete hand-offs.
+  By the old rule every block and image was equal. `EntryTest` now ties the log's tags to the rules.
+- **A restore in mid-queue.** A remainder's new deadline is in the image. In the same histories, packed, a ledger restored before each block made the same block and image. `QueueTest` has one case.
+
+The rest are arguments from reading.
+
+- **One place's work.** Each step drops a transaction, fills the place or sets a line aside. A place may refuse all that its sender has queued, as a block always could, but each item once.
+- **Paced statuses.** `Sentry` answers claims unpaced, and a lease takes in its status whenever it is loaded. The pace ends by the clock, and the 10 ms tick wakes the shard.
+- **Paced reviews.** The gap between two is at most three eighths of a block, and none is set once a window is half over. A wait that has run out always leads to a review.
+- **Merges.** RocksDB's rate limiter may be changed while it is in use, and the triggers that slow and stop writes are as before. The first is from public copies of its source, of unknown versions.
+
+A search for repeated code found none that these commits added. Of 19 pairs in `protocol`, 18 are alike only in shape, and the other is accessors.
+
+## Tests that others changed
+
+| test | as strict? |
+|---|---|
+| `Claims.collect`, bounded to eight sweeps a block | Not quite. The test was wrong: in seed 52,046,596 the cheats made all 20,000 submissions. But the bound also dropped sweeps in 2 of 1,000 schedules with cheats that had passed. Now every sweep runs, and those after the eighth do not count towards a storm. |
+| `RandomValues` | Yes. It makes one more form, and no check changed. |
+| `SafeDefaultsTest` | Yes. Only `OVERLOADED` gives the new words. |
+| `ReleasedDataTest` | Yes. It has the same hashes, by the rule that such a log's entries name. |
+| `QueueTest`, `WatchtowerTest`, `MergedHandOffsTest`, `OnANetworkTest`, `ReleaseIT` | They only gained checks. |
+
+## Left
+
+- The pace holds back a shard's whole backlog, so records that fall due move only in step with the statuses for up to three quarters of a block. A hand-off can leave that much later.
+- Only the arithmetic of the two paces has tests. `Shard`'s and `Watch`'s use of it has none of its own, and the simulator has neither.
