@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
@@ -57,13 +58,25 @@ public final class Placement {
   /** Deals the hubs' nodes and then the traders' round the working machines, in order. */
   public Placement(
       List<Machine> all, int replicaCount, List<String> hubNodes, List<String> traderNodes) {
+    this(all, replicaCount, hubNodes, traderNodes, Set.of());
+  }
+
+  /**
+   * @param busy nodes that should not share their machines with a keeper
+   */
+  public Placement(
+      List<Machine> all,
+      int replicaCount,
+      List<String> hubNodes,
+      List<String> traderNodes,
+      Set<String> busy) {
     nodes.addAll(hubNodes);
     nodes.addAll(traderNodes);
     List<Machine> working = working(all, replicaCount);
     for (int i = 0; i < replicaCount; i++) {
       replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
     }
-    for (Machine machine : keeping(working, hubNodes.size(), traderNodes.size())) {
+    for (Machine machine : keeping(working, hubNodes.size(), busy)) {
       keepers.add(seat(machine, "keeper-" + keepers.size(), Kind.KEEPER));
     }
     for (int i = 0; i < nodes.size(); i++) {
@@ -112,12 +125,20 @@ public final class Placement {
   }
 
   /** No update passes through a hub, so its machine has the time that a trader's lacks. */
-  private static List<Machine> keeping(List<Machine> working, int hubNodes, int traderNodes) {
-    List<Machine> spare = new ArrayList<>(working);
-    IntStream.range(hubNodes, hubNodes + traderNodes)
-        .forEach(node -> spare.remove(working.get(node % working.size())));
+  private List<Machine> keeping(List<Machine> working, int hubNodes, Set<String> busy) {
     int fewest = Math.max(FEWEST_MACHINES, working.size() / MACHINES_PER_KEEPER);
-    return spare.size() >= fewest ? spare : working;
+    List<Machine> spare = new ArrayList<>(working);
+    IntStream.range(hubNodes, nodes.size())
+        .forEach(node -> spare.remove(working.get(node % working.size())));
+    if (spare.size() < fewest) {
+      return working;
+    }
+    for (int node = 0; node < hubNodes && spare.size() > fewest; node++) {
+      if (busy.contains(nodes.get(node))) {
+        spare.remove(working.get(node % working.size()));
+      }
+    }
+    return spare;
   }
 
   /** Keepers take turns, from the last, since the busiest hubs have the first machines. */

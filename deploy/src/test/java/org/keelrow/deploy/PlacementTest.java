@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,21 @@ class PlacementTest {
             IntStream.range(0, 29).mapToObj(i -> roomy.machineOf("hubs-" + i)).toList());
     assertThat(place(100, 3, 9, 88).keepers()).hasSize(97);
     assertThat(place(12, 3, 3, 6).keepers()).hasSize(9);
+  }
+
+  @Test
+  void busyHubsHaveNoKeeperBesideThemWhileEnoughMachinesAreLeft() {
+    Placement placement =
+        new Placement(
+            IntStream.range(0, 14).mapToObj(i -> Machine.parse("host-" + i, 1, 4)).toList(),
+            3,
+            IntStream.range(0, 6).mapToObj(i -> "hubs-" + i).toList(),
+            IntStream.range(0, 5).mapToObj(i -> "traders-" + i).toList(),
+            Set.of("hubs-0", "hubs-1", "hubs-2"));
+
+    assertThat(placement.keepers().stream().map(keeper -> placement.machineOf(keeper.name())))
+        .containsExactlyElementsOf(
+            IntStream.range(2, 6).mapToObj(i -> placement.machineOf("hubs-" + i)).toList());
   }
 
   @Test

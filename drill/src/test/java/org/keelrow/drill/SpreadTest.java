@@ -90,6 +90,27 @@ class SpreadTest {
   }
 
   @Test
+  void theHubThatEveryOpenCrossesHasTheFirstMachineToItself(@TempDir Path folder) {
+    String scenario =
+        """
+        [network]
+        hubs = 12
+        traders = 40
+        [book]
+        contracts = 10
+        [[phase]]
+        seconds = 10
+        opens_per_s = 50
+        opens_through_hub = 5
+        """;
+    new Spread(new Market(ScenarioFile.parse(scenario, "spread", 1)), MACHINES, 0.8).write(folder);
+
+    assertThat(new Site(folder.resolve("host-3")).homes())
+        .singleElement()
+        .satisfies(home -> assertThat(home.parties()).containsExactly("hub-5"));
+  }
+
+  @Test
   void refusesToAttachToAnotherScenariosNetwork(@TempDir Path folder) {
     new Spread(market(1), MACHINES, 0.5).write(folder);
 

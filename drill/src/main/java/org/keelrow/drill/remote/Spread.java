@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.DeployException;
@@ -26,6 +27,11 @@ import org.keelrow.net.Address;
  * share one, which keeps the two ends of every contract apart.
  */
 public final class Spread {
+  /**
+   * A hubs' node with this many times the usual contracts for each core has no keeper beside it.
+   */
+  private static final double BUSY = 2;
+
   private final Market market;
   private final List<String> hosts = new ArrayList<>();
   private final Map<String, Long> load = new HashMap<>();
@@ -35,7 +41,8 @@ public final class Spread {
   public Spread(Market market, List<Machine> machines, double hubShare) {
     this.market = market;
     int replicas = market.scenario().replicas();
-    int working = Placement.working(machines, replicas).size();
+    List<Machine> workers = Placement.working(machines, replicas);
+    int working = workers.size();
     int named = market.scenario().namedHubs().size();
     int forHubs = Math.clamp(Math.round(working * hubShare), named + 1, market.roster().hubs() + 1);
     int forTraders = (working - forHubs) / 2 * 2;
@@ -43,7 +50,11 @@ public final class Spread {
       throw new DeployException("That leaves fewer than two machines for the traders.");
     }
     placeHubs(working - forTraders - named);
-    List<String> hubNodes = hosts.stream().distinct().toList();
+    List<String> hubNodes =
+        hosts.stream()
+            .distinct()
+            .sorted(Comparator.comparingLong(this::loadOf).reversed())
+            .toList();
     placeTraders(forTraders);
     hosts.add(hosts.getLast());
     this.placement =
@@ -51,7 +62,8 @@ public final class Spread {
             machines,
             replicas,
             hubNodes,
-            hosts.stream().skip(market.roster().hubs()).distinct().toList());
+            hosts.stream().skip(market.roster().hubs()).distinct().toList(),
+            busy(hubNodes, workers));
   }
 
   /** Writes a folder for each machine, and returns a line for each process. */
@@ -96,8 +108,20 @@ public final class Spread {
 
   /** The busiest parties come first, so each going to the least loaded process evens them out. */
   private String leastLoaded(List<String> processes) {
-    return Collections.min(
-        processes, Comparator.comparingLong(name -> load.getOrDefault(name, 0L)));
+    return Collections.min(processes, Comparator.comparingLong(this::loadOf));
+  }
+
+  /** The nodes are in falling order of load, and take the machines in order. */
+  private Set<String> busy(List<String> hubNodes, List<Machine> workers) {
+    long usual = loadOf(hubNodes.get(hubNodes.size() / 2));
+    return IntStream.range(0, hubNodes.size())
+        .filter(i -> loadOf(hubNodes.get(i)) > BUSY * usual * workers.get(i).cores())
+        .mapToObj(hubNodes::get)
+        .collect(Collectors.toSet());
+  }
+
+  private long loadOf(String process) {
+    return load.getOrDefault(process, 0L);
   }
 
   private void host(String process) {
