@@ -140,6 +140,10 @@ final class Crew {
     hands.forEach(hand -> hand.thread.start());
   }
 
+  boolean isOneThread() {
+    return hands.size() == 1;
+  }
+
   Seat seat(Turn turn) {
     return new Seat(turn);
   }

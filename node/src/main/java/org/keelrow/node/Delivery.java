@@ -37,6 +37,12 @@ final class Delivery {
     return checked;
   }
 
+  /** Leaves the arithmetic to the party, which does none for a repeat. Before it is queued. */
+  void leaveUnchecked() {
+    begun.set(true);
+    checked = true;
+  }
+
   /** Does the arithmetic unless another call has begun it, and says whether this one did. */
   boolean check() {
     if (begun.getAndSet(true)) {

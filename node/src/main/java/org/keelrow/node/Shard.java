@@ -33,6 +33,11 @@ final class Shard {
   /** Commands without a reply yet. One party may hold half, so it cannot shut the others out. */
   private static final int MAX_COMMANDS = 200_000;
 
+  /**
+   * Unchecked mail is quick to hand over, so this keeps a flood in the mailbox, which is bounded.
+   */
+  private static final int MOST_UNREAD = 4096;
+
   // A turn is kept short, because what is saved meanwhile waits for its end.
   private static final int TASKS_PER_TURN = 512;
   private static final long MAIL_NANOS_PER_TURN = Duration.ofMillis(1).toNanos();
@@ -50,6 +55,7 @@ final class Shard {
     boolean backlogged;
     int heldEffects;
     int commands;
+    int unread;
     long lastEvent;
 
     Hosted(Setup setup) {
@@ -92,6 +98,9 @@ final class Shard {
   /** How long the backlog may run; below zero after a flush that ran over. */
   private long backlogCreditNanos;
 
+  /** The weight of the mail that its parties have been given and have not read. */
+  private long unread;
+
   private long lastCommandTicket;
   private long currentAsOfNanos;
 
@@ -121,6 +130,9 @@ final class Shard {
 
   /** Returns false if the sender should now wait for {@link #whenRoom}. */
   boolean deliver(Delivery delivery) {
+    if (crew.isOneThread()) {
+      delivery.leaveUnchecked();
+    }
     boolean room = mailbox.add(delivery);
     seat.ready();
     crew.addChore(
@@ -257,7 +269,7 @@ final class Shard {
 
   private boolean readMail() {
     long end = System.nanoTime() + MAIL_NANOS_PER_TURN;
-    for (Delivery delivery; (delivery = mailbox.poll()) != null; ) {
+    for (Delivery delivery; hasRoomForMail() && (delivery = mailbox.poll()) != null; ) {
       for (Mail mail : delivery.mail()) {
         Hosted hosted = parties.get(mail.to());
         hosted.party.onMessage(mail.from(), mail.message());
@@ -267,10 +279,16 @@ final class Shard {
         return true;
       }
     }
-    return false;
+    return !hasRoomForMail();
+  }
+
+  private boolean hasRoomForMail() {
+    return unread < MOST_UNREAD || !crew.isOneThread();
   }
 
   private void queueIfWork(Hosted hosted) {
+    unread += hosted.party.mailWaiting() - hosted.unread;
+    hosted.unread = hosted.party.mailWaiting();
     if (!hosted.queued && hosted.party.hasInput()) {
       queue(hosted);
     }

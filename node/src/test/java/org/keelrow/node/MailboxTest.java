@@ -5,8 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.message.ChannelMessage;
 
 class MailboxTest {
+  @Test
+  void mailLeftUncheckedComesOutWithNoArithmeticDone() {
+    AtomicInteger checks = new AtomicInteger();
+    Mail mail = new Mail(1, 2, new ChannelMessage.Refuse(0, 1, List.of()));
+    Delivery unchecked = new Delivery(List.of(mail), 1, _ -> checks.incrementAndGet());
+    Delivery usual = new Delivery(List.of(mail), 1, _ -> checks.incrementAndGet());
+    unchecked.leaveUnchecked();
+    Mailbox mailbox = new Mailbox();
+    mailbox.add(unchecked);
+    mailbox.add(usual);
+
+    assertThat(mailbox.poll()).isSameAs(unchecked);
+    assertThat(checks).hasValue(0);
+    assertThat(mailbox.poll()).isSameAs(usual);
+    assertThat(checks).hasValue(1);
+  }
+
   @Test
   void aSenderThatFillsItIsResumedOnceWhenThereIsRoom() {
     Mailbox mailbox = new Mailbox();

@@ -139,6 +139,11 @@ public final class Party {
     return c.unseen.size() + c.unseenContracts.size();
   }
 
+  /** The weight of the messages that the next flushes will read. */
+  public int mailWaiting() {
+    return inboxWeight;
+  }
+
   /** Whether a flush with a fresh view would do something. */
   public boolean hasWork() {
     return hasInput() || hasBackgroundWork();
