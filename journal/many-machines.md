@@ -128,9 +128,9 @@ six nodes briefly stopped serving. The one that I looked at had lost a keeper wi
 counted as late even with no queue. The limit now grows with the number of nodes. That raised the rate from about 950 to 1,200 a second, in runs that differed in more.
 
 **The exit took 224.65 s and 224.66 s**, on different builds and with machines of different speed. So a count of blocks sets it, and not the machines. A third of the
-neighbours cheated in these runs. Which wait it is has not been found.
+neighbours cheated in these runs. [The likely cause](#the-exit-of-225-s) was found later.
 
-**Torn installs** were not profiled. The opens may queue at the one-core hubs beside hub 3, as they do for the book.
+**Torn installs** were not profiled. Before any fault, 16% of the opens failed at 1,000 a second and 39% at 3,000. [They were later](#opens-at-3000-a-second).
 
 **Wrong guesses.** A two-second benchmark of each machine did not predict which would be slow a minute later, so placing by speed was dropped. Starting
 a Python sampler on each machine raised p99 from about 100 ms to 200 and more, so the later runs only read `/proc/stat`.
@@ -146,3 +146,52 @@ acknowledgements ride on one. That is my reading, and it was not isolated. The 8
 - **Attaching took over two minutes**, though a node that I looked at served after 30 s. The drill asked the nodes one after another. It now asks all at once,
   which has run on 25 machines only.
 - **A false regression.** A later build had a p50 of 33 ms on 25 machines, where the earlier had 28. The earlier, run again straight after, had 32.5.
+
+## Opens at 3,000 a second
+
+**The 39% is hub 0's share of the paths.** It came back when I put hub 0 on the slowest of 100 machines: 38.7% were unconfirmed, while the rest had a median of 220 ms.
+On a usual machine hub 0 only just kept up. The first run's failure codes were not kept; here they were `LATE` and `EXPIRED`.
+
+- On hub 0's core the parties had 23 to 31%, the compiler 1 to 8% and the host 20%. Most of the rest went on packets. Hub 3 used about 3 of its 8 cores, and traders' machines were under half busy.
+- **Repeats fed the collapse.** Hub 0's heap held 209,000 messages, of which 129,000 were offers, for about 38,000 waiting opens. Every repeat's signatures
+  were checked before the party could see that it was one. The book never showed this, because the drill keeps a window of its opens for each node.
+- The drill gave hubs their machines by number, so hub 3 came fourth, and each busy hub had a keeper beside it.
+
+Opens confirmed by the end of the last 30 s, of 89,801. One run each, in this order. The hosts drifted so much that only the last two rows, run back to back, are a fair pair.
+
+| | hub 0 on a usual machine | on the slowest | which then caught up in |
+|---|---|---|---|
+| As it was | 81,097 | | |
+| No keeper beside busy hubs, and a group kept open for up to 100 ms while work waits | 89,396 | 55,171 | over 100 s |
+| No keeper beside them | 75,930 | 55,084 | 16,041 were left after 90 s |
+| Both, and signatures left to the party, with no bound on what it is given | | 55,895 | about 35 s |
+| No keeper, and signatures left to the party, with a bound | | 62,534 | 32 s, and none expired |
+| No keeper, again | 52,997 | | |
+| **No keeper, and signatures left to the party** | **85,860** | | |
+
+**Choice.** The last. A party then also gets its mail in larger batches, and I did not measure the two effects apart. The placement's own gain is lost in the drift.
+Updates had the same p99 at 20,000 a second, 61 ms against 63. At 40,000 it was 155 against 120, and while warming up 101 against 60, in one run each.
+
+**Wrong guess.** I expected the long groups to save packets. Their first run was the best of all, but hub 0 sent no fewer packets, and on the slow machine they changed almost nothing. They were dropped.
+
+**Not built.** A hub could decline offers as soon as its mail is a second old. But it must still refuse each one's channel proposal, and the first end asks four times,
+so on paper that saves nothing at three times its capacity. A window at the sender would, and is a change to the protocol.
+
+## The exit of 225 s
+
+The guess was that the cheats' 2,145 claims wait at their lane's floor, and hold their leases back. They do wait, but hubs hold the most money, so theirs go early, and it is hubs that hand off.
+These runs had the same cheats, and 380,000 contracts through the hub. The two 8-core machines differed: the second opened the book at 57% of the first's rate.
+
+| | repaid after |
+|---|---|
+| One 8-core machine, today's build, 100 updates a second | 78 s |
+| A slower one, a build from before merged and packed hand-offs | 155 s |
+| 100 machines, today's build, 20,000 updates a second | 112 s |
+
+In the second the hubs were short of CPU, and had handed off 282,000 leases in 50 blocks, at 47 a place. Then the traders' fallback fell due: two thirds of a window, and one more for the rush.
+From that block the lane was full, at 16 to 29 leases a place and in the end 2, and the last 98,000 took 27 blocks. So slow hubs turn the tail into a count of places.
+
+That probably explains the 225 s, but that run was not reproduced. Nor does it explain why two runs agreed to 0.01 s, since time 0 is not tied to a block.
+Nothing was changed: on 100 machines the hubs now finish 40 blocks after the claims. Packing does not help a trader with few leases, so slower hubs would still meet this.
+
+In that last run 2,996 of the book's opens expired, beginning with those sent in its first seconds, where the full book had had no retry. The cause was not found.
