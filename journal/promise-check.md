@@ -133,3 +133,36 @@ The check ran for 90 s of faults each time, and the drills with `--cores 4`, on 
 | a6272b1 | seeds 4002, 4003 | held |
 | a6272b1 | `month-end-in-the-dark` | clean |
 | a6272b1 | `merged-exit-full-stop` | **not clean**: 48 of 1,434 leases missed their deadline, by 11 to 17 blocks. No money or contract was lost. See [the cause](packed-hand-offs.md). |
+
+## After packed hand-offs and pacing
+
+A model that had written none of the code or the tests ran these at f229799, once each, and each alone on a virtual machine of 8 cores.
+The first two scenarios are new.
+
+| run | result |
+|---|---|
+| `one-thread-overload`, with `--cores 4` | **Not clean**: one `STUCK_INSTALL`, at a cheat (below). No other violation, also after the cash-out. 3,066 of 3,066 deadlines met; 470 of 470 stale claims answered. |
+| `dispute-flood-in-the-dark` | Clean. 15,969 of 15,969 answered, the slowest in 10 of the window's 15 blocks. |
+| `merged-exit-full-stop` | Clean. 1,146 of 1,146 deadlines met; 85 of 85 answered. |
+| `claim-flood` | Clean. 64,890 of 64,890 answered, the slowest in 7 blocks. |
+| `cheats-in-the-dark` | Clean. 128 of 128 answered. |
+| `batched-exit` | Clean, but repaid in 14.35 s, which **misses** the file's 12 s. The exit used 6.3 of the 8 cores, and the driver 0.5. |
+| The check, seeds 6001 to 6009, 90 s each | All held. |
+| The simulator, seeds 61,000,000 to 61,099,999 | All pass. |
+
+**The violation.** A hub was killed while it added a proxy. Its neighbour held channel version 197, and the hub only 196. The drill then claimed
+196 with the neighbour's key, and that stood. The ledger paid the neighbour the proxy's 427,566 cents as free balance, so nobody lost money.
+But `ChannelClaims.closed` does not undo an applied version, so that node goes on showing the sum as being recovered. The audit
+excuses such a cheat's ledger account, but not its proxies (`PartyCheck.checkStanding`). By reading, an honest party gets there only if
+it and its keepers miss a whole window. Neither is mended, and the scenario was not changed or run again.
+
+**The cheats' sweeps.** The old limit on submissions was wrong: in seed 52,046,596 the two cheats made all 20,000. The new one is as strict about
+honest parties. In a scratch copy, 5,000 schedules had no submission but a cheat's inside a sweep, and 20,000 others planted after the ninth sweep failed that seed.
+
+**Still unchecked**, and not in [the list](../docs/promise-check.md#what-it-does-not-check):
+
+- The check's nodes have one thread, so it never meets signatures checked on spare threads, or several shards. Only large drills do.
+- No drill or check sends a forged signature to a running node. The simulator forges to the party, which makes every check itself.
+- No drill times the outbox's two blocks, or the pace of statuses and reviews. They show only that deadlines and windows were met.
+- No drill or check compares the replicas' states with each other, or reads whether a stale replica or keeper votes. They judge what clients see.
+- The drill does not judge a file's `# expect` lines, so a missed one leaves the exit code at 0.
