@@ -27,4 +27,4 @@ for that phase. Replicas keep G1, since a long pause there starts an election.
 - We thought that no pauses must mean a better p99. On a machine that is short of cores, the concurrent collectors'
   threads and barriers delay more requests than the pauses do.
 - All three keepers get each block at once, so we gave them Shenandoah to keep their pauses from coinciding. It used 1.5
-  cores between them, and p99 did not fall. They keep the serial collector, with a young generation of 64 MB.
+  cores between them, and p99 did not fall. They kept the serial collector, with a young generation of 64 MB, until [its full collections showed](bursts.md).
