@@ -34,7 +34,8 @@ final class BareParties {
   int messages;
   int done;
 
-  private final Network network;
+  final Network network;
+
   private final List<Member> members = new ArrayList<>();
 
   BareParties(int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {

@@ -34,6 +34,9 @@ final class PartyCheck {
 
   private final Set<LeasePapers> asAnEnd = new HashSet<>();
 
+  /** The channels that closed at an older version than the party holds. */
+  private final Set<Integer> closedStale = new HashSet<>();
+
   private record Proxied(LeasePapers lease, int hop, boolean left, long change) {
     int channel() {
       return lease.terms().channels().get(hop);
@@ -57,6 +60,7 @@ final class PartyCheck {
    * @param own the party's channels at genesis, by id
    */
   List<Finding> check(List<Integer> own, List<Channel> reported) {
+    reported.stream().filter(this::staleVersionStood).map(Channel::getId).forEach(closedStale::add);
     statement.lines.forEach(this::checkLine);
     book.armedThrough(party).forEach(this::checkHasProxies);
     if (!reported.stream().map(Channel::getId).toList().equals(own)) {
@@ -64,8 +68,7 @@ final class PartyCheck {
     }
     reported.forEach(this::checkChannel);
     // A cheat whose own stale version stood keeps books that the ledger does not follow.
-    if (!evidence.misconduct().isCheat(party)
-        || reported.stream().noneMatch(this::staleVersionStood)) {
+    if (!evidence.misconduct().isCheat(party) || closedStale.isEmpty()) {
       synchronized (ledger) {
         checkLedger(own);
       }
@@ -99,7 +102,9 @@ final class PartyCheck {
     }
     if (!line.removed) {
       standing.add(proxy);
-      checkStanding(proxy, ending);
+      if (!(line.writtenOff && isEmptiedByAStaleClaim(place.channel()))) {
+        checkStanding(proxy, ending);
+      }
     } else if (ending == null && lease.term() != null) {
       found.add(
           Finding.of(
@@ -111,6 +116,15 @@ final class PartyCheck {
       expect(
           place.lease(), "from hop " + hop, ending == null ? 0 : proxy.gain(ending), line.change);
     }
+  }
+
+  /** Then no cent can be stuck in it. The neighbour's check covers the version that stood. */
+  private boolean isEmptiedByAStaleClaim(int id) {
+    Status.Channel status = ledger.channel(id);
+    return evidence.misconduct().isCheat(party)
+        && closedStale.contains(id)
+        && status.holds() == 0
+        && status.owed().total() == 0;
   }
 
   private void checkStanding(Proxied proxy, @Nullable Ending ending) {

@@ -21,6 +21,7 @@ final class Statement {
   static final class Line {
     long change;
     boolean removed;
+    boolean writtenOff;
   }
 
   final Map<Place, Line> lines = new HashMap<>();
@@ -37,6 +38,12 @@ final class Statement {
   void add(PartyEvent event) {
     switch (event.getKind()) {
       case LOCKED, INTEREST, UNLOCKED -> move(event);
+      case PROXY_PAID -> {
+        Line line = lines.get(new Place(Hash.parse(event.getSubject()), event.getChannel()));
+        if (line != null) {
+          line.writtenOff = event.getText().equals(Event.STALE);
+        }
+      }
       case LEASE_RENEWED -> {
         renewed.add(Hash.parse(event.getSubject()));
         if (event.getText().equals(Event.LATE)) {

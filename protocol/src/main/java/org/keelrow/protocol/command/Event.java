@@ -32,6 +32,11 @@ public record Event(
   /** The text of a renewal that completed after the deadline of the term before. */
   public static final String LATE = "after its deadline";
 
+  /**
+   * The text of a {@code PROXY_PAID} that paid nothing, since its channel was paid out without it.
+   */
+  public static final String STALE = "not in the stale version that stood";
+
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
     /** The amount is the new balance. */

@@ -50,13 +50,23 @@ final class ChannelProxies {
    */
   static void paid(
       Context c, LeaseState lease, int hop, LeaseState.Placed placed, Verdict verdict) {
+    Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
+    recordEnd(c, Event.Kind.PROXY_PAID, end(c, lease, hop, placed), lease, verdict, pays, 0);
+  }
+
+  /** Stops waiting for a proxy that the version which stood did not have. */
+  static void writeOff(Context c, LeaseState lease, int hop, LeaseState.Placed placed) {
+    int channel = end(c, lease, hop, placed).id();
+    c.journal.money(Event.Kind.PROXY_PAID, lease.address, channel, 0, 0, 0, Event.STALE);
+  }
+
+  private static ChannelState end(Context c, LeaseState lease, int hop, LeaseState.Placed placed) {
     ChannelState channel = c.channelOf(lease, hop);
     lease.place(hop, new LeaseState.Placed(placed.slot(), placed.proxy(), true));
     count(channel, lease, -1);
     c.changed(channel);
     c.changed(lease);
-    Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
-    recordEnd(c, Event.Kind.PROXY_PAID, channel, lease, verdict, pays, 0);
+    return channel;
   }
 
   private static void count(ChannelState channel, LeaseState lease, int sign) {

@@ -167,6 +167,14 @@ final class ChannelState extends Stored {
     return !claimed && status.isUsable();
   }
 
+  /** Whether it closed at an older version than the records show, and has no more to pay. */
+  boolean endedStale() {
+    return status.closed()
+        && status.shown() < applied.number()
+        && status.holds() == 0
+        && status.owed().total() == 0;
+  }
+
   /** Whether the held version counts. */
   boolean isCurrent() {
     return applied.number() == versions.held.number();

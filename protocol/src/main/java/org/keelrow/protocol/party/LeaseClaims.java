@@ -112,6 +112,10 @@ final class LeaseClaims {
       ChannelProxies.paid(c, lease, hop, placed, verdict);
       return;
     }
+    if (channel.endedStale()) {
+      ChannelProxies.writeOff(c, lease, hop, placed);
+      return;
+    }
     // One payout serves both parties, so the one that gets more goes first.
     Side side = lease.sideOn(hop);
     long from = lease.since + (pays.of(side) >= pays.of(side.other()) ? 1 : c.margins.window());
