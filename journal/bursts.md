@@ -27,7 +27,8 @@ and the fourth**, as the cores of even updates show, which none of these changes
 | And 32 files, and the replicas' cap | 8.4 | 170, 27.9 | 22.9 | 113 | 917, from 4 s of syncs at 70 to 350 ms | 44.4 |
 
 A slower book also lets merges keep up, so the last two rows do not prove the gain in disk. The keepers had no full collection after the first row.
-@AB@
+Two tries at alternating runs of the builds before and after ran out of time on crowded hosts, so **the gain from spreading a shard's statuses is not shown**.
+In whole runs of `peak.toml` the exit's p99 was 170 ms before, on the quiet host, and 173 and 174 ms after, on slow ones. Earlier builds on slow hosts had 0.3 to 2.3 s.
 
 **What it costs.** The last block's repayments come about a second later, so the exit is 2 to 3% longer. A hand-off can leave three quarters of a block later.
 Up to 1 GB more of old values waits for a merge in each keeper.

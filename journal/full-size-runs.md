@@ -10,6 +10,10 @@ and not alternated, so a difference between two rows is not a measured gain or l
 | `3308e86` | many builds and drills | 344 | 10.7, 161 | 52,000 | 24.9 | 103 | clean |
 | `2691dde` | nothing | 243 | 12.7, 69 | 74,000 | 22.5 | | **a keeper ran out of heap** |
 | `abff889`, with the keepers' heap restored | the test suite | 280 | 12.8, 65 | 69,000 | 22.5 | 93 | clean |
+| `a6272b1`, with merged signatures | small drills; syncs took up to 9 ms | 276 | 10.5, 28 | 70,000 | 23.6 | 57 | clean, but 199,738 of the fixing's marks took over 30 s |
+| `d85d9e1`, the same product | nothing, on a quiet host | 134 | 5.8, 12 | all; p99 170 ms | 24.1 | 48 | clean |
+| `4d66c42`, with the [bursts spread](bursts.md) | nothing, 70 minutes later | 183 | 9.2, 17 | all; p99 1.5 s | 23.2 | 47 | clean |
+| `f229799` | two short builds; the host took up to a core away | 239 | 10.5, 26 | all; p99 4.7 s | 22.5 | 53 | clean |
 
 **The keeper.** A keeper's heap held about 200 MB of live data in a benchmark, so we cut it from 768 to 512 MB to meet
 the goal for memory, and did not try that at full size first. In the run of `2691dde`, the keeper that had been killed fell behind during
@@ -23,3 +27,6 @@ each mark now makes one more. Only alternating runs at full size can tell, and w
 
 **Memory.** The parallel collector grows its old generation to the limit before it collects, so a limit meant for bursts
 became the usual size: 3.5 GB for a hubs' process with 0.75 GB live. The limits are now what the processes should use.
+
+**The host decides.** The sixth and seventh rows are one node, keeper and ledger. We had suspected three of our own changes for the failed fixing, and on the quiet host it took 9.5 s. That run met
+the goals for the book's time, the cores, the opens, the fixing and the dying keeper. Seventy minutes later every thread, the drill's own too, needed half as much CPU again for the same work.

@@ -154,15 +154,33 @@ The first two scenarios are new.
 196 with the neighbour's key, and that stood. The ledger paid the neighbour the proxy's 427,566 cents as free balance, so nobody lost money.
 But `ChannelClaims.closed` does not undo an applied version, so that node goes on showing the sum as being recovered. The audit
 excuses such a cheat's ledger account, but not its proxies (`PartyCheck.checkStanding`). By reading, an honest party gets there only if
-it and its keepers miss a whole window. Neither is mended, and the scenario was not changed or run again.
+it and its keepers miss a whole window. [The fix](#after-the-write-off) is below.
 
 **The cheats' sweeps.** The old limit on submissions was wrong: in seed 52,046,596 the two cheats made all 20,000. The new one is as strict about
 honest parties. In a scratch copy, 5,000 schedules had no submission but a cheat's inside a sweep, and 20,000 others planted after the ninth sweep failed that seed.
 
-**Still unchecked**, and not in [the list](../docs/promise-check.md#what-it-does-not-check):
+**Still unchecked:**
 
 - The check's nodes have one thread, so it never meets signatures checked on spare threads, or several shards. Only large drills do.
 - No drill or check sends a forged signature to a running node. The simulator forges to the party, which makes every check itself.
 - No drill times the outbox's two blocks, or the pace of statuses and reviews. They show only that deadlines and windows were met.
 - No drill or check compares the replicas' states with each other, or reads whether a stale replica or keeper votes. They judge what clients see.
 - The drill does not judge a file's `# expect` lines, so a missed one leaves the exit code at 0.
+
+## After the write-off
+
+A node cannot rebuild the version that stood, and it must not answer a claim under its own key. So it now writes such a proxy off once the closed channel
+holds and owes nothing (`StaleCloseTest`, which failed first). The audit was wrong to call that money stuck. It now accepts the write-off from a cheat whose channel is empty, and from nobody else.
+
+Another model, which wrote none of it, judged the new audit as strict, and ran these at 8ae5b29, once each:
+
+| run | result |
+|---|---|
+| `one-thread-overload`, unchanged, three times | All clean. The write-off fired in one. |
+| `cheats`, `merged-exit-full-stop` | Clean. |
+| The check, seeds 7001 to 7006 | All held. |
+| The simulator, seeds 62,000,000 to 62,029,999 | All pass. |
+
+**It found one fault, which is not mended.** After a write-off under a CLOSED verdict, `Pots.advance` reports the verdict's share as the contract's payout, though the stale
+version returned only the stake. That needs a stale version to have stood, which the protocol's assumptions rule out for an honest party. A pending hand-off can also
+empty a channel only for a time, so a write-off can come early; it takes no remedy away. No test plants an error against the audit's new rule.
