@@ -74,7 +74,7 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     this.loop = server.loop();
     this.submit = submit;
     this.tower = new Watchtower(params);
-    this.spreadNanos = Duration.ofMillis(params.blockMs()).toNanos() * 3 / 4;
+    this.spreadNanos = Duration.ofMillis(params.spreadMs()).toNanos();
   }
 
   /** Starts to check saves, and to pass on the accounts whose disputes {@link #onBlock} needs. */

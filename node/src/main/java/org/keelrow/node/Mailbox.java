@@ -9,12 +9,29 @@ import org.jspecify.annotations.Nullable;
 final class Mailbox {
   private static final long FULL_BYTES = 8 << 20;
 
+  /** Unchecked mail is quick to hand over, so this keeps a flood in here, where it is bounded. */
+  static final int MOST_UNREAD = 4096;
+
+  private final boolean checks;
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> waitingForRoom = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
+  /** The weight of the mail that parties have been given and have not read. */
+  private long unread;
+
+  /**
+   * @param checks whether mail comes out checked, which pays only if other threads can help
+   */
+  Mailbox(boolean checks) {
+    this.checks = checks;
+  }
+
   /** Always takes the mail, and returns false if the sender should now wait for room. */
   boolean add(Delivery delivery) {
+    if (!checks) {
+      delivery.leaveUnchecked();
+    }
     deliveries.add(delivery);
     return bytes.addAndGet(delivery.bytes()) < FULL_BYTES;
   }
@@ -24,10 +41,10 @@ final class Mailbox {
     resumeIfRoom();
   }
 
-  /** The next delivery, checked. Null if there is none, or another thread is still checking it. */
+  /** The next delivery. Null if there is none, it is being checked, or too much is unread. */
   @Nullable Delivery poll() {
     Delivery next = deliveries.peek();
-    if (next == null || !(next.check() || next.isChecked())) {
+    if (next == null || waitsForReaders() || !(next.check() || next.isChecked())) {
       return null;
     }
     deliveries.remove();
@@ -36,8 +53,13 @@ final class Mailbox {
     return next;
   }
 
-  boolean isEmpty() {
-    return deliveries.isEmpty();
+  /** From the shard's turns, as is {@link #poll}. Negative for what has been read. */
+  void addUnread(int weight) {
+    unread += weight;
+  }
+
+  boolean waitsForReaders() {
+    return !checks && unread >= MOST_UNREAD;
   }
 
   private void resumeIfRoom() {

@@ -2,17 +2,12 @@ package org.keelrow.node;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
@@ -22,7 +17,6 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
-import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Some of a node's parties, run in turns by its {@link Crew}. Each turn releases what has been
@@ -30,37 +24,39 @@ import org.keelrow.protocol.rules.Refusal;
  * threads only add to its queues.
  */
 final class Shard {
-  /** Commands without a reply yet. One party may hold half, so it cannot shut the others out. */
-  private static final int MAX_COMMANDS = 200_000;
-
-  /**
-   * Unchecked mail is quick to hand over, so this keeps a flood in the mailbox, which is bounded.
-   */
-  private static final int MOST_UNREAD = 4096;
-
   // A turn is kept short, because what is saved meanwhile waits for its end.
   private static final int TASKS_PER_TURN = 512;
   private static final long MAIL_NANOS_PER_TURN = Duration.ofMillis(1).toNanos();
-  private static final long FLUSH_NANOS_PER_TURN = Duration.ofMillis(2).toNanos();
-  private static final long LEISURE_NANOS_PER_TURN = FLUSH_NANOS_PER_TURN / 2;
 
   /** Where effects go. */
   record Outlets(
       Saver saver, Outbound outbound, Consumer<Submission> ledger, Map<Integer, Long> lastEvents) {}
 
-  private static final class Hosted {
+  private static final class Hosted extends Rota.Member {
     final int account;
     final Party party;
-    boolean queued;
-    boolean backlogged;
     int heldEffects;
-    int commands;
     int unread;
     long lastEvent;
 
     Hosted(Setup setup) {
       this.account = setup.account();
       this.party = new Party(setup);
+    }
+
+    @Override
+    boolean hasInput() {
+      return party.hasInput();
+    }
+
+    @Override
+    boolean hasBacklog() {
+      return party.hasBackgroundWork();
+    }
+
+    @Override
+    int statusesWaiting() {
+      return party.statusesWaiting();
     }
   }
 
@@ -77,8 +73,8 @@ final class Shard {
   /** Apart, so that no crowd of commands can keep a block from its parties. */
   private final Queue<Runnable> fromLedger = new ConcurrentLinkedQueue<>();
 
-  private final Mailbox mailbox = new Mailbox();
-  private final AtomicInteger commands = new AtomicInteger();
+  private final Mailbox mailbox;
+  private final Callers callers;
   private final Unsaved<Held> unsaved;
 
   /** Whether it has left work undone because the node was full, or to keep its pace. */
@@ -86,22 +82,8 @@ final class Shard {
 
   // Used in its turns only.
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
-  private final Long2ObjectMap<Consumer<Reply>> callbacks = new Long2ObjectOpenHashMap<>();
-  private final Queue<Hosted> toFlush = new ArrayDeque<>();
-
-  /** Parties with work that nobody waits for this millisecond, such as a block's statuses. */
-  private final Queue<Hosted> backlog = new ArrayDeque<>();
-
+  private final Rota<Hosted> rota;
   private final Outbound.Parcel mailNow;
-  private final StatusPace pace;
-
-  /** How long the backlog may run; below zero after a flush that ran over. */
-  private long backlogCreditNanos;
-
-  /** The weight of the mail that its parties have been given and have not read. */
-  private long unread;
-
-  private long lastCommandTicket;
   private long currentAsOfNanos;
 
   /** Whether some party may have work that waits for a fresh view. */
@@ -112,7 +94,9 @@ final class Shard {
     this.tally = tally;
     this.unsaved = new Unsaved<>(outlets.saver, outlets.outbound);
     this.mailNow = outlets.outbound.new Parcel();
-    this.pace = new StatusPace(Duration.ofMillis(params.blockMs()));
+    this.mailbox = new Mailbox(!crew.isOneThread());
+    this.callers = new Callers(tally);
+    this.rota = new Rota<>(this::flush, Duration.ofMillis(params.spreadMs()), System::nanoTime);
     this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
     this.currentAsOfNanos = System.nanoTime() - staleAfterNanos;
     this.crew = crew;
@@ -120,9 +104,7 @@ final class Shard {
   }
 
   void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
-    if (commands.incrementAndGet() > MAX_COMMANDS) {
-      overloaded(callback);
-    } else {
+    if (callers.admit(callback)) {
       fromClients.add(() -> onCommand(parties.get(account), requestId, command, callback));
       seat.ready();
     }
@@ -130,18 +112,11 @@ final class Shard {
 
   /** Returns false if the sender should now wait for {@link #whenRoom}. */
   boolean deliver(Delivery delivery) {
-    if (crew.isOneThread()) {
-      delivery.leaveUnchecked();
-    }
     boolean room = mailbox.add(delivery);
     seat.ready();
-    crew.addChore(
-        () -> {
-          if (delivery.check()) {
-            seat.ready();
-          }
-        },
-        delivery::isBegun);
+    if (!delivery.isBegun()) {
+      crew.addChore(() -> checkAhead(delivery), delivery::isBegun);
+    }
     return room;
   }
 
@@ -162,7 +137,7 @@ final class Shard {
             statuses += hosted.party.statusesWaiting();
             queueIfWork(hosted);
           }
-          pace.onBlock(statuses, System.nanoTime());
+          rota.onBlock(statuses);
           given.complete(null);
         });
     return given;
@@ -181,7 +156,7 @@ final class Shard {
   }
 
   int commandsWaiting() {
-    return commands.get();
+    return callers.waiting();
   }
 
   /** More of the node's log is saved. */
@@ -206,9 +181,13 @@ final class Shard {
 
   /** Answers every command that waits, once the crew has stopped. Nothing unsaved is released. */
   void abandon() {
-    Reply unknown = new Reply.Pending("the node to start again");
-    callbacks.values().forEach(callback -> callback.accept(unknown));
-    callbacks.clear();
+    callers.abandon();
+  }
+
+  private void checkAhead(Delivery delivery) {
+    if (delivery.check()) {
+      seat.ready();
+    }
   }
 
   private void post(Runnable task) {
@@ -225,14 +204,15 @@ final class Shard {
     if (!full) {
       // A stale party could only pile mail up, so the senders hold it instead.
       cutShort |= isFresh() && readMail();
-      cutShort |= flushParties(atLeisure);
+      cutShort |= rota.turn(atLeisure);
+      unsaved.startSaving();
     }
     mailNow.send();
     if (cutShort || unsaved.hasSaved()) {
       return Crew.Next.AT_ONCE;
     }
-    heldBack |= pace.isAhead(System.nanoTime());
-    return heldBack || backlog.isEmpty() ? Crew.Next.WHEN_READY : Crew.Next.AT_LEISURE;
+    heldBack |= rota.isAheadOfPace();
+    return heldBack || !rota.hasBacklog() ? Crew.Next.WHEN_READY : Crew.Next.AT_LEISURE;
   }
 
   /** Returns whether it may have left some for the next turn, as the other two steps do. */
@@ -247,29 +227,18 @@ final class Shard {
   private void load(Setup setup) {
     Hosted hosted = new Hosted(setup);
     parties.put(hosted.account, hosted);
-    queue(hosted); // Even with no work, its first flush tells the number of its last event.
+    rota.add(hosted); // Even with no work, its first flush tells the number of its last event.
   }
 
   private void onCommand(Hosted hosted, String requestId, Command command, Consumer<Reply> reply) {
-    if (hosted.commands >= MAX_COMMANDS / 2) {
-      overloaded(reply);
-      return;
-    }
-    hosted.commands++;
-    callbacks.put(++lastCommandTicket, reply);
-    hosted.party.onCommand(lastCommandTicket, requestId, command);
+    callers.begin(
+        hosted.account, reply, ticket -> hosted.party.onCommand(ticket, requestId, command));
     queueIfWork(hosted);
-  }
-
-  private void overloaded(Consumer<Reply> callback) {
-    commands.decrementAndGet();
-    tally.commandsOverloaded.increment();
-    callback.accept(new Reply.Failed(Refusal.OVERLOADED, "too many commands are under way"));
   }
 
   private boolean readMail() {
     long end = System.nanoTime() + MAIL_NANOS_PER_TURN;
-    for (Delivery delivery; hasRoomForMail() && (delivery = mailbox.poll()) != null; ) {
+    for (Delivery delivery; (delivery = mailbox.poll()) != null; ) {
       for (Mail mail : delivery.mail()) {
         Hosted hosted = parties.get(mail.to());
         hosted.party.onMessage(mail.from(), mail.message());
@@ -279,63 +248,23 @@ final class Shard {
         return true;
       }
     }
-    return !hasRoomForMail();
-  }
-
-  private boolean hasRoomForMail() {
-    return unread < MOST_UNREAD || !crew.isOneThread();
+    return mailbox.waitsForReaders();
   }
 
   private void queueIfWork(Hosted hosted) {
-    unread += hosted.party.mailWaiting() - hosted.unread;
+    mailbox.addUnread(hosted.party.mailWaiting() - hosted.unread);
     hosted.unread = hosted.party.mailWaiting();
-    if (!hosted.queued && hosted.party.hasInput()) {
-      queue(hosted);
-    }
-    if (!hosted.backlogged && hosted.party.hasBackgroundWork()) {
-      hosted.backlogged = true;
-      backlog.add(hosted);
-    }
-  }
-
-  private void queue(Hosted hosted) {
-    hosted.queued = true;
-    toFlush.add(hosted);
+    rota.offer(hosted);
   }
 
   private boolean isFresh() {
     return System.nanoTime() - currentAsOfNanos < staleAfterNanos;
   }
 
-  private boolean flushParties(boolean atLeisure) {
-    long began = System.nanoTime();
-    long end = began + FLUSH_NANOS_PER_TURN;
-    for (int left = toFlush.size(); left > 0 && System.nanoTime() - end < 0; left--) {
-      Hosted hosted = toFlush.remove();
-      hosted.queued = false;
-      flush(hosted, Party::flushInput);
-    }
-    // The backlog has deadlines, so it earns time in step with the input.
-    long now = System.nanoTime();
-    backlogCreditNanos =
-        atLeisure ? LEISURE_NANOS_PER_TURN : backlogCreditNanos + (now - began) / 2;
-    end = now + backlogCreditNanos;
-    while (!backlog.isEmpty() && System.nanoTime() - end < 0 && !pace.isAhead(now)) {
-      Hosted hosted = backlog.remove();
-      hosted.backlogged = false;
-      flush(hosted, Party::flush);
-    }
-    backlogCreditNanos = backlog.isEmpty() || pace.isAhead(now) ? 0 : end - System.nanoTime();
-    unsaved.startSaving();
-    return !toFlush.isEmpty();
-  }
-
-  private void flush(Hosted hosted, BiFunction<Party, Boolean, Effects> how) {
+  private void flush(Hosted hosted, boolean withBacklog) {
     boolean fresh = isFresh();
     long renewals = hosted.party.renewals();
-    int statuses = hosted.party.statusesWaiting();
-    carryOut(hosted, how.apply(hosted.party, fresh));
-    pace.onTaken(statuses - hosted.party.statusesWaiting());
+    carryOut(hosted, withBacklog ? hosted.party.flush(fresh) : hosted.party.flushInput(fresh));
     tally.renewals.add(hosted.party.renewals() - renewals);
     if (fresh) {
       queueIfWork(hosted);
@@ -345,7 +274,7 @@ final class Shard {
   }
 
   private void carryOut(Hosted hosted, Effects effects) {
-    answer(hosted, effects.confirmations());
+    callers.answer(hosted.account, effects.confirmations());
     if (effects.writes().isEmpty() && hosted.heldEffects == 0) {
       mailNow.add(hosted.account, effects.sends());
       release(hosted, effects);
@@ -370,18 +299,10 @@ final class Shard {
 
   private void release(Hosted hosted, Effects effects) {
     effects.submissions().forEach(outlets.ledger);
-    answer(hosted, effects.replies());
+    callers.answer(hosted.account, effects.replies());
     if (effects.lastEvent() > hosted.lastEvent) {
       hosted.lastEvent = effects.lastEvent();
       outlets.lastEvents.put(hosted.account, hosted.lastEvent);
-    }
-  }
-
-  private void answer(Hosted hosted, List<Effects.Answered> replies) {
-    for (Effects.Answered answered : replies) {
-      hosted.commands--;
-      commands.decrementAndGet();
-      callbacks.remove(answered.ticket()).accept(answered.reply());
     }
   }
 }

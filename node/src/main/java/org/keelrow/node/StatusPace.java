@@ -15,8 +15,8 @@ final class StatusPace {
   private long nanosEach;
   private long endNanos;
 
-  StatusPace(Duration block) {
-    this.longestNanos = block.toNanos() * 3 / 4;
+  StatusPace(Duration longest) {
+    this.longestNanos = longest.toNanos();
   }
 
   /**

@@ -8,26 +8,34 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.message.ChannelMessage;
 
 class MailboxTest {
-  @Test
-  void mailLeftUncheckedComesOutWithNoArithmeticDone() {
-    AtomicInteger checks = new AtomicInteger();
-    Mail mail = new Mail(1, 2, new ChannelMessage.Refuse(0, 1, List.of()));
-    Delivery unchecked = new Delivery(List.of(mail), 1, _ -> checks.incrementAndGet());
-    Delivery usual = new Delivery(List.of(mail), 1, _ -> checks.incrementAndGet());
-    unchecked.leaveUnchecked();
-    Mailbox mailbox = new Mailbox();
-    mailbox.add(unchecked);
-    mailbox.add(usual);
+  private final AtomicInteger checks = new AtomicInteger();
 
-    assertThat(mailbox.poll()).isSameAs(unchecked);
-    assertThat(checks).hasValue(0);
-    assertThat(mailbox.poll()).isSameAs(usual);
+  @Test
+  void mailComesOutCheckedHoweverMuchIsUnread() {
+    Mailbox mailbox = new Mailbox(true);
+    mailbox.addUnread(Mailbox.MOST_UNREAD);
+    mailbox.add(delivery());
+
+    assertThat(mailbox.poll()).isNotNull();
     assertThat(checks).hasValue(1);
   }
 
   @Test
+  void uncheckedMailStaysUntilThePartiesHaveReadWhatTheyWereGiven() {
+    Mailbox mailbox = new Mailbox(false);
+    mailbox.addUnread(Mailbox.MOST_UNREAD);
+    mailbox.add(delivery());
+    assertThat(mailbox.poll()).isNull();
+    assertThat(mailbox.waitsForReaders()).isTrue();
+
+    mailbox.addUnread(-1);
+    assertThat(mailbox.poll()).isNotNull();
+    assertThat(checks).hasValue(0);
+  }
+
+  @Test
   void aSenderThatFillsItIsResumedOnceWhenThereIsRoom() {
-    Mailbox mailbox = new Mailbox();
+    Mailbox mailbox = new Mailbox(true);
     int added = 1;
     while (mailbox.add(new Delivery(List.of(), 1 << 16, _ -> {}))) {
       assertThat(++added).isLessThan(1000);
@@ -36,13 +44,18 @@ class MailboxTest {
     mailbox.whenRoom(resumed::incrementAndGet);
     mailbox.poll();
     assertThat(resumed).hasValue(0);
-    while (!mailbox.isEmpty()) {
-      mailbox.poll();
+    while (--added > 0) {
+      assertThat(mailbox.poll()).isNotNull();
     }
     assertThat(resumed).hasValue(1);
 
     // The shard may empty it between a refusal and the sender's request to be told.
     mailbox.whenRoom(resumed::incrementAndGet);
     assertThat(resumed).hasValue(2);
+  }
+
+  private Delivery delivery() {
+    Mail mail = new Mail(1, 2, new ChannelMessage.Refuse(0, 1, List.of()));
+    return new Delivery(List.of(mail), 1, _ -> checks.incrementAndGet());
   }
 }

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Params;
 
 class StatusPaceTest {
   private static final long MS = 1_000_000;
 
-  private final StatusPace pace = new StatusPace(Duration.ofSeconds(2));
+  private final StatusPace pace = new StatusPace(Duration.ofMillis(Params.DEFAULT.spreadMs()));
 
   @Test
   void aLargeBlockIsSpreadOverThreeQuartersOfTheBlockTime() {

@@ -89,9 +89,9 @@ final class Database implements AutoCloseable {
    * Returns when the records are on disk. A crash may keep only some, which does no harm: they are
    * saved, and the entries since the last checkpoint are applied again.
    *
-   * @param afterStep runs after each megabyte
+   * @param afterStep gets the bytes written so far, after each megabyte
    */
-  void add(Stage stage, Runnable afterStep) {
+  void add(Stage stage, LongConsumer afterStep) {
     List<Long> found = new ArrayList<>();
     LongConsumer note =
         account -> {
@@ -100,10 +100,14 @@ final class Database implements AutoCloseable {
           }
         };
     Map<ColumnFamilyHandle, Path> files = new HashMap<>();
+    long written = 0;
     for (int family = 0; family < Family.COUNT; family++) {
+      long before = written;
       Path path = folder.resolve(filesWritten.incrementAndGet() + NEW_FILE);
-      try (SortedFile file = new SortedFile(tuning, path, note, afterStep)) {
+      try (SortedFile file =
+          new SortedFile(tuning, path, note, bytes -> afterStep.accept(before + bytes))) {
         stage.visitSorted(family, file);
+        written += file.bytes();
         if (file.finish()) {
           files.put(families.get(family), path);
         }
@@ -219,11 +223,11 @@ final class Database implements AutoCloseable {
         Write record = new Write(Arrays.copyOfRange(key, Integer.BYTES, key.length), old.value());
         stage.add(ByteBuffer.wrap(key).getInt(), Writes.encode(List.of(record)));
         if (stage.bytes() >= limits.stageBytes()) {
-          add(stage, () -> {});
+          add(stage, _ -> {});
           stage.clear();
         }
       }
-      add(stage, () -> {});
+      add(stage, _ -> {});
     }
     write(batch -> batch.deleteRange(prefix(CHECKPOINTS + 1), prefix(Integer.MIN_VALUE)));
     Rocks.run(db::compactRange);

@@ -47,7 +47,7 @@ public final class IncomingCopy implements AutoCloseable {
   }
 
   private void store() {
-    database.add(stage, () -> {});
+    database.add(stage, _ -> {});
     stage.clear();
   }
 }

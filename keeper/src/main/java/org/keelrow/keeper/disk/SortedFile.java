@@ -14,11 +14,11 @@ import org.rocksdb.SstFileWriter;
 
 /** Writes records that come in order as one file for RocksDB to take over. */
 final class SortedFile implements Stage.Visitor, AutoCloseable {
-  static final int STEP_BYTES = 1 << 20;
+  private static final int STEP_BYTES = 1 << 20;
 
   private final SstFileWriter writer;
   private final Path path;
-  private final Runnable afterStep;
+  private final LongConsumer afterStep;
   private final LongConsumer accounts;
   private final ByteBuffer key = ByteBuffer.allocateDirect(Integer.BYTES + Records.MAX_KEY);
   private final ByteBuffer value = ByteBuffer.allocateDirect(16 << 10);
@@ -27,9 +27,9 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
 
   /**
    * @param accounts gets each space and account that has a record, as one number
-   * @param afterStep runs after each megabyte
+   * @param afterStep gets the bytes written so far, after each megabyte
    */
-  SortedFile(Tuning tuning, Path path, LongConsumer accounts, Runnable afterStep) {
+  SortedFile(Tuning tuning, Path path, LongConsumer accounts, LongConsumer afterStep) {
     this.writer = new SstFileWriter(tuning.newFileIo, tuning.newFile);
     this.path = path;
     this.accounts = accounts;
@@ -58,8 +58,12 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
     long before = bytes;
     bytes += keyLength + Math.max(valueLength, 0);
     if (bytes / STEP_BYTES > before / STEP_BYTES) {
-      afterStep.run();
+      afterStep.accept(bytes);
     }
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   /** Puts the file on disk. With no records there is none, and it returns false. */

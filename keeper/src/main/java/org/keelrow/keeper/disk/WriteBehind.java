@@ -62,8 +62,7 @@ final class WriteBehind implements AutoCloseable {
     Stage stage = takeFilling();
     thread.execute(
         () -> {
-          long[] written = {0};
-          database.add(stage, () -> restWhileAhead(written[0] += SortedFile.STEP_BYTES));
+          database.add(stage, this::restWhileAhead);
           database.commit(checkpoints, dropped);
           durableBelow = address;
           recycle();

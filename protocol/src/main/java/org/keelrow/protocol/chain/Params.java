@@ -44,6 +44,11 @@ public record Params(
     return (long) blockMs * window / 3;
   }
 
+  /** The work on a large block is spread over this long, which leaves time to act on the next. */
+  public long spreadMs() {
+    return blockMs * 3L / 4;
+  }
+
   @Override
   public void write(Out out) {
     out.count(blockMs).count(blockCap).count(window).count(lease).count(itemsPerTx);

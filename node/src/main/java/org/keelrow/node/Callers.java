@@ -1,0 +1,76 @@
+package org.keelrow.node;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * Who waits for each of a shard's commands, and the limits on how many may. Only the shard's turns
+ * use it, except for {@link #admit} and {@link #waiting}.
+ */
+final class Callers {
+  /** Commands without a reply yet. One party may hold half, so it cannot shut the others out. */
+  static final int MOST = 200_000;
+
+  private final Tally tally;
+  private final AtomicInteger admitted = new AtomicInteger();
+  private final Int2IntOpenHashMap byAccount = new Int2IntOpenHashMap();
+  private final Long2ObjectMap<Consumer<Reply>> byTicket = new Long2ObjectOpenHashMap<>();
+  private long lastTicket;
+
+  Callers(Tally tally) {
+    this.tally = tally;
+  }
+
+  /** Counts a new command, or else refuses it and returns false. */
+  boolean admit(Consumer<Reply> caller) {
+    if (admitted.incrementAndGet() > MOST) {
+      refuse(caller);
+      return false;
+    }
+    return true;
+  }
+
+  /** Starts an admitted command with a new ticket, or refuses it if its party has too many. */
+  void begin(int account, Consumer<Reply> caller, LongConsumer start) {
+    if (byAccount.get(account) >= MOST / 2) {
+      refuse(caller);
+    } else {
+      byAccount.addTo(account, 1);
+      byTicket.put(++lastTicket, caller);
+      start.accept(lastTicket);
+    }
+  }
+
+  void answer(int account, List<Effects.Answered> replies) {
+    for (Effects.Answered answered : replies) {
+      byAccount.addTo(account, -1);
+      admitted.decrementAndGet();
+      byTicket.remove(answered.ticket()).accept(answered.reply());
+    }
+  }
+
+  int waiting() {
+    return admitted.get();
+  }
+
+  /** Tells every caller that its command's outcome is not known. */
+  void abandon() {
+    Reply unknown = new Reply.Pending("the node to start again");
+    byTicket.values().forEach(caller -> caller.accept(unknown));
+    byTicket.clear();
+  }
+
+  private void refuse(Consumer<Reply> caller) {
+    admitted.decrementAndGet();
+    tally.commandsOverloaded.increment();
+    caller.accept(new Reply.Failed(Refusal.OVERLOADED, "too many commands are under way"));
+  }
+}

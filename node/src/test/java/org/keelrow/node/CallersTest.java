@@ -1,0 +1,50 @@
+package org.keelrow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.rules.Refusal;
+
+class CallersTest {
+  private final Callers callers = new Callers(new Tally());
+  private final List<Reply> replies = new ArrayList<>();
+  private final List<Long> tickets = new ArrayList<>();
+
+  @Test
+  void onePartyCannotTakeAllTheRoom() {
+    send(1, Callers.MOST / 2 + 1);
+    assertThat(replies).singleElement().matches(CallersTest::isOverloaded);
+
+    send(2, Callers.MOST / 2);
+    assertThat(replies).hasSize(1);
+    send(3, 1);
+    assertThat(replies).hasSize(2).allMatch(CallersTest::isOverloaded);
+    assertThat(callers.waiting()).isEqualTo(Callers.MOST);
+  }
+
+  @Test
+  void aReplyReachesItsCallerAndMakesRoom() {
+    send(1, Callers.MOST / 2);
+    Reply done = Reply.Done.with(7);
+    callers.answer(1, List.of(new Effects.Answered(tickets.getFirst(), done)));
+    send(1, 1);
+
+    assertThat(replies).containsExactly(done);
+  }
+
+  private void send(int account, int commands) {
+    for (int i = 0; i < commands; i++) {
+      if (callers.admit(replies::add)) {
+        callers.begin(account, replies::add, tickets::add);
+      }
+    }
+  }
+
+  private static boolean isOverloaded(Reply reply) {
+    return reply instanceof Reply.Failed failed && failed.code() == Refusal.OVERLOADED;
+  }
+}
