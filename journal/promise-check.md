@@ -181,6 +181,5 @@ Another model, which wrote none of it, judged the new audit as strict, and ran t
 | The check, seeds 7001 to 7006 | All held. |
 | The simulator, seeds 62,000,000 to 62,029,999 | All pass. |
 
-**It found one fault, which is not mended.** After a write-off under a CLOSED verdict, `Pots.advance` reports the verdict's share as the contract's payout, though the stale
-version returned only the stake. That needs a stale version to have stood, which the protocol's assumptions rule out for an honest party. A pending hand-off can also
-empty a channel only for a time, so a write-off can come early; it takes no remedy away. No test plants an error against the audit's new rule.
+It found that a written-off contract still reported the verdict's share as its payout, and that a pending hand-off could bring a write-off on early.
+[Both are mended](write-offs.md).

@@ -2,73 +2,152 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.STAKE;
+import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
-import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.doc.Verdict;
-import org.keelrow.protocol.party.Views;
-import org.keelrow.rules.BalanceRules;
-import org.keelrow.rules.BalanceTerms;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.message.ChannelMessage;
 
-/** A channel closes at a version from before its proxy, because nobody answered in the window. */
+/**
+ * An end's channel closes at a version from before its proxy, because nobody answered in the
+ * window. What the end is told is held against its account on the ledger.
+ */
 class StaleCloseTest {
-  private static final int PARTY = 0;
-  private static final long STAKE = 100_00;
-  private static final Amounts NONE = new Amounts(0, 0);
+  private final Scene scene = new Scene(1);
 
-  private final BareParties parties = new BareParties(1, Stamps::keyOf, _ -> Stamps.SCHEME);
-  private final BareParties.Member member = parties.get(PARTY);
-  private final Views views = new Views(PARTY, parties.network, member.disk());
-  private long height;
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void aSettledContractPaysOnlyTheStakeThatCameBack(int end) {
+    Hash contract = scene.open(2 * LEASE);
+    scene.world.run(LEASE);
+    long before = gross(end);
+    settleAndCloseAt(end, contract, null);
 
-  @Test
-  void thePartyWaitsOnlyWhileTheChannelHoldsOrOwesSomething() {
-    Blob terms = new BalanceTerms(new Amounts(STAKE, STAKE), 1_000_000).toBlob();
-    Route route = Route.via(List.of(2));
-    member.party().onCommand(1, "open", new Command.Open(1, BalanceRules.NAME, terms, "", route));
-    parties.settle();
-    assertThat(lease().locked()).isGreaterThanOrEqualTo(STAKE);
-    Verdict verdict = new Verdict.HandedOff(1, List.of(0L));
-    Status decided =
-        new Status.Lease(
-            lease().address(), lease().terms().parties(), null, null, null, verdict, null, 0);
-
-    afterAWindow(closed(1, NONE), decided);
-    assertThat(lease().right()).isNotNull();
-    afterAWindow(closed(0, new Amounts(1, 0)));
-    assertThat(lease().right()).isNotNull();
-    afterAWindow(closed(0, NONE));
-    assertThat(lease().right()).isNull();
-    assertThat(lease().locked()).isZero();
+    assertThat(gross(end) - before).isEqualTo(deposit(end));
+    assertEndedWith(end, contract, STAKE);
+    assertThat(events(end, Event.Kind.PROXY_PAID))
+        .singleElement()
+        .matches(event -> event.amount() == STAKE && event.text().equals(Event.STALE));
+    assertThat(events(end, Event.Kind.INTEREST).stream().anyMatch(event -> event.interest() < 0))
+        .isEqualTo(end == ALICE);
+    assertThat(events(end).stream().mapToLong(Event::interest).sum()).isZero();
   }
 
-  private void afterAWindow(Status... statuses) {
-    for (int i = 0; i <= parties.network.params().window() + 1; i++) {
-      member.party().onBlock(++height, i == 0 ? List.of(statuses) : List.of());
-      while (member.party().hasWork()) {
-        parties.flush(PARTY);
-      }
+  /** The older proxy keeps the channel from emptying, and says nothing about the newer. */
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void aProxyInTheStaleVersionDoesNotHoldUpALaterOne(int end) {
+    Hash older = scene.open(2 * LEASE);
+    scene.world.run(1);
+    Cosigned<ChannelVersion> stale = channel(end).signed();
+    Hash newer = scene.open(2 * LEASE);
+    scene.restart(end);
+    stopChannelMessages(end);
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(older, 0L)));
+    settleAndCloseAt(end, newer, stale);
+
+    assertThat(scene.view(end, older).phase()).isEqualTo(ContractView.Phase.SETTLED);
+    assertThat(channel(end).status().holds()).isGreaterThanOrEqualTo(2 * STAKE);
+    assertEndedWith(end, newer, STAKE);
+  }
+
+  /** The pot takes money that the stale version gives to the channel's second side. */
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void whatAHandOffTookFromTheFreeBalancesIsWrittenOff(int end) {
+    Hash contract = scene.open(4 * WINDOW);
+    scene.world.run(1);
+    long before = gross(end);
+    LeaseView lease = scene.world.host(end).leases().getFirst();
+    claimUnanswered(end, null);
+    scene.world.run(LEASE);
+    scene.restart(end);
+    scene.world.run(LEASE);
+
+    assertThat(requireNonNull(scene.world.chain.ledger.lease(lease.address())).potPaid())
+        .isNotNull();
+    assertThat(channel(end).status().owed().total()).isEqualTo(2 * STAKE);
+    assertEndedWith(end, contract, STAKE);
+    long told =
+        events(end, Event.Kind.CHANNEL_CLOSED, Event.Kind.PROXY_PAID, Event.Kind.POT_PAID).stream()
+            .mapToLong(Event::amount)
+            .sum();
+    long reserve = lease.locked() - STAKE;
+    assertThat(told + reserve).isEqualTo(gross(end) - before);
+    assertThat(channel(end).proxies()).isZero();
+    assertThat(channel(end).owed()).isZero();
+  }
+
+  private void settleAndCloseAt(int end, Hash contract, @Nullable Cosigned<ChannelVersion> stale) {
+    stopChannelMessages(end);
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, STAKE / 2)));
+    scene.world.run(2);
+    claimUnanswered(end, stale);
+    scene.world.run(LEASE);
+  }
+
+  private void stopChannelMessages(int end) {
+    scene.world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof ChannelMessage)
+                || (letter.from() != end && letter.to() != end));
+  }
+
+  private void claimUnanswered(int end, @Nullable Cosigned<ChannelVersion> stale) {
+    for (int party : List.of(end, PATH.get(end))) {
+      scene.world.host(party).answers = false;
+      scene.world.host(party).keepers.watching = false;
     }
+    int id = channel(end).status().id();
+    assertThat(scene.world.chain.submitNow(PATH.get(end), new Item.ClaimChannel(id, stale)))
+        .isNull();
   }
 
-  private Status closed(long holds, Amounts owed) {
-    int id = lease().terms().channels().getFirst();
-    Status.Channel was = requireNonNull(views.channel(id)).status();
-    return new Status.Channel(
-        id, was.first(), was.second(), 0, was.deposited(), NONE, holds, 0, null, true, 0, owed);
+  private void assertEndedWith(int end, Hash contract, long payout) {
+    assertThat(scene.view(end, contract).phase()).isEqualTo(ContractView.Phase.ENDED);
+    assertThat(scene.view(end, contract).payout()).isEqualTo(payout);
+    assertThat(events(end, Event.Kind.CONTRACT_ENDED))
+        .filteredOn(event -> event.subject().equals(contract))
+        .extracting(Event::amount)
+        .containsExactly(payout);
   }
 
-  private LeaseView lease() {
-    List<LeaseView> all = new ArrayList<>();
-    views.leases(Hash.ZERO, all::add);
-    return all.getFirst();
+  private long gross(int account) {
+    Status.Balance balance = scene.world.chain.balance(account);
+    return balance.free() + balance.bonded() + balance.feesPaid();
+  }
+
+  private long deposit(int end) {
+    return channel(end).status().deposited().of(channel(end).side());
+  }
+
+  private ChannelView channel(int end) {
+    int id = scene.channel(end, PATH.get(end)).id();
+    return requireNonNull(scene.world.host(end).views().channel(id));
+  }
+
+  private List<Event> events(int account, Event.Kind... kinds) {
+    List<Event> all = new ArrayList<>();
+    scene.world.host(account).views().events(0, all::add);
+    all.removeIf(event -> kinds.length > 0 && !List.of(kinds).contains(event.kind()));
+    return all;
   }
 }

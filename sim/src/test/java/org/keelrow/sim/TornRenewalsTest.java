@@ -75,7 +75,8 @@ class TornRenewalsTest {
       world.host(account).kill();
       Disk disk = world.host(account).keepers.disk;
       byte[] key = Records.key(account, Records.Kind.LEASE, terms.address());
-      byte[] now = requireNonNull(disk.get(key));
+      byte[] now =
+          RecordCodecs.withUndatedProxies(key, requireNonNull(disk.get(key)), world.plan.params());
       byte[] before = RecordCodecs.withoutUnfinishedRenewals(key, now, world.plan.params());
       assertThat(before.length).isLessThan(now.length);
       assertThat(RecordCodecs.recode(key, before, world.plan.params())).isEqualTo(now);

@@ -41,7 +41,7 @@ final class Statement {
       case PROXY_PAID -> {
         Line line = lines.get(new Place(Hash.parse(event.getSubject()), event.getChannel()));
         if (line != null) {
-          line.writtenOff = event.getText().equals(Event.STALE);
+          line.writtenOff = Set.of(Event.STALE, Event.UNPAID).contains(event.getText());
         }
       }
       case LEASE_RENEWED -> {

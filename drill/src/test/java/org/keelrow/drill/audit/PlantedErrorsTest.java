@@ -8,15 +8,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelPage;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.EventPage;
@@ -36,6 +39,9 @@ import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.ScenarioFile;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 
@@ -104,11 +110,7 @@ class PlantedErrorsTest {
   @Test
   void aHubIsPaidOneCentTooLittle() {
     int hub = settled.deal().hubs().getFirst();
-    int channel =
-        run.genesis().channels().stream()
-            .map(funded -> Set.of(funded.first(), funded.second()))
-            .toList()
-            .indexOf(Set.of(hub, settled.deal().first()));
+    int channel = channelOf(hub, settled.deal().first());
     JsonNode audit =
         audit(
             party -> party == hub,
@@ -200,6 +202,86 @@ class PlantedErrorsTest {
     JsonNode audit =
         audit(contract(held -> held.setPhase(org.keelrow.api.v1.Contract.Phase.ENDED)));
     assertThat(audit.path("contracts_killed").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aWriteOffIsExcusedOnlyAtACheatWhoseChannelIsEmpty() {
+    int end = settled.deal().first();
+    int hub = settled.deal().hubs().getFirst();
+    for (int honest : List.of(end, hub)) {
+      int cheat = end + hub - honest;
+      assertThat(lossesByAWriteOff(honest, cheat, 0)).singleElement().matches(cents -> cents > 0);
+      assertThat(lossesByAWriteOff(cheat, cheat, 0)).isEmpty();
+      assertThat(lossesByAWriteOff(cheat, cheat, 1)).hasSize(1);
+    }
+  }
+
+  /**
+   * The settled contract's first channel has closed at version 0, and the party has written off its
+   * proxy there. Returns what the audit says that proxy has cost it.
+   */
+  private static List<Long> lossesByAWriteOff(int party, int cheat, long holds) {
+    Exports exports = new Exports(anyone -> run.client(anyone).calls(), run.patience());
+    int id = channelOf(settled.deal().hubs().getFirst(), settled.deal().first());
+    Status.Channel open = evidence.ledger().channel(id);
+    List<Status> statuses = new ArrayList<>(evidence.ledger().channels());
+    statuses.add(evidence.ledger().balance(party));
+    statuses.add(
+        new Status.Channel(
+            id,
+            open.first(),
+            open.second(),
+            0,
+            open.deposited(),
+            Amounts.NONE,
+            holds,
+            0,
+            null,
+            true,
+            0,
+            Amounts.NONE));
+    LedgerRecord ledger = new LedgerRecord(run.market().roster());
+    ledger.onBlock(new Block(evidence.ledger().height(), true, List.of(), statuses), 0);
+    Misconduct misconduct = new Misconduct();
+    misconduct.cheats(cheat);
+
+    Statement statement = new Statement();
+    Set<Object> writtenOff = new HashSet<>();
+    exports.events(
+        party,
+        0,
+        event -> {
+          PartyEvent.Builder told = event.toBuilder();
+          if (event.getKind() == PartyEvent.Kind.UNLOCKED && event.getChannel() == id) {
+            told.setKind(PartyEvent.Kind.PROXY_PAID).setChange(0).setText(Event.STALE);
+            writtenOff.add(Hash.parse(event.getSubject()));
+          }
+          statement.add(told.build());
+        });
+    LeaseBook book = new LeaseBook(run.genesis(), ledger, exports);
+    IntStream.range(run.market().roster().hubs(), run.market().roster().parties())
+        .forEach(book::read);
+    List<Channel> reported = exports.channels(party);
+    Evidence planted =
+        new Evidence(
+            run.market(),
+            run.genesis(),
+            evidence.network(),
+            ledger,
+            evidence.requests(),
+            misconduct);
+    return new PartyCheck(planted, book, party, statement, false)
+        .check(reported.stream().map(Channel::getId).toList(), reported).stream()
+            .filter(found -> writtenOff.contains(found.subject()) && found.party() == party)
+            .map(Finding::cents)
+            .toList();
+  }
+
+  private static int channelOf(int one, int other) {
+    return run.genesis().channels().stream()
+        .map(funded -> Set.of(funded.first(), funded.second()))
+        .toList()
+        .indexOf(Set.of(one, other));
   }
 
   private static Tampering<ContractPage> contract(

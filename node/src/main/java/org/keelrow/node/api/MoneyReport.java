@@ -69,7 +69,7 @@ final class MoneyReport {
           status.window().end());
     }
     add(
-        lock(Lock.Kind.CHANNEL, status.owed().of(view.side()))
+        lock(Lock.Kind.CHANNEL, view.owed())
             .setId(id)
             .setWhy(why)
             .setWaitingFor("the verdict on a hand-off that was drawn from it"),

@@ -139,10 +139,10 @@ record ViewMapping(Host host, Names names) {
     return shown.build();
   }
 
-  /** A contract that paid out with no settled version did so by its rules, and not at its mark. */
+  /** A contract that has ended gained what it paid, whatever its last mark or settlement said. */
   private static long valueOf(ContractView view, ContractRules rules, Blob state) {
     ContractVersion version = view.version();
-    if (view.phase() == ContractView.Phase.ENDED && !version.settled()) {
+    if (view.phase() == ContractView.Phase.ENDED) {
       return view.payout() - view.stakes().of(view.side());
     }
     long gain = version.settled() ? version.gain() : rules.value(view.terms().params(), state);

@@ -12,6 +12,7 @@ import org.keelrow.protocol.doc.Side;
  * @param version the latest that counts
  * @param signed the latest complete version; null while that is version 0
  * @param free this party's free balance, less a withdrawal that it has signed; 0 once closed
+ * @param owed what the closed channel will pay this party if a pending hand-off comes back
  * @param pendingVersions how many versions it has signed that are not complete
  * @param reason why it is closing or closed; otherwise empty
  */
@@ -23,6 +24,7 @@ public record ChannelView(
     @Nullable Cosigned<ChannelVersion> signed,
     long free,
     long peerFree,
+    long owed,
     int proxies,
     int pendingVersions,
     String reason) {}

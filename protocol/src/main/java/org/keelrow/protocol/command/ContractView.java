@@ -19,7 +19,7 @@ import org.keelrow.protocol.doc.Side;
  * @param leases all of its leases that still hold money
  * @param asks what either end has asked for and is still open
  * @param pending whether this end has signed a version that is not complete
- * @param payout this end's share of the backing lease, once that has paid
+ * @param payout what the backing lease paid this end, once it has
  * @param reason why it ended, failed or is disputed; otherwise empty
  */
 public record ContractView(

@@ -32,10 +32,11 @@ public record Event(
   /** The text of a renewal that completed after the deadline of the term before. */
   public static final String LATE = "after its deadline";
 
-  /**
-   * The text of a {@code PROXY_PAID} that paid nothing, since its channel was paid out without it.
-   */
+  /** The text of a {@code PROXY_PAID} whose stake came back in its channel's free balance. */
   public static final String STALE = "not in the stale version that stood";
+
+  /** The text of a {@code PROXY_PAID} or {@code CHANNEL_CLOSED} that writes money off. */
+  public static final String UNPAID = "the closed channel had too little left";
 
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
@@ -44,7 +45,7 @@ public record Event(
     DEPOSITED,
     WITHDRAWN,
     CHANNEL_DISPUTED,
-    /** The free balance went to the ledger account. */
+    /** The amount is the free balance, or in a later one minus what was never paid of it. */
     CHANNEL_CLOSED,
     /** A proxy was added. The amount is this party's stake in it. */
     LOCKED,
@@ -52,7 +53,7 @@ public record Event(
     INTEREST,
     /** A proxy was removed. The amount is the principal that it paid this party. */
     UNLOCKED,
-    /** The same, but paid from a closed channel to the ledger account, so with no change here. */
+    /** The same for a closed channel, which pays the ledger account. Also ends a write-off. */
     PROXY_PAID,
     /** The amount is the new deadline. */
     LEASE_RENEWED,
@@ -70,7 +71,7 @@ public record Event(
     /** The amount is this party's gain. */
     CONTRACT_SETTLED,
     CONTRACT_DISPUTED,
-    /** All is collected. The amount is this party's share of the backing lease. */
+    /** All is collected. The amount is what the backing lease paid this party. */
     CONTRACT_ENDED,
     CONTRACT_FAILED
   }

@@ -25,6 +25,7 @@ final class ChannelClaims {
       channel = ChannelState.empty(c.account, status);
       c.channels.add(channel);
     }
+    channel.heardAt = c.height;
     Status.Channel before = channel.status;
     if (status.equals(before)) {
       return;

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.Proposal;
 
 /**
  * Carries a channel version that counts into its leases' records (rule 3). A lease therefore never
@@ -29,11 +31,13 @@ final class ChannelProxies {
           lease.removals.add(change.removal());
         }
       } else {
-        if (lease.placed(hop) == null) {
+        LeaseState.Placed before = lease.placed(hop);
+        if (before == null) {
           channel.slots.take(change.slot(), lease.address);
           count(channel, lease, 1);
         }
-        lease.place(hop, new LeaseState.Placed(change.slot(), change.proxy(), false));
+        long addedIn = before == null ? channel.versions.held.number() : before.addedIn();
+        lease.place(hop, new LeaseState.Placed(change.slot(), change.proxy(), false, addedIn));
       }
       c.changed(lease);
     }
@@ -41,32 +45,42 @@ final class ChannelProxies {
     c.changesInBatch += channel.unapplied.size();
     channel.applied = channel.versions.held;
     channel.unapplied = List.of();
+    for (Proposal<ChannelVersion, Change> own : channel.overtaken) {
+      if (own.version().number() < channel.applied.number()) {
+        channel.lastOvertaken = own.version().number();
+      }
+    }
     channel.overtaken = List.of();
     c.changed(channel);
   }
 
-  /**
-   * Notes that the ledger has paid a closed channel's proxy. It keeps its leaf, for other proofs.
-   */
-  static void paid(
-      Context c, LeaseState lease, int hop, LeaseState.Placed placed, Verdict verdict) {
-    Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
-    recordEnd(c, Event.Kind.PROXY_PAID, end(c, lease, hop, placed), lease, verdict, pays, 0);
+  /** Notes that the ledger has paid a closed channel's proxy, but for so much of its principal. */
+  static void paid(Context c, LeaseState lease, int hop, Verdict verdict, long missed) {
+    Amounts pays = requireNonNull(lease.proxy(hop)).pays(lease.terms, hop, verdict);
+    long principal = verdict.principalOn(lease.terms, hop).of(lease.sideOn(hop)) - missed;
+    int channel = end(c, lease, hop, principal);
+    String how = missed > 0 ? Event.UNPAID : describe(verdict);
+    long interest = interestIn(pays, lease, hop, verdict);
+    c.journal.money(Event.Kind.PROXY_PAID, lease.address, channel, 0, interest, principal, how);
   }
 
-  /** Stops waiting for a proxy that the version which stood did not have. */
-  static void writeOff(Context c, LeaseState lease, int hop, LeaseState.Placed placed) {
-    int channel = end(c, lease, hop, placed).id();
-    c.journal.money(Event.Kind.PROXY_PAID, lease.address, channel, 0, 0, 0, Event.STALE);
+  /** Stops waiting for a proxy that the ledger will never pay. */
+  static void writeOff(
+      Context c, LeaseState lease, int hop, long principal, long interest, String why) {
+    int channel = end(c, lease, hop, principal);
+    c.journal.money(Event.Kind.PROXY_PAID, lease.address, channel, 0, interest, principal, why);
   }
 
-  private static ChannelState end(Context c, LeaseState lease, int hop, LeaseState.Placed placed) {
+  /** Returns its channel. The proxy keeps its leaf there, for the proofs of others. */
+  private static int end(Context c, LeaseState lease, int hop, long principal) {
     ChannelState channel = c.channelOf(lease, hop);
-    lease.place(hop, new LeaseState.Placed(placed.slot(), placed.proxy(), true));
+    LeaseState.Placed was = requireNonNull(lease.placed(hop));
+    lease.place(hop, new LeaseState.Placed(was.slot(), was.proxy(), true, was.addedIn()));
+    lease.recovered = principal;
     count(channel, lease, -1);
     c.changed(channel);
     c.changed(lease);
-    return channel;
+    return channel.id();
   }
 
   private static void count(ChannelState channel, LeaseState lease, int sign) {
@@ -82,7 +96,14 @@ final class ChannelProxies {
     if (change.pays() != null) {
       Verdict verdict = lease.likelyVerdict(c.params);
       Verdict by = verdict == null ? new Verdict.Voided() : verdict;
-      recordEnd(c, Event.Kind.UNLOCKED, channel, lease, by, change.pays(), freed);
+      c.journal.money(
+          Event.Kind.UNLOCKED,
+          lease.address,
+          channel.id(),
+          freed,
+          interestIn(change.pays(), lease, hop, by),
+          by.principalOn(lease.terms, hop).of(side),
+          describe(by));
     } else if (before == null) {
       long stake = lease.terms.stakes().of(side);
       c.journal.money(Event.Kind.LOCKED, lease.address, channel.id(), freed, 0, stake, "");
@@ -93,31 +114,17 @@ final class ChannelProxies {
     }
   }
 
-  private static void recordEnd(
-      Context c,
-      Event.Kind kind,
-      ChannelState channel,
-      LeaseState lease,
-      Verdict verdict,
-      Amounts pays,
-      long freed) {
-    int hop = lease.hopIn(channel.id());
-    Side side = lease.sideOn(hop);
-    Amounts principal = verdict.principalOn(lease.terms, hop);
-    long interest = pays.second() - principal.second();
-    String how =
-        switch (verdict) {
-          case Verdict.Voided _ -> "void";
-          case Verdict.Closed _ -> "closed";
-          case Verdict.HandedOff _ -> "handed off";
-        };
-    c.journal.money(
-        kind,
-        lease.address,
-        channel.id(),
-        freed,
-        side.pick(-interest, interest),
-        principal.of(side),
-        how);
+  /** The interest that a proxy's end brings this party, or if negative costs it. */
+  private static long interestIn(Amounts pays, LeaseState lease, int hop, Verdict verdict) {
+    long interest = pays.second() - verdict.principalOn(lease.terms, hop).second();
+    return lease.sideOn(hop).pick(-interest, interest);
+  }
+
+  private static String describe(Verdict verdict) {
+    return switch (verdict) {
+      case Verdict.Voided _ -> "void";
+      case Verdict.Closed _ -> "closed";
+      case Verdict.HandedOff _ -> "handed off";
+    };
   }
 }

@@ -36,6 +36,9 @@ final class ChannelState extends Stored {
   /** This party's proposals below the held version. Until that counts, any of them could stand. */
   List<Proposal<ChannelVersion, Change>> overtaken = List.of();
 
+  /** The highest such proposal below the version that counts, or 0. */
+  long lastOvertaken;
+
   /** The removal signatures that went with this party's acceptance of the held version. */
   List<Signature> removalsGiven = List.of();
 
@@ -56,6 +59,9 @@ final class ChannelState extends Stored {
   /** How many proxies have been neither removed nor paid. */
   int proxies;
 
+  /** How much of what the ledger says it owes this party will never come. */
+  long writtenOff;
+
   // Not saved.
   final ProxySlots slots = new ProxySlots();
 
@@ -70,6 +76,9 @@ final class ChannelState extends Stored {
 
   /** The sum of its proxies' totals. */
   long carried;
+
+  /** The last block that had its status. */
+  long heardAt;
 
   long pingedAt;
   long repeatAt;
@@ -125,6 +134,10 @@ final class ChannelState extends Stored {
     channel.troubleAt = in.count();
     channel.reason = in.text(MAX_REASON);
     channel.proxies = in.id();
+    if (!in.isDone()) {
+      channel.lastOvertaken = in.count();
+      channel.writtenOff = in.cents();
+    }
     return channel;
   }
 
@@ -137,7 +150,11 @@ final class ChannelState extends Stored {
       out.put(applied).list(unapplied).list(overtaken);
     }
     out.list(removalsGiven).maybe(ownWithdrawal).maybe(peerWithdrawal).signed(withdrawalRequest);
-    return out.flag(claimed).count(troubleAt).text(reason).count(proxies).toBytes();
+    out.flag(claimed).count(troubleAt).text(reason).count(proxies);
+    if (lastOvertaken > 0 || writtenOff > 0) {
+      out.count(lastOvertaken).count(writtenOff);
+    }
+    return out.toBytes();
   }
 
   @Override
@@ -167,12 +184,14 @@ final class ChannelState extends Stored {
     return !claimed && status.isUsable();
   }
 
-  /** Whether it closed at an older version than the records show, and has no more to pay. */
-  boolean endedStale() {
-    return status.closed()
-        && status.shown() < applied.number()
-        && status.holds() == 0
-        && status.owed().total() == 0;
+  /** Whether it closed at an older version than the records show. */
+  boolean closedStale() {
+    return status.closed() && status.shown() < applied.number();
+  }
+
+  /** What the closed channel has been too short to pay this party, and may yet pay. */
+  long owed() {
+    return status.owed().of(side) - writtenOff;
   }
 
   /** Whether the held version counts. */

@@ -40,12 +40,13 @@ final class Channels {
       ChannelVersions.resend(c, channel);
       ChannelClaims.repeat(c, channel);
       ChannelFunds.atBlock(c, channel);
+      WriteOffs.atBlock(c, channel);
       boolean quiet =
           channel.isUsable()
               && !channel.versions.awaiting
               && channel.ownWithdrawal == null
               && channel.peerWithdrawal == null;
-      if (quiet || channel.status.closed()) {
+      if (quiet || (channel.status.closed() && channel.owed() == 0)) {
         c.busyChannels.remove(channel);
       }
     }

@@ -6,7 +6,6 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
-import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
@@ -209,10 +208,10 @@ final class ContractAsks {
   /**
    * A frozen contract's pot has paid: this end's request to settle it is done, if it was by that.
    */
-  static void onPaid(Context c, ContractState contract, LeaseTerms lease, Amounts split) {
+  static void onPaid(Context c, ContractState contract, LeaseTerms lease) {
     for (Ask ask : List.copyOf(contract.asks)) {
       if (ask.step().kind() == Step.Kind.SETTLE
-          && lease.splitByGain(ask.step().gain()).equals(split)) {
+          && lease.splitByGain(ask.step().gain()).of(contract.side) == contract.payout) {
         contract.asks.remove(ask);
         if (ask.step().by() == contract.side) {
           c.requests.succeed(

@@ -108,18 +108,18 @@ final class LeaseClaims {
     }
     LeaseState.Placed placed = requireNonNull(lease.placed(hop));
     Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
-    if (status.hasPaid(hop) || pays.total() == 0) {
-      ChannelProxies.paid(c, lease, hop, placed, verdict);
-      return;
+    if (channel.closedStale()) {
+      WriteOffs.endProxy(c, lease, hop, verdict, status.hasPaid(hop));
+    } else if (status.hasPaid(hop) || pays.total() == 0) {
+      ChannelProxies.paid(c, lease, hop, verdict, 0);
     }
-    if (channel.endedStale()) {
-      ChannelProxies.writeOff(c, lease, hop, placed);
+    if (lease.proxy(hop) == null) {
       return;
     }
     // One payout serves both parties, so the one that gets more goes first.
     Side side = lease.sideOn(hop);
     long from = lease.since + (pays.of(side) >= pays.of(side.other()) ? 1 : c.margins.window());
-    if (c.height >= from && repeat) {
+    if (c.height >= from && repeat && !status.hasPaid(hop)) {
       c.submit(new Item.PayProxy(channel.id(), prove(channel, lease, hop)));
     }
     long waited = c.height - from;

@@ -27,8 +27,20 @@ import org.keelrow.protocol.store.Store;
 
 /** One party's record of a lease, with its one or two proxies. */
 final class LeaseState extends Stored {
-  /** A proxy in the version of its channel that counts, and whether the ledger has paid it. */
-  record Placed(int slot, Proxy proxy, boolean paid) {}
+  /**
+   * A proxy in the version of its channel that counts.
+   *
+   * @param paid whether the ledger has paid it, or never will
+   * @param addedIn the first version that counted with it
+   */
+  record Placed(int slot, Proxy proxy, boolean paid, long addedIn) {
+    /** Records from 0.3.0 and before do not say when it was added. */
+    static final long UNKNOWN = 0;
+
+    Placed withAddedIn(long version) {
+      return new Placed(slot, proxy, paid, version);
+    }
+  }
 
   static final int NOBODY = -1;
   static final int MOST_REQUESTS = 64;
@@ -108,6 +120,9 @@ final class LeaseState extends Stored {
   /** Not saved. */
   Tally.Entry tallied = Tally.Entry.NONE;
 
+  /** The principal that a closed channel gave for a proxy. An end collects in the same advance. */
+  @Nullable Long recovered;
+
   LeaseState(Hash address, LeaseTerms terms, int account) {
     this.address = address;
     this.terms = terms;
@@ -167,6 +182,10 @@ final class LeaseState extends Stored {
     } else if (l.isHub() && l.signedTerm != null) {
       l.leaveUnfinished(l.signedTerm.version());
     }
+    if (!in.isDone()) {
+      l.left = l.left == null ? null : l.left.withAddedIn(in.count());
+      l.right = l.right == null ? null : l.right.withAddedIn(in.count());
+    }
     l.tallied = l.entry(params);
     return l;
   }
@@ -187,12 +206,19 @@ final class LeaseState extends Stored {
     out.count(since).count(firstVisit()).maybe(status).text(reason);
     writePlaced(out, left);
     writePlaced(out, right);
-    if (!handOffRequests.isEmpty() || !unfinished.isEmpty()) {
+    boolean dated = isDated(left) || isDated(right);
+    if (dated || !handOffRequests.isEmpty() || !unfinished.isEmpty()) {
       out.count(handOffRequests.size());
       handOffRequests.forEach(out::i64);
     }
-    if (!unfinished.isEmpty()) {
+    if (dated || !unfinished.isEmpty()) {
       out.list(unfinished);
+    }
+    if (dated && left != null) {
+      out.count(left.addedIn);
+    }
+    if (dated && right != null) {
+      out.count(right.addedIn);
     }
     return out.toBytes();
   }
@@ -351,7 +377,12 @@ final class LeaseState extends Stored {
   }
 
   private Placed readPlaced(In in) {
-    return new Placed(in.id(), new Proxy(address, in.cents(), in.cents()), in.flag());
+    return new Placed(
+        in.id(), new Proxy(address, in.cents(), in.cents()), in.flag(), Placed.UNKNOWN);
+  }
+
+  private static boolean isDated(@Nullable Placed placed) {
+    return placed != null && placed.addedIn != Placed.UNKNOWN;
   }
 
   private static void writePlaced(Out out, @Nullable Placed placed) {

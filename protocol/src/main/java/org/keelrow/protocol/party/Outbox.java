@@ -78,7 +78,7 @@ final class Outbox {
         && height - waitingSince < MOST_WAITING_BLOCKS) {
       return;
     }
-    // The ledger takes a transaction whole, so the urgent must not be scattered over them all.
+    // The ledger orders transactions by their earliest deadline, so the urgent go together.
     List<Item> handOffs = items.get(Item.HandOff.class);
     if (handOffs != null) {
       handOffs.sort(Comparator.comparingLong(item -> ((Item.HandOff) item).due(expiry)));

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
@@ -31,12 +33,19 @@ final class Pots {
     if (verdict instanceof Verdict.HandedOff) {
       if (paid != null) {
         c.journal.note(Event.Kind.POT_PAID, lease.address, paid.of(contract.side), "");
-        collected(c, lease, contract, paid);
+        collected(c, lease, contract, paid.of(contract.side));
       } else if (lease.verdict() != null) {
         empty(c, lease, contract, repeat);
       }
     } else if (verdict != null && Leases.areProxiesGone(c, lease)) {
-      collected(c, lease, contract, verdict.principalOn(lease.terms, 0));
+      long share = verdict.principalOn(lease.terms, 0).of(contract.side);
+      long arrived = requireNonNullElse(lease.recovered, share);
+      if (arrived != share && lease.address.equals(contract.standing().lease())) {
+        contract.reason =
+            "its share was %s, but a stale version of its channel stood"
+                .formatted(Amounts.dollars(share));
+      }
+      collected(c, lease, contract, arrived);
     }
   }
 
@@ -94,14 +103,14 @@ final class Pots {
     }
   }
 
-  private static void collected(
-      Context c, LeaseState lease, ContractState contract, Amounts split) {
+  private static void collected(Context c, LeaseState lease, ContractState contract, long arrived) {
     lease.collected = true;
     c.leases.changed(lease);
     contract.leases.remove(lease.address);
     if (lease.address.equals(contract.standing().lease())) {
-      contract.payout = split.of(contract.side);
-      ContractAsks.onPaid(c, contract, lease.terms, split);
+      contract.stakes = lease.terms.stakes();
+      contract.payout = arrived;
+      ContractAsks.onPaid(c, contract, lease.terms);
     }
     c.changed(contract);
   }

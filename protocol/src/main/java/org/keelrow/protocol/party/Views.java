@@ -114,6 +114,7 @@ public final class Views {
         channel.versions.complete,
         free.of(channel.side),
         free.of(channel.side.other()),
+        channel.owed(),
         channel.proxies,
         channel.versions.pending.size(),
         channel.reason);

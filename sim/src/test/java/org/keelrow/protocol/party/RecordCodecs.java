@@ -34,6 +34,16 @@ public final class RecordCodecs {
     return lease.encode();
   }
 
+  /** A lease's record as releases wrote it that did not note which version added a proxy. */
+  public static byte[] withUndatedProxies(byte[] key, byte[] value, Params params) {
+    LeaseState lease = LeaseState.decode(Records.account(key), Views.address(key), value, params);
+    for (int hop : lease.hops()) {
+      LeaseState.Placed placed = lease.placed(hop);
+      lease.place(hop, placed == null ? null : placed.withAddedIn(LeaseState.Placed.UNKNOWN));
+    }
+    return lease.encode();
+  }
+
   public static Records.Kind kindOf(byte[] key) {
     return Records.Kind.values()[key[Integer.BYTES]];
   }
