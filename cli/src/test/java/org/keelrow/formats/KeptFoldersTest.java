@@ -2,6 +2,7 @@ package org.keelrow.formats;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.formats.Sample.ALICE;
 import static org.keelrow.formats.Sample.BOB;
 import static org.keelrow.formats.Sample.FUNDS;
@@ -16,6 +17,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.assertj.core.groups.Tuple;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.deploy.Ports;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
@@ -39,18 +43,21 @@ import org.keelrow.net.Transport;
 import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Keyring;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.ledger.Totals;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.rules.BalanceState;
 import org.keelrow.rules.ForwardState;
@@ -58,13 +65,20 @@ import org.keelrow.rules.ForwardState;
 /** Every later release must open these folders, which {@link WriteFolders} wrote in its day. */
 @Timeout(120)
 @ParameterizedClass(name = "written by {0}")
-@CsvSource({"0.1.0, /folders-1.zip", "0.2.0, /folders-2.zip"})
+@CsvSource({
+  "0.1.0, /folders-1.zip, false",
+  "0.2.0, /folders-2.zip, false",
+  "0.3.0, /folders-3.zip, true"
+})
 class KeptFoldersTest {
   @Parameter(0)
   String release = "";
 
   @Parameter(1)
   String resource = "";
+
+  @Parameter(2)
+  boolean hasHistory;
 
   @TempDir Path folder;
   private Genesis genesis;
@@ -84,10 +98,57 @@ class KeptFoldersTest {
     try (RocksCache cache = new RocksCache(folder.resolve("node/records"))) {
       assertThat(cache.watermark()).isNotNull();
       assertRecords(cache);
-      List<Event.Kind> kinds = new ArrayList<>();
-      new Views(ALICE, network, cache).events(0, event -> kinds.add(event.kind()));
-      assertThat(kinds).filteredOn(Event.Kind.CONTRACT_OPENED::equals).hasSize(3);
+      List<Event.Kind> kinds = events(cache, ALICE, 0).stream().map(Event::kind).toList();
+      assertThat(kinds)
+          .filteredOn(Event.Kind.CONTRACT_OPENED::equals)
+          .hasSize(3 + balances().size());
       assertThat(kinds).contains(Event.Kind.HANDED_OFF, Event.Kind.CONTRACT_DISPUTED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void aNodeListsTheEventsOfUpdates(int end) {
+    List<Tuple> expected = new ArrayList<>();
+    for (int number = 1; hasHistory && number <= History.UPDATES; number++) {
+      expected.add(tuple(History.address(History.BALANCES.getFirst()), versionAfter(number)));
+    }
+    expected.add(tuple(Sample.HANDED_OFF.address(), versionAfter(1)));
+    expected.add(tuple(Sample.CLAIMED.address(), versionAfter(1)));
+    try (RocksCache cache = new RocksCache(folder.resolve("node/records"))) {
+      List<Event> all = events(cache, end, 0);
+      assertThat(all)
+          .filteredOn(event -> event.kind() == Event.Kind.CONTRACT_UPDATED)
+          .extracting(Event::subject, Event::amount)
+          .isEqualTo(expected);
+      for (int after = 0; after <= all.size(); after++) {
+        assertThat(events(cache, end, after)).isEqualTo(all.subList(after, all.size()));
+      }
+    }
+  }
+
+  @Test
+  void aNodeAnswersRepeatsAsItDid() {
+    try (RocksCache cache = new RocksCache(folder.resolve("node/records"))) {
+      var alice = new ReopenedParty(genesis, ALICE, cache);
+      int marks = hasHistory ? History.UPDATES : 0;
+      for (Sample sample : Sample.values()) {
+        assertDone(alice.repeat(sample.name(), sample.open()), versionAfter(0));
+        long version = versionAfter(sample == Sample.LIVE ? marks + 1 : 1);
+        assertDone(alice.repeat("update " + sample, sample.update()), version);
+      }
+      assertFailed(
+          alice.repeat("update " + Sample.HANDED_OFF, Sample.CLAIMED.update()),
+          Refusal.REQUEST_REUSED);
+      for (int number = 1; number <= marks; number++) {
+        for (History.Request update : List.of(History.mark(number), History.payment(number))) {
+          assertDone(alice.repeat(update.id(), update.command()), versionAfter(number));
+        }
+      }
+      if (hasHistory) {
+        History.Request failed = History.TOO_EARLY;
+        assertFailed(alice.repeat(failed.id(), failed.command()), Refusal.NOT_FOUND);
+      }
     }
   }
 
@@ -135,11 +196,45 @@ class KeptFoldersTest {
     }
   }
 
+  private List<String> balances() {
+    return hasHistory ? History.BALANCES : List.of();
+  }
+
+  private List<Event> events(Store store, int account, long after) {
+    List<Event> events = new ArrayList<>();
+    new Views(account, network, store).events(after, events::add);
+    return events;
+  }
+
+  /** Alice proposed them all, and a first end's versions are odd. */
+  private static long versionAfter(int updates) {
+    return 1 + 2L * updates;
+  }
+
+  private static void assertDone(Reply reply, long version) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Done.class, done -> assertThat(done.number()).isEqualTo(version));
+  }
+
+  private static void assertFailed(Reply reply, Refusal code) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(code));
+  }
+
   private void assertLedger(LedgerClient ledger) {
     Totals totals = ledger.totals().join().totals();
     assertThat(totals.sum()).isEqualTo(10 * FUNDS);
-    assertThat(totals.inPots()).isEqualTo(2 * Sample.STAKES.total());
-    assertThat(totals.bonded()).isEqualTo(3 * network.params().bond());
+    assertThat(totals.inPots()).isEqualTo((2 + balances().size()) * Sample.STAKES.total());
+    assertThat(totals.bonded()).isEqualTo((3 + balances().size()) * network.params().bond());
+    if (hasHistory) {
+      // The block that is made again from the log has both hand-offs in one place.
+      assertThat(ledger.overview().join().recent())
+          .extracting(block -> block.byLane().get(Lane.HAND_OFFS.ordinal()))
+          .filteredOn(places -> places > 0)
+          .containsExactly(1);
+    }
 
     Held contract =
         ledger.lookUp(new Subject.Contract(Sample.CLAIMED.address())).join().orElseThrow();
@@ -172,8 +267,9 @@ class KeptFoldersTest {
       assertHubsLease(store, version.lease(), sample == Sample.LIVE);
     }
     ChannelView channel = requireNonNull(new Views(HUBS.getFirst(), network, store).channel(1));
-    assertThat(channel.proxies()).isEqualTo(1);
-    assertThat(channel.version().locked().second()).isEqualTo(Sample.STAKES.second());
+    assertThat(channel.proxies()).isEqualTo(1 + balances().size());
+    assertThat(channel.version().locked().second())
+        .isEqualTo(channel.proxies() * Sample.STAKES.second());
     assertThat(requireNonNull(channel.signed()).isValid(network.id(), keys, 1, 2)).isTrue();
   }
 

@@ -1,17 +1,25 @@
 package org.keelrow.formats;
 
 import java.util.List;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
+import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.StandardRules;
 
 /** The contracts in the kept data folders. Each runs from Alice through two hubs to Bob. */
 enum Sample {
@@ -35,6 +43,13 @@ enum Sample {
 
   private static final long MATURITY = 10_000_000;
 
+  /** The accounts and channels of the genesis. */
+  static Directory directory(Genesis genesis) {
+    Directory directory = new Directory(Ed25519.SCHEME);
+    directory.apply(new Ledger(genesis, Ed25519.SCHEME, StandardRules.BOOK).snapshot(List.of()));
+    return directory;
+  }
+
   Command.Open open() {
     Route route = Route.via(HUBS);
     if (this != LIVE) {
@@ -55,6 +70,14 @@ enum Sample {
             STAKES.first(),
             STAKES.second());
     return new Command.Open(BOB, ForwardRules.NAME, terms.toBlob(), name(), route);
+  }
+
+  Command.Update update() {
+    Blob operation =
+        this == LIVE
+            ? new ForwardOperation.Mark(MARK).toBlob()
+            : new BalancePayment(PAYMENT).toBlob();
+    return new Command.Update(address(), operation);
   }
 
   Hash address() {

@@ -1,5 +1,6 @@
 package org.keelrow.formats;
 
+import static java.util.Objects.requireNonNull;
 import static org.keelrow.formats.Sample.ALICE;
 import static org.keelrow.formats.Sample.BOB;
 import static org.keelrow.formats.Sample.FUNDS;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,17 +27,28 @@ import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.keeper.KeeperMain;
 import org.keelrow.ledger.LedgerServer;
+import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
 import org.keelrow.node.Node;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
-import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.rules.BalancePayment;
-import org.keelrow.rules.ForwardOperation;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.party.Views;
 
 /**
  * Runs a small network and zips one data folder of each kind, for {@link KeptFoldersTest}. Run it
@@ -44,7 +57,7 @@ import org.keelrow.rules.ForwardOperation;
 public final class WriteFolders {
   /** Windows are long, so that they are still open when a test has started the ledger. */
   private static final Params PARAMS =
-      new Params(200, 300, 3000, 100_000, Params.AS_MANY_AS_FIT, 1, 500);
+      new Params(3000, 300, 3000, 100_000, Params.AS_MANY_AS_FIT, 1, 500);
 
   private static final int ENTRIES_PER_SNAPSHOT = 10;
 
@@ -67,12 +80,8 @@ public final class WriteFolders {
   }
 
   private static void run(Site site) throws Exception {
-    List<AutoCloseable> replicas = new ArrayList<>();
-    for (Home home : site.homes()) {
-      if (home.config().role() == ProcessConfig.Role.LEDGER) {
-        replicas.add(new LedgerServer(home.config(), ENTRIES_PER_SNAPSHOT));
-      }
-    }
+    List<LedgerServer> replicas = startReplicas(site, ENTRIES_PER_SNAPSHOT);
+    List<LeaseView> leases = new ArrayList<>();
     // The restart leaves a node's and a keeper's records partly in tables and partly in a log.
     withNodeAndKeepers(site, WriteFolders::trade);
     withNodeAndKeepers(
@@ -80,12 +89,62 @@ public final class WriteFolders {
         node -> {
           ask(node, ALICE, "hand off", new Command.HandOff(Sample.HANDED_OFF.address()));
           ask(node, BOB, "freeze", new Command.Freeze(Sample.CLAIMED.address()));
-          Thread.sleep(5000); // For the hubs to repay each other, and for the replicas' snapshot.
+          Thread.sleep(
+              8L * PARAMS.blockMs()); // For the hubs to repay each other, and for the replicas'
+          // snapshot.
           // Only a later entry tells a keeper's log that those before it are saved.
           postFixing(node, Sample.DATE - 1);
+          History.BALANCES.forEach(balance -> leases.add(leaseOf(node.views(ALICE), balance)));
         });
-    for (AutoCloseable replica : replicas) {
+    stop(replicas);
+    // With no more snapshots, these hand-offs and their block stay in the log.
+    replicas = startReplicas(site, Integer.MAX_VALUE);
+    handOff(site, leases);
+    stop(replicas);
+  }
+
+  private static List<LedgerServer> startReplicas(Site site, int entriesPerSnapshot) {
+    return site.homes().stream()
+        .filter(home -> home.config().role() == ProcessConfig.Role.LEDGER)
+        .map(home -> new LedgerServer(home.config(), entriesPerSnapshot))
+        .toList();
+  }
+
+  private static void stop(List<LedgerServer> replicas) throws IOException {
+    for (LedgerServer replica : replicas) {
       replica.close();
+    }
+  }
+
+  private static LeaseView leaseOf(Views views, String balance) {
+    Hash address = requireNonNull(views.contract(History.address(balance))).version().lease();
+    return requireNonNull(views.lease(address));
+  }
+
+  /** A party would merge signatures only for a channel with many more leases. */
+  private static void handOff(Site site, List<LeaseView> leases)
+      throws IOException, InterruptedException {
+    Home home = site.home("node");
+    Genesis genesis = GenesisFile.read(site.genesisFile());
+    Network network = genesis.network();
+    Directory directory = Sample.directory(genesis);
+    String seed = Files.readAllLines(home.keysFile()).get(ALICE);
+    Signer key = Ed25519.SCHEME.signer(HexFormat.of().parseHex(seed));
+    try (Transport transport = new Transport(Identity.generate(), null, 1);
+        LedgerClient ledger = new LedgerClient(transport, home.config().ledger(), network)) {
+      long expiry = ledger.height().join() + PARAMS.window();
+      List<Tx> transactions = new ArrayList<>();
+      for (LeaseView lease : leases) {
+        SignedLease term = requireNonNull(lease.term());
+        Item item = Item.HandOff.merged(network.id(), directory, lease.terms(), 0, term, 0);
+        transactions.add(Tx.sign(network.id(), ALICE, key, expiry, List.of(item)));
+      }
+      // Just after a block, so that both are queued before the next.
+      for (long height = ledger.height().join(); ledger.height().join() == height; ) {
+        Thread.sleep(10);
+      }
+      transactions.forEach(ledger::submit);
+      Thread.sleep(3L * PARAMS.blockMs());
     }
   }
 
@@ -116,22 +175,35 @@ public final class WriteFolders {
 
   private static void trade(Node node) {
     postFixing(node, Sample.DATE);
+    if (!(reply(node, ALICE, History.TOO_EARLY.id(), History.TOO_EARLY.command())
+        instanceof Reply.Failed)) {
+      throw new IllegalStateException("a mark on no contract did not fail");
+    }
     for (Sample sample : Sample.values()) {
       ask(node, ALICE, sample.name(), sample.open());
-      Blob operation =
-          sample == Sample.LIVE
-              ? new ForwardOperation.Mark(Sample.MARK).toBlob()
-              : new BalancePayment(Sample.PAYMENT).toBlob();
-      ask(node, ALICE, "update " + sample, new Command.Update(sample.address(), operation));
+    }
+    History.BALANCES.forEach(balance -> ask(node, ALICE, balance, Sample.HANDED_OFF.open()));
+    for (int number = 1; number <= History.UPDATES; number++) {
+      for (History.Request update : List.of(History.mark(number), History.payment(number))) {
+        ask(node, ALICE, update.id(), update.command());
+      }
+    }
+    for (Sample sample : Sample.values()) {
+      ask(node, ALICE, "update " + sample, sample.update());
     }
   }
 
   private static void ask(Node node, int account, String id, Command command) {
+    Reply reply = reply(node, account, id, command);
+    if (!(reply instanceof Reply.Done)) {
+      throw new IllegalStateException(id + ": " + reply);
+    }
+  }
+
+  private static Reply reply(Node node, int account, String id, Command command) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     node.submit(account, id, command, reply::complete);
-    if (!(reply.join() instanceof Reply.Done)) {
-      throw new IllegalStateException(id + ": " + reply.join());
-    }
+    return reply.join();
   }
 
   private static void add(ZipOutputStream zip, String name, Path from) throws IOException {
