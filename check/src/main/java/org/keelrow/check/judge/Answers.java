@@ -17,6 +17,10 @@ final class Answers {
 
   static void check(History history, Verdict verdict) {
     verdict.that(Promise.RECOVERS, history.closingAt < Long.MAX_VALUE, "the record has no ending");
+    verdict.that(
+        Promise.RECOVERS,
+        history.entries.stream().anyMatch(entry -> entry.call().equals(Entry.FAULT)),
+        "the record has no fault");
     for (Entry entry : history.entries) {
       if (entry.call().equals(Entry.FAULT) || entry.call().equals(Entry.TROUBLE)) {
         verdict.that(Promise.RECOVERS, entry.call().equals(Entry.FAULT), entry.text());
@@ -64,9 +68,9 @@ final class Answers {
 
   private static void repeats(Order order, Verdict verdict) {
     Result first = order.result();
-    long endedAt = order.endedAt();
+    Entry ending = order.ending().orElse(null);
     for (Entry entry : order.tries()) {
-      if (entry.answered() > endedAt
+      if (!entry.equals(ending)
           && entry.answer() instanceof Result again
           && again.getOutcome() != Result.Outcome.PENDING) {
         boolean same =

@@ -30,10 +30,11 @@ final class Moves {
       if (kind == null) {
         continue;
       }
+      boolean hasVersion = request.hasOpen() || request.hasReroute();
       boolean told =
           events.of(order.party()).values().stream()
-              .anyMatch(
-                  event -> event.getKind() == kind && event.getSubject().equals(result.getId()));
+              .filter(event -> event.getKind() == kind && event.getSubject().equals(result.getId()))
+              .anyMatch(event -> !hasVersion || event.getAmount() == result.getNumber());
       verdict.that(Promise.MOVES, told, order, "was done with", result, "but has no event", kind);
       List<String> via =
           (request.hasOpen() ? request.getOpen().getRoute() : request.getReroute().getRoute())

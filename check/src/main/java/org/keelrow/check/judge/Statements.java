@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.StatementChunk;
@@ -102,13 +103,25 @@ final class Statements {
           "at a balance of",
           running.get(account));
     }
-    running.values().removeIf(cents -> cents == 0);
     verdict.that(
         Promise.STATEMENTS,
-        last >= query.getAfter() && running.equals(balances(events, last)),
+        last >= query.getAfter()
+            && events.subMap(query.getAfter(), false, last, true).values().stream()
+                .filter(Statements::movedMoney)
+                .map(PartyEvent::getNumber)
+                .collect(Collectors.toSet())
+                .equals(listed),
         query.getParty(),
         "has a statement that leaves something out, after event",
         query.getAfter());
+  }
+
+  /** What a closed channel or a pot pays changes the ledger account under another event. */
+  private static boolean movedMoney(PartyEvent event) {
+    return event.getChange() != 0
+        || event.getInterest() != 0
+        || event.getKind() == PartyEvent.Kind.PROXY_PAID
+        || event.getKind() == PartyEvent.Kind.POT_PAID;
   }
 
   /** The balances that are not zero, after an event. */

@@ -66,6 +66,35 @@ class VerdictTest {
   }
 
   @Test
+  void aRunWithNoFault() {
+    breaks(
+        Promise.RECOVERS,
+        honest.stream().filter(entry -> !entry.call().equals(Entry.FAULT)).toList());
+  }
+
+  /** Threads write their entries in another order than they read the clock. */
+  @Test
+  void aTryThatEndsOtherwiseAtTheSameMoment() {
+    Order payment = payment();
+    Result other = payment.result().toBuilder().setNumber(payment.result().getNumber() + 2).build();
+    long at = payment.endedAt();
+    breaks(Promise.REPEATS, plus(new Entry("Execute", at - 1, at, payment.request(), other, "")));
+  }
+
+  @Test
+  void aReRouteThatOnlyAnotherMoveOfItsContractSpeaksFor() {
+    breaks(
+        Promise.MOVES,
+        tell(done(Request::hasReroute), result -> result.setNumber(result.getNumber() + 1000)));
+  }
+
+  /** Such a row changes no balance. */
+  @Test
+  void aStatementThatLeavesOutWhatAPotPaid() {
+    breaks(Promise.STATEMENTS, statementsWithout("POT_PAID"));
+  }
+
+  @Test
   void aRequestThatStaysPending() {
     breaks(
         Promise.RESOLVES,
@@ -211,14 +240,7 @@ class VerdictTest {
 
   @Test
   void aStatementThatLeavesARowOut() {
-    breaks(
-        Promise.STATEMENTS,
-        closing(
-            StatementChunk.class,
-            statement ->
-                statement.toBuilder()
-                    .setCsv(statement.getCsv().replaceFirst(".*,WITHDRAWN,.*\\R", ""))
-                    .build()));
+    breaks(Promise.STATEMENTS, statementsWithout("WITHDRAWN"));
   }
 
   @Test
@@ -261,6 +283,15 @@ class VerdictTest {
     Verdict verdict = Verdict.of(new History(doctored));
     assertThat(verdict.broken(promise)).isNotEmpty();
     assertThat(verdict.holds()).isFalse();
+  }
+
+  private static List<Entry> statementsWithout(String kind) {
+    return closing(
+        StatementChunk.class,
+        statement ->
+            statement.toBuilder()
+                .setCsv(statement.getCsv().replaceFirst(".*," + kind + ",.*\\R", ""))
+                .build());
   }
 
   private static boolean isUnwind(long id) {
