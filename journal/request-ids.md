@@ -35,6 +35,8 @@ With 512 it found 3,023 for 1,800 young ones, where we expected 2,400: records l
 The record is a refusal under an id of its own, since a party already keeps those and repeats the first one's words. Streams are left out:
 they carry the volume that the 9 GB an hour was computed for, and plain HTTP clients cannot open one.
 
+The Java client used to send an age of 0 for an id that its caller chose, which switched that off. It now sends none.
+
 **Wrong guess.** We meant to skip the read for contracts that had filed nothing. But a mark can fail
 before its contract exists, and that failure must be found too.
 

@@ -13,7 +13,8 @@ import org.keelrow.api.v1.ResultBatch;
 
 /**
  * Commands in volume. Each request gets one result with its tag. The sender bounds how many it has
- * outstanding. If the stream breaks, those are pending: repeat them on a new stream.
+ * outstanding. If the stream breaks, those are pending: repeat them on a new stream. Take their ids
+ * from {@link RequestIds}, so that each repeat gives its age.
  */
 public final class CommandStream implements AutoCloseable {
   /** The most requests in one message. */
@@ -54,7 +55,9 @@ public final class CommandStream implements AutoCloseable {
   /** Does not block. A message costs far more than a request in it, so send many at a time. */
   public synchronized void send(List<Request> batch) {
     for (List<Request> part : Lists.partition(batch, MAX_BATCH)) {
-      requests.onNext(RequestBatch.newBuilder().addAllRequests(part).build());
+      RequestBatch.Builder message = RequestBatch.newBuilder();
+      part.forEach(request -> message.addRequests(RequestIds.aged(request)));
+      requests.onNext(message.build());
     }
   }
 

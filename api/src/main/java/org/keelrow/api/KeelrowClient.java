@@ -68,15 +68,19 @@ public final class KeelrowClient {
    * from {@link RequestIds}.
    */
   public Result execute(Request request, Duration patience) {
-    Request.Builder attempt = request.toBuilder();
-    if (request.getRequestId().isEmpty()) {
-      attempt.setRequestId(RequestIds.next());
-    }
-    long ageMs = Math.max(request.getAgeMs(), RequestIds.ageMs(attempt.getRequestId()));
+    Request first =
+        RequestIds.aged(
+            request.getRequestId().isEmpty()
+                ? request.toBuilder().setRequestId(RequestIds.next()).build()
+                : request);
+    Request.Builder attempt = first.toBuilder();
     long started = System.nanoTime();
     long giveUp = started + patience.toNanos();
     while (true) {
-      attempt.setAgeMs(ageMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
+      if (first.hasAgeMs()) {
+        attempt.setAgeMs(
+            first.getAgeMs() + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
+      }
       long leftMs = TimeUnit.NANOSECONDS.toMillis(giveUp - System.nanoTime());
       Result result = attempt(attempt.setWaitMs(Math.clamp(leftMs, 1, LONGEST_WAIT_MS)).build());
       if (result.getOutcome() != Result.Outcome.PENDING

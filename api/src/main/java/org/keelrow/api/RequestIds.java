@@ -3,6 +3,7 @@ package org.keelrow.api;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.keelrow.api.v1.Request;
 
 /**
  * Request ids that say when they were made, so that a repeat knows its age even in a new process.
@@ -16,11 +17,16 @@ public final class RequestIds {
     return "t" + System.currentTimeMillis() + "-" + UUID.randomUUID();
   }
 
-  /** By this machine's clock; 0 for an id that was made otherwise. */
-  static long ageMs(String id) {
-    Matcher dated = DATED.matcher(id);
-    return dated.matches()
-        ? Math.max(0, System.currentTimeMillis() - Long.parseLong(dated.group(1)))
-        : 0;
+  /**
+   * Gives a request at least the age that its id tells, by this machine's clock. An id that was
+   * made otherwise may have been sent at any time before, so its request stays as it is.
+   */
+  static Request aged(Request request) {
+    Matcher dated = DATED.matcher(request.getRequestId());
+    if (!dated.matches()) {
+      return request;
+    }
+    long ageMs = System.currentTimeMillis() - Long.parseLong(dated.group(1));
+    return request.toBuilder().setAgeMs(Math.max(request.getAgeMs(), ageMs)).build();
   }
 }

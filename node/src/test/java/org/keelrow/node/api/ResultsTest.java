@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -87,10 +88,36 @@ class ResultsTest extends ScriptedApiTestBase {
             plain.toBuilder().setAgeMs(5).build())) {
       assertThat(operator.calls().execute(next).getOutcome()).isEqualTo(Result.Outcome.DONE);
     }
-    assertThat(host.submitted.stream().map(ScriptedHost.Submitted::command))
-        .filteredOn(Command.Update.class::isInstance)
+    assertThat(agesOfMarks()).containsExactly(0L, 600L * host.network().params().blockMs(), 0L, 5L);
+  }
+
+  @Test
+  void theClientDoesNotCallAMarkNewWhoseIdItsCallerChose() {
+    for (long height : List.of(100L, 700L)) {
+      host.height = height;
+      operator.execute(mark("bob").clearAgeMs().build(), Duration.ofSeconds(30));
+    }
+    assertThat(agesOfMarks()).containsExactly(0L, 600L * host.network().params().blockMs());
+  }
+
+  @Test
+  void theClientsStreamGivesTheAgeOfADatedId() throws Exception {
+    long hourMs = Duration.ofHours(1).toMillis();
+    String id = "t" + (System.currentTimeMillis() - hourMs) + "-" + UUID.randomUUID();
+    Collector stream = new Collector();
+    try (CommandStream commands = operator.stream(stream)) {
+      commands.send(List.of(mark("bob").clearAgeMs().setRequestId(id).build()));
+    }
+    assertThat(stream.end.get()).isEqualTo(ErrorCode.NO_ERROR);
+    assertThat(agesOfMarks()).singleElement().matches(ageMs -> ageMs >= hourMs);
+  }
+
+  private List<Long> agesOfMarks() {
+    return host.submitted.stream()
+        .map(ScriptedHost.Submitted::command)
+        .filter(Command.Update.class::isInstance)
         .map(update -> ((Command.Update) update).ageMs())
-        .containsExactly(0L, 600L * host.network().params().blockMs(), 0L, 5L);
+        .toList();
   }
 
   @Test
