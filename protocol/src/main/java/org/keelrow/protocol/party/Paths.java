@@ -2,11 +2,10 @@ package org.keelrow.protocol.party;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
@@ -42,8 +41,9 @@ public final class Paths {
         new PriorityQueue<>(
             Comparator.comparingLong(Partial::ratePpm).thenComparingInt(p -> p.hubs.size()));
     queue.add(new Partial(0, List.of()));
-    // A hub's price is the same from any side, so the first path to reach it is the cheapest.
-    Set<Integer> reached = new HashSet<>(List.of(from, to));
+    // A hub's price is the same from any side, so the first path to reach it is the cheapest. A
+    // later one counts only if it is shorter, since it may then go on where the first could not.
+    Map<Integer, Integer> fewestHubs = new HashMap<>(Map.of(from, 0, to, 0));
     while (!queue.isEmpty()) {
       Partial partial = queue.remove();
       int last = partial.hubs.isEmpty() ? from : partial.hubs.getLast();
@@ -55,14 +55,16 @@ public final class Paths {
       }
       for (Map.Entry<Integer, Integer> link : directory.hubNeighbours(last).entrySet()) {
         int hub = link.getKey();
-        Profile.Offer offer = reached.contains(hub) ? null : directory.offer(hub);
+        int length = partial.hubs.size() + 1;
+        Profile.Offer offer =
+            length < fewestHubs.getOrDefault(hub, Integer.MAX_VALUE) ? directory.offer(hub) : null;
         if (offer != null
             && offer.lends(total)
             && offer.ratePpm() <= maxRatePpm
             && !avoid.test(hub)
             && (last != from || mayBeFirst.test(hub))
             && holds(directory, link.getValue(), total)) {
-          reached.add(hub);
+          fewestHubs.put(hub, length);
           List<Integer> hubs = new ArrayList<>(partial.hubs);
           hubs.add(hub);
           queue.add(new Partial(partial.ratePpm + offer.ratePpm(), hubs));

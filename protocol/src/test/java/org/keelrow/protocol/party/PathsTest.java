@@ -53,6 +53,20 @@ class PathsTest {
     assertThat(Paths.cheapest(directory, 0, 1, 501, 80_000, _ -> false)).isEmpty();
   }
 
+  /** Hub 10 is cheapest as the sixth of a chain, and hub 11 can then not be the seventh. */
+  @Test
+  void takesADearerPathWhereTheCheapestHasTooManyHubs() {
+    for (int hub = 5; hub <= 11; hub++) {
+      Profile profile = new Profile("party" + hub, "", Hash.ZERO, new Profile.Offer(1, 10, 5000));
+      statuses.add(new Status.Listing(hub, new Blob(new byte[] {(byte) hub}), 0, profile));
+      channel(hub == 5 ? 0 : hub - 1, hub, 9000);
+    }
+    channel(11, 1, 9000);
+    channel(3, 10, 9000);
+    directory.apply(new Block(1, true, List.of(), statuses));
+    assertThat(Paths.cheapest(directory, 0, 1, 501, 80_000, _ -> false)).containsExactly(3, 10, 11);
+  }
+
   private void channel(int first, int second, long holds) {
     statuses.add(
         new Status.Channel(
