@@ -9,7 +9,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
@@ -158,12 +157,8 @@ final class Host {
     each(process -> process.give(party -> party.onCommand(ticket, requestId, command)));
   }
 
-  /** The party's saved records, read against the ledger as it is now. */
+  /** The party's saved records. */
   Views views() {
-    Directory directory = current != null ? current.directory : new Directory(Stamps.SCHEME);
-    if (current == null) {
-      directory.apply(world.chain.ledger.snapshot(List.of(account)));
-    }
     return new Views(account, world.network, keepers.disk);
   }
 

@@ -7,6 +7,7 @@ import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.SPARE_HUB;
 import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
@@ -40,15 +41,11 @@ import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.ForwardOperation;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardState;
-import org.keelrow.rules.ForwardTerms;
-import org.keelrow.rules.LotUnit;
 
 /** Every request gets an outcome that is true and final, and a repeat never acts twice. */
 class OutcomesTest {
   private static final int HUB = PATH.getFirst();
-  private static final long PRICE = 2_000_00;
 
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
@@ -116,7 +113,7 @@ class OutcomesTest {
 
   @Test
   void anOldMarkIsNotAppliedAgain() {
-    Hash contract = openForward();
+    Hash contract = scene.openForward(10 * LEASE);
     List<Clients.Request> marks = new ArrayList<>();
     for (int i = 1; i <= 20; i++) {
       marks.add(scene.done(scene.clients.ask(ALICE, mark(contract, PRICE + i))));
@@ -137,7 +134,7 @@ class OutcomesTest {
 
   @Test
   void filedMarksDoNotPileUpAndARepeatOfAForgottenOneIsRefused() {
-    Hash contract = openForward();
+    Hash contract = scene.openForward(10 * LEASE);
     Clients.Request first = scene.done(scene.clients.ask(ALICE, mark(contract, PRICE - 1)));
     long started = world.height();
     int perBlock = 20;
@@ -165,7 +162,7 @@ class OutcomesTest {
 
   @Test
   void anExpiredMarkIsNotAskedAgain() {
-    Hash contract = openForward();
+    Hash contract = scene.openForward(10 * LEASE);
     scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
     Clients.Request far = scene.ended(scene.clients.ask(ALICE, mark(contract, 2 * PRICE)));
     assertThat(far.outcome).isInstanceOf(Reply.Failed.class);
@@ -295,24 +292,6 @@ class OutcomesTest {
 
   private void toAlice(Message message) {
     world.wires.deliver(new Wires.Letter(BOB, ALICE, message));
-  }
-
-  private Hash openForward() {
-    ForwardTerms terms =
-        new ForwardTerms(
-            Side.FIRST,
-            "made-up",
-            world.plan.outsider(),
-            Workload.DATES,
-            world.height() + 10 * LEASE,
-            10,
-            LotUnit.DAY,
-            PRICE,
-            1,
-            STAKE,
-            STAKE);
-    Command open = new Command.Open(BOB, ForwardRules.NAME, terms.toBlob(), "", Route.via(PATH));
-    return scene.done(scene.clients.ask(ALICE, open)).contract();
   }
 
   private static Command mark(Hash contract, long price) {

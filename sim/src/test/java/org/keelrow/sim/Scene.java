@@ -13,10 +13,14 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceState;
 import org.keelrow.rules.BalanceTerms;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
 
 /** A calm network for scripted tests: two traders and three hubs. */
 final class Scene {
@@ -27,6 +31,7 @@ final class Scene {
   static final int WINDOW = 6;
   static final int LEASE = 48;
   static final long STAKE = 10_000_00;
+  static final long PRICE = 2_000_00;
 
   final World world;
   final Clients clients;
@@ -64,6 +69,24 @@ final class Scene {
 
   Hash open(long blocks) {
     return done(askToOpen(blocks)).contract();
+  }
+
+  Hash openForward(long blocks) {
+    ForwardTerms terms =
+        new ForwardTerms(
+            Side.FIRST,
+            "made-up",
+            world.plan.outsider(),
+            Workload.DATES,
+            world.height() + blocks,
+            10,
+            LotUnit.DAY,
+            PRICE,
+            1,
+            STAKE,
+            STAKE);
+    Command open = new Command.Open(BOB, ForwardRules.NAME, terms.toBlob(), "", Route.via(PATH));
+    return done(clients.ask(ALICE, open)).contract();
   }
 
   Clients.Request pay(int payer, Hash contract, long cents) {

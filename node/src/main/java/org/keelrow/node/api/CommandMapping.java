@@ -28,8 +28,6 @@ import org.keelrow.rules.ForwardTerms;
 
 /** Turns a request into a party's command, and refuses whatever is out of range. */
 final class CommandMapping {
-  private static final int MAX_REASON = 200;
-
   private CommandMapping() {}
 
   static Role roleFor(Request.CommandCase command) {
@@ -84,7 +82,10 @@ final class CommandMapping {
       case CLOSE_CHANNEL ->
           new Command.CloseChannel(
               Inputs.index("channel", request.getCloseChannel().getChannel()),
-              Inputs.text("reason", request.getCloseChannel().getReason(), MAX_REASON));
+              Inputs.text(
+                  "reason",
+                  request.getCloseChannel().getReason(),
+                  Command.CloseChannel.MAX_REASON));
       case TRANSFER ->
           new Command.Transfer(
               other("to", request.getTransfer().getTo(), account, names),

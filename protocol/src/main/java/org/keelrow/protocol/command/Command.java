@@ -165,6 +165,8 @@ public sealed interface Command {
 
   /** Claims a channel and hands off all that it carries. Done when a claim is in a block. */
   record CloseChannel(int channel, String reason) implements Once {
+    public static final int MAX_REASON = 200;
+
     @Override
     public void write(Out out) {
       out.u8(16).signed(channel);

@@ -6,7 +6,7 @@ import org.keelrow.protocol.chain.Status;
 /**
  * A party's totals, in cents unless they are counts.
  *
- * @param free the sum of its free balances in open channels
+ * @param free the sum of its free balances in channels that have not closed
  * @param installing its money in leases that are not armed yet
  * @param lent its money in armed leases: a hub's principal or an end's stake
  * @param recovering what ended or handed-off leases still owe it in their proxies

@@ -154,8 +154,7 @@ final class Commands {
 
   /** The request stays with the lease that it first meant, wherever the contract moves. */
   private static @Nullable Reply handOff(Context c, long id, Command.HandOff handOff) {
-    boolean repeat = c.requests.find(id, handOff) != null;
-    if (repeat) {
+    if (c.requests.find(id, handOff) != null) {
       return c.requests.begin(id, handOff);
     }
     LeaseState lease = lease(c, leaseOf(c, handOff));
@@ -182,8 +181,8 @@ final class Commands {
   private static @Nullable Reply closeChannel(Context c, long id, Command.CloseChannel close) {
     c.requests.begin(id, close);
     Refusal.INVALID.unless(
-        close.reason().getBytes(StandardCharsets.UTF_8).length <= 200,
-        "a reason is at most 200 bytes");
+        close.reason().getBytes(StandardCharsets.UTF_8).length <= Command.CloseChannel.MAX_REASON,
+        "the reason is too long");
     ChannelState channel = channel(c, close.channel());
     ChannelClaims.claim(
         c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());

@@ -115,11 +115,21 @@ final class ContractClaims {
       }
     }
     contract.overtaken = List.of();
+    takeStakes(c, contract, stood);
     contract.versions.pending.clear();
     contract.versions.awaiting = false;
     ContractOutcomes.dropAll(
         c, contract, new Reply.Failed(Refusal.DISPUTED, "the contract is frozen"));
     handOff(c, contract, stood);
+  }
+
+  /** If the version that stood names no lease that still has money, the held one's is refunded. */
+  private static void takeStakes(Context c, ContractState contract, ContractVersion stood) {
+    if (contract.leases.contains(stood.lease())) {
+      contract.stakes = requireNonNull(c.lease(stood.lease())).terms.stakes();
+    } else if (contract.leases.contains(contract.versions.held.lease())) {
+      contract.payout = contract.stakes.of(contract.side);
+    }
   }
 
   /** Only a pot pays a frozen contract. */

@@ -108,7 +108,6 @@ final class Pots {
     c.leases.changed(lease);
     contract.leases.remove(lease.address);
     if (lease.address.equals(contract.standing().lease())) {
-      contract.stakes = lease.terms.stakes();
       contract.payout = arrived;
       ContractAsks.onPaid(c, contract, lease.terms);
     }

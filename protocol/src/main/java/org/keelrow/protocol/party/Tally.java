@@ -68,13 +68,10 @@ final class Tally {
         installing += sign * entry.principal;
         installingLeases += sign;
         if (lease.isHub()) {
-          count(unarmedFrom, lease.partyAt(lease.position - 1), sign);
-          unarmedOnward.compute(
-              Flow.of(lease),
-              (_, had) -> {
-                long cents = (had == null ? 0 : had) + sign * lease.terms.stakes().first();
-                return cents == 0 ? null : cents;
-              });
+          Flow flow = Flow.of(lease);
+          count(unarmedFrom, flow.from, sign);
+          unarmedOnward.merge(flow, sign * lease.terms.stakes().first(), Long::sum);
+          unarmedOnward.remove(flow, 0L);
         }
       }
       case ACTIVE, LEAVING -> {

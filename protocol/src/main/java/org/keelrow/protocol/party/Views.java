@@ -48,7 +48,7 @@ public final class Views {
     return contract == null ? null : view(contract);
   }
 
-  /** A note that {@link Command.PutNotes} saved. */
+  /** A note that {@code Command.PutNotes} saved. */
   public @Nullable Blob note(Blob id) {
     byte[] value = store.get(Records.key(account, Records.Kind.NOTE, id.bytes()));
     return value == null ? null : noteIn(value);
@@ -121,6 +121,8 @@ public final class Views {
   }
 
   private static ContractView view(ContractState contract) {
+    // After a freeze, a refund is known before it comes.
+    boolean paid = !contract.leases.contains(contract.versions.held.lease());
     return new ContractView(
         contract.address,
         contract.terms,
@@ -134,7 +136,7 @@ public final class Views {
         contract.asks,
         !contract.versions.pending.isEmpty(),
         contract.status,
-        contract.payout,
+        paid ? contract.payout : 0,
         contract.reason);
   }
 
