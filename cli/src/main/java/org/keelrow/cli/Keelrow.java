@@ -1,22 +1,9 @@
 package org.keelrow.cli;
 
-import io.grpc.StatusRuntimeException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
-import java.time.Duration;
-import java.time.YearMonth;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.keelrow.api.sheet.Dates;
-import org.keelrow.api.sheet.SheetException;
-import org.keelrow.api.v1.AccessToken;
-import org.keelrow.api.v1.Contract;
-import org.keelrow.api.v1.Forward;
-import org.keelrow.api.v1.Lease;
 import org.keelrow.check.CheckCommand;
 import org.keelrow.cli.client.BlotterCommands;
 import org.keelrow.cli.client.ChannelCommands;
@@ -28,41 +15,23 @@ import org.keelrow.cli.client.LeaseCommands;
 import org.keelrow.cli.client.LedgerCommands;
 import org.keelrow.cli.client.MoneyCommands;
 import org.keelrow.cli.client.PolicyCommand;
-import org.keelrow.cli.client.Problems;
 import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.demo.DemoCommand;
-import org.keelrow.cli.network.Cards;
 import org.keelrow.cli.network.JoinCommands;
 import org.keelrow.cli.network.KeeperCommands;
 import org.keelrow.cli.network.LocalCommands;
 import org.keelrow.cli.network.PlanCommand;
 import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
-import org.keelrow.cli.text.Dollars;
-import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Output;
-import org.keelrow.cli.text.Percent;
-import org.keelrow.cli.text.Times;
-import org.keelrow.cli.text.Words;
-import org.keelrow.deploy.DeployException;
 import org.keelrow.drill.DrillCommand;
-import org.keelrow.net.Address;
-import org.keelrow.net.ConfigException;
-import org.keelrow.net.Endpoint;
-import org.keelrow.net.Fingerprint;
-import org.keelrow.protocol.codec.Malformed;
-import org.keelrow.protocol.rules.Refused;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The root of the command line: its commands, how values are read, and how errors end it. */
+/** The root of the command line: finds the command that is named, and runs it. */
 @Command(
     name = "keelrow",
     description = "Freight forwards through state-channel hubs. Start with 'keelrow demo'.",
@@ -120,24 +89,14 @@ public final class Keelrow {
     CommandLine root = new CommandLine(new Keelrow());
     addCommands(root, args);
     keepOrder(root);
-    return root.registerConverter(Dollars.class, Dollars::parse)
-        .registerConverter(Percent.class, Percent::parse)
-        .registerConverter(Duration.class, Times::parseSpan)
-        .registerConverter(YearMonth.class, explained(Dates::month))
-        .registerConverter(Address.class, explained(Address::parse))
-        .registerConverter(Endpoint.class, explained(Cards::parse))
-        .registerConverter(Fingerprint.class, explained(Fingerprint::parse))
-        .registerConverter(Forward.Unit.class, choice(Forward.Unit.values()))
-        .registerConverter(Contract.Phase.class, choice(Contract.Phase.values()))
-        .registerConverter(Lease.Stage.class, choice(Lease.Stage.values()))
-        .registerConverter(AccessToken.Role.class, choice(AccessToken.Role.values()))
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    Converters.addTo(root);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new Output(System.out))
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
-        .setParameterExceptionHandler((wrong, _) -> explainUsage(wrong))
-        .setExecutionExceptionHandler((error, command, _) -> explain(error, command));
+        .setParameterExceptionHandler((wrong, _) -> Errors.explainUsage(wrong))
+        .setExecutionExceptionHandler((error, command, _) -> Errors.explain(error, command));
   }
 
   /** Reading every command's options takes most of a second, so only the one named is read. */
@@ -180,62 +139,5 @@ public final class Keelrow {
         .abbreviateSynopsis(true)
         .requiredOptionMarker('*');
     command.getSubcommands().values().forEach(Keelrow::keepOrder);
-  }
-
-  private static int explainUsage(ParameterException wrong) {
-    CommandLine command = wrong.getCommandLine();
-    if (!command.getSubcommands().isEmpty()
-        && "Missing required subcommand".equals(wrong.getMessage())) {
-      command.usage(command.getErr());
-    } else {
-      command.getErr().println(wrong.getMessage());
-      UnmatchedArgumentException.printSuggestions(wrong, command.getErr());
-      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
-    }
-    return Failure.Exit.USAGE.ordinal();
-  }
-
-  /** Anything else is a bug, and keeps its stack trace. */
-  private static int explain(Exception error, CommandLine command) throws Exception {
-    String message = String.valueOf(error.getMessage());
-    Failure failure =
-        switch (error) {
-          case Failure known -> known;
-          case StatusRuntimeException call -> Problems.of(call);
-          case UncheckedIOException io -> Failure.refused(message + ": " + io.getCause());
-          case DeployException _, ConfigException _ -> Failure.refused(message);
-          case Malformed _, Refused _ -> Failure.usage(message);
-          default -> throw error;
-        };
-    command.getErr().println(failure.getMessage());
-    return failure.exit().ordinal();
-  }
-
-  private static <T> ITypeConverter<T> explained(Function<String, T> parser) {
-    return text -> {
-      try {
-        return parser.apply(text);
-      } catch (SheetException e) {
-        throw new TypeConversionException("'" + text + "' " + e.getMessage());
-      } catch (IllegalArgumentException e) {
-        throw new TypeConversionException(e.getMessage());
-      }
-    };
-  }
-
-  /** Takes read-only for READ_ONLY, and none of the constants that protobuf adds. */
-  private static <E extends Enum<E>> ITypeConverter<E> choice(E[] constants) {
-    Map<String, E> byWord = new LinkedHashMap<>();
-    Stream.of(constants)
-        .filter(constant -> !constant.name().matches(".*_UNSPECIFIED|UNRECOGNIZED"))
-        .forEach(constant -> byWord.put(Words.of(constant).replace(' ', '-'), constant));
-    return text -> {
-      E constant = byWord.get(text.toLowerCase(Locale.ROOT));
-      if (constant == null) {
-        throw new TypeConversionException(
-            "'" + text + "' is not one of " + String.join(", ", byWord.keySet()));
-      }
-      return constant;
-    };
   }
 }

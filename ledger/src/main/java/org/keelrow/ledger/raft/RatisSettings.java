@@ -37,6 +37,7 @@ final class RatisSettings {
     RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(1000));
 
     // Commit marks would double the entries, and a replica waits for a leader at each start anyway.
+    // Without them a follower learns of a commit only from the next entry or heartbeat.
     Log.setLogMetadataEnabled(settings, false);
     // By default an entry torn by a crash stops the replica from starting. Cutting the log there
     // leaves at worst an old disk, which every start assumes anyway.

@@ -1,0 +1,74 @@
+package org.keelrow.cli;
+
+import java.time.Duration;
+import java.time.YearMonth;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.keelrow.api.sheet.Dates;
+import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.cli.network.Cards;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Percent;
+import org.keelrow.cli.text.Times;
+import org.keelrow.cli.text.Words;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** How the values of options and parameters are read. */
+final class Converters {
+  private Converters() {}
+
+  /** They reach only the commands that the root already has. */
+  static void addTo(CommandLine root) {
+    root.registerConverter(Dollars.class, Dollars::parse)
+        .registerConverter(Percent.class, Percent::parse)
+        .registerConverter(Duration.class, Times::parseSpan)
+        .registerConverter(YearMonth.class, explained(Dates::month))
+        .registerConverter(Address.class, explained(Address::parse))
+        .registerConverter(Endpoint.class, explained(Cards::parse))
+        .registerConverter(Fingerprint.class, explained(Fingerprint::parse))
+        .registerConverter(Forward.Unit.class, choice(Forward.Unit.values()))
+        .registerConverter(Contract.Phase.class, choice(Contract.Phase.values()))
+        .registerConverter(Lease.Stage.class, choice(Lease.Stage.values()))
+        .registerConverter(AccessToken.Role.class, choice(AccessToken.Role.values()));
+  }
+
+  private static <T> ITypeConverter<T> explained(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (SheetException e) {
+        throw new TypeConversionException("'" + text + "' " + e.getMessage());
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  /** Takes read-only for READ_ONLY, and none of the constants that protobuf adds. */
+  private static <E extends Enum<E>> ITypeConverter<E> choice(E[] constants) {
+    Map<String, E> byWord = new LinkedHashMap<>();
+    Stream.of(constants)
+        .filter(constant -> !constant.name().matches(".*_UNSPECIFIED|UNRECOGNIZED"))
+        .forEach(constant -> byWord.put(Words.of(constant).replace(' ', '-'), constant));
+    return text -> {
+      E constant = byWord.get(text.toLowerCase(Locale.ROOT));
+      if (constant == null) {
+        throw new TypeConversionException(
+            "'" + text + "' is not one of " + String.join(", ", byWord.keySet()));
+      }
+      return constant;
+    };
+  }
+}
