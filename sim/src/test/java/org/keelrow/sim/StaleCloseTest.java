@@ -11,7 +11,9 @@ import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
@@ -21,17 +23,30 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.Proposal;
 
 /**
  * An end's channel closes at a version from before its proxy, because nobody answered in the
  * window. What the end is told is held against its account on the ledger.
  */
 class StaleCloseTest {
-  private final Scene scene = new Scene(1);
+  /** One end is its channel's first side, which is paid first, and the other is its second. */
+  private final Scene scene =
+      LongStream.range(1, 100)
+          .mapToObj(Scene::new)
+          .filter(one -> one.channel(ALICE, PATH.get(ALICE)).first() == ALICE)
+          .filter(one -> one.channel(BOB, PATH.get(BOB)).second() == BOB)
+          .findFirst()
+          .orElseThrow();
 
   @ParameterizedTest
   @ValueSource(ints = {ALICE, BOB})
@@ -94,6 +109,36 @@ class StaleCloseTest {
     assertThat(told + reserve).isEqualTo(gross(end) - before);
     assertThat(channel(end).proxies()).isZero();
     assertThat(channel(end).owed()).isZero();
+  }
+
+  /** The proxy is then in a version below the one that added it, and its stake is not back. */
+  @Test
+  void aCrossedProposalThatStandsIsNotTakenToLackTheProxy() {
+    List<Proposal<ChannelVersion, Change>> crossed = new ArrayList<>();
+    scene.world.wires.gates.add(
+        letter ->
+            !(letter.from() == ALICE
+                && letter.message() instanceof ChannelMessage.Propose propose
+                && propose.proposal().version().number() == 1
+                && crossed.add(propose.proposal())));
+    Clients.Request open = openFrom(ALICE);
+    scene.done(openFrom(BOB));
+    Hash contract = scene.done(open).contract();
+    ChannelVersion version = crossed.getFirst().version();
+    Signature hubs = Stamps.keyOf(PATH.getFirst()).sign(version.digest(scene.world.network.id()));
+    settleAndCloseAt(
+        ALICE, contract, Cosigned.of(version, Side.FIRST, crossed.getFirst().signature(), hubs));
+
+    assertThat(channel(ALICE).status().shown()).isEqualTo(1);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(ContractView.Phase.SETTLED);
+    Hash lease = scene.view(ALICE, contract).version().lease();
+    assertThat(requireNonNull(scene.world.host(ALICE).views().lease(lease)).status())
+        .matches(status -> requireNonNull(status).verdict() != null);
+  }
+
+  private Clients.Request openFrom(int end) {
+    Route route = Route.via(end == ALICE ? PATH : PATH.reversed());
+    return scene.askToOpen(end, route, new Amounts(STAKE, STAKE), 2 * LEASE);
   }
 
   private void settleAndCloseAt(int end, Hash contract, @Nullable Cosigned<ChannelVersion> stale) {
