@@ -30,6 +30,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
 
   private final RocksCache disk;
   private final HotRecords hot;
+  private final RequestFilter requests;
   private final Duration interval;
   private final Thread flusher;
   private volatile Layers layers = new Layers(new Layer(), new Layer());
@@ -57,6 +58,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
   public WriteBehindStore(RocksCache disk, Duration interval, long hotBytes) {
     this.disk = disk;
     this.hot = new HotRecords(hotBytes);
+    this.requests = new RequestFilter(disk, RequestFilter.SMALLEST);
     this.interval = interval;
     this.flusher = Thread.ofPlatform().name("store").daemon().unstarted(this::run);
     flusher.start();
@@ -98,7 +100,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
       return write.value();
     }
     byte[] value = hot.find(key);
-    return value != null ? value : disk.get(key);
+    return value != null || requests.isAbsent(key) ? value : disk.get(key);
   }
 
   @Override
@@ -188,6 +190,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     writes.sort(Comparator.comparing(Write::key, Arrays::compareUnsigned)); // Cheaper to insert.
     disk.apply(writes, older.watermark);
     writes.forEach(hot::put);
+    requests.onWritten(writes);
     synchronized (this) {
       layers = new Layers(layers.newer, new Layer());
     }
