@@ -126,6 +126,8 @@ public final class Opening {
     RouteChoice.Builder route = Requests.via(deal.hubs());
     if (deal.sharesDeadline()) {
       route.setDeadline(sharedDeadline).setRenewAt(firstHeight).setStay(true);
+    } else if (run.scenario().book().renewAfterBlocks() > 0) {
+      route.setRenewAt(startHeight + run.scenario().book().renewAfterBlocks());
     }
     long from = run.scenario().book().lifeFromStart() ? startHeight : run.chain().height();
     long cutOff = (deal.sharesDeadline() ? sharedDeadline : from) + deal.life();

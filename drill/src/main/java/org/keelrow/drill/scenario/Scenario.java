@@ -46,6 +46,7 @@ public record Scenario(
       Range collateral,
       Range lifeBlocks,
       boolean lifeFromStart,
+      int renewAfterBlocks,
       int indexes,
       @Nullable ThroughHub throughHub,
       @Nullable SharedDeadline sharedDeadline) {}

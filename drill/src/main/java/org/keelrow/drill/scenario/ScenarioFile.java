@@ -130,13 +130,15 @@ public final class ScenarioFile {
     Section book =
         file.section("book")
             .allowing(
-                "contracts collateral life_blocks life_from_start indexes through_hub shared_deadline");
+                "contracts collateral life_blocks life_from_start renew_after_blocks indexes"
+                    + " through_hub shared_deadline");
     int contracts = book.count("contracts", 0, MOST_CONTRACTS, 10_000);
     return new Book(
         scaled(book, "contracts", contracts, MOST_CONTRACTS),
         range(book, "collateral", MOST_COLLATERAL, 100_000, 50_000_000),
         range(book, "life_blocks", 1_000_000_000, 1_296_000, 5_184_000),
         book.flag("life_from_start"),
+        book.count("renew_after_blocks", 1, params.lease() / 2, 0),
         book.count("indexes", 1, 1000, 20),
         book.has("through_hub")
             ? throughHub(book.section("through_hub"), contracts, longestPath)
