@@ -11,7 +11,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
-import org.keelrow.protocol.party.SettlementPace;
+import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Store;
@@ -37,7 +37,7 @@ final class ReopenedParty {
                 store,
                 Policy.DEFAULT,
                 () -> false,
-                new SettlementPace()));
+                new RoundPace()));
     new Views(account, genesis.network(), store)
         .events(
             0,

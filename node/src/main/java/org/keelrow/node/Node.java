@@ -31,7 +31,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
-import org.keelrow.protocol.party.SettlementPace;
+import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
@@ -100,7 +100,7 @@ public final class Node implements Host, AutoCloseable {
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params()));
     }
-    SettlementPace pace = new SettlementPace();
+    RoundPace pace = new RoundPace();
     this.feed =
         new LedgerFeed(
             identity.fingerprint(),

@@ -17,7 +17,7 @@ import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
-import org.keelrow.protocol.party.SettlementPace;
+import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.rules.StandardRules;
 
@@ -98,7 +98,7 @@ final class BareParties {
                 disk,
                 TRUSTING,
                 () -> false,
-                new SettlementPace()));
+                new RoundPace()));
     party.onBlock(
         0, snapshot.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
     members.add(new Member(party, disk, directory));

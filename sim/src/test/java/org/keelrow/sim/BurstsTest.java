@@ -20,7 +20,7 @@ import org.keelrow.protocol.doc.Amounts;
 class BurstsTest {
   private static final int CONTRACTS = 600;
 
-  private final Scene scene = new Scene(1);
+  private Scene scene = new Scene(1);
   private final List<Hash> contracts = new ArrayList<>();
 
   @Test
@@ -39,6 +39,34 @@ class BurstsTest {
   }
 
   @Test
+  void renewalsThatFellDueInAnOutageBeginAFewHundredAtATimeAndNoneGoesToTheLedger() {
+    int lease = 400;
+    scene = new Scene(1, 40, false, lease);
+    long due = scene.world.height() + 20;
+    open(CONTRACTS, lease, new Route(PATH, 0, due, true));
+    int before = scene.transactions();
+    scene.world.host(ALICE).kill();
+    scene.world.runUntil(lease, () -> scene.world.height() > due + 40);
+    scene.world.host(ALICE).start();
+
+    scene.world.runUntil(Scene.WINDOW, () -> renewed() > 0);
+    scene.world.run(1);
+    assertThat(renewed()).isBetween(100, 450);
+    scene.world.run(Scene.WINDOW);
+    assertThat(renewed()).isEqualTo(CONTRACTS);
+    assertThat(scene.transactions()).isEqualTo(before);
+  }
+
+  @Test
+  void renewalsWithLittleTimeDoNotWait() {
+    long due = scene.world.height() + 10;
+    open(CONTRACTS, Scene.LEASE, new Route(PATH, 0, due, true));
+
+    scene.world.runUntil(Scene.LEASE, () -> scene.world.height() > due);
+    assertThat(renewed()).isEqualTo(CONTRACTS);
+  }
+
+  @Test
   void aDrainingHubDeclinesAboutAThousandLeasesABlockUntilAllAreDeclined() {
     open(3000, 3 * Scene.LEASE);
     int hub = PATH.getFirst();
@@ -53,24 +81,36 @@ class BurstsTest {
   }
 
   private int declined(int hub) {
+    return events(hub, Event.Kind.LEASE_DECLINED);
+  }
+
+  private int renewed() {
+    return events(ALICE, Event.Kind.LEASE_RENEWED);
+  }
+
+  private int events(int party, Event.Kind kind) {
     int[] count = {0};
     scene
         .world
-        .host(hub)
+        .host(party)
         .views()
         .events(
             0,
             event -> {
-              count[0] += event.kind() == Event.Kind.LEASE_DECLINED ? 1 : 0;
+              count[0] += event.kind() == kind ? 1 : 0;
               return true;
             });
     return count[0];
   }
 
   private void open(int count, long blocks) {
+    open(count, blocks, new Route(PATH, 0, 0, true));
+  }
+
+  private void open(int count, long blocks, Route route) {
     List<Clients.Request> opens = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      opens.add(scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), new Amounts(100, 100), blocks));
+      opens.add(scene.askToOpen(ALICE, route, new Amounts(100, 100), blocks));
     }
     opens.forEach(open -> contracts.add(scene.done(open).contract()));
   }

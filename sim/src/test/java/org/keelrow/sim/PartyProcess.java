@@ -14,7 +14,7 @@ import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
-import org.keelrow.protocol.party.SettlementPace;
+import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.rules.StandardRules;
@@ -79,7 +79,7 @@ final class PartyProcess {
                 store,
                 host.policy,
                 () -> host.overQuota,
-                new SettlementPace()));
+                new RoundPace()));
     show(snapshot);
   }
 

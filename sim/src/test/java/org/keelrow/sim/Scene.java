@@ -44,12 +44,16 @@ final class Scene {
   }
 
   Scene(long seed, int blockCap, boolean tight) {
+    this(seed, blockCap, tight, LEASE);
+  }
+
+  Scene(long seed, int blockCap, boolean tight, int lease) {
     Params params =
-        new Params(Plan.BLOCK_MS, blockCap, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500);
+        new Params(Plan.BLOCK_MS, blockCap, WINDOW, lease, Params.AS_MANY_AS_FIT, 1, 500);
     schedule =
         new Schedule(
             new Plan(
-                seed, Plan.Weather.CALM, params, 2, 3, tight, 3 * LEASE, 0, List.of(), List.of()),
+                seed, Plan.Weather.CALM, params, 2, 3, tight, 3 * lease, 0, List.of(), List.of()),
             null);
     world = schedule.world;
     clients = schedule.clients;

@@ -81,7 +81,7 @@ final class LeaseDrafts {
       } else if (c.height < renewAt(lease, term)) {
         lease.wakeBy(renewAt(lease, term));
       } else if (lease.declinedBy == LeaseState.NOBODY && !(next instanceof LeaseVersion.Closed)) {
-        next = renewal(c, lease, term);
+        next = next != null || mayBeginRenewal(c, lease, term) ? renewal(c, lease, term) : null;
       }
     }
     if (next != null) {
@@ -90,6 +90,15 @@ final class LeaseDrafts {
       }
       lease.wakeBy(c.margins.retry(lease.since, c.height));
     }
+  }
+
+  private static boolean mayBeginRenewal(Context c, LeaseState lease, LeaseVersion.Active term) {
+    long latest = c.margins.renewalUnpaced(renewAt(lease, term), term.deadline(), c.startedAt);
+    if (c.height >= latest || c.setup.pace().tryBegin(c.height)) {
+      return true;
+    }
+    lease.wakeBy(Math.min(latest, c.margins.nextTurn(c.height, lease.address)));
+    return false;
   }
 
   private static LeaseVersion closing(

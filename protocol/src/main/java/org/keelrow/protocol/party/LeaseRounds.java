@@ -271,6 +271,7 @@ final class LeaseRounds {
       lease.signedClose = signed;
       lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
     }
+    long draftedAt = lease.since;
     lease.offered = null;
     lease.since = c.height;
     c.changed(lease);
@@ -285,6 +286,7 @@ final class LeaseRounds {
           lease.terms.parties().getLast(), new LeaseMessage.Complete(lease.terms, signed));
     } else if (signed.version() instanceof LeaseVersion.Active) {
       c.tally.renewals++;
+      c.setup.pace().ended(draftedAt, c.height);
     }
   }
 

@@ -31,10 +31,13 @@ record Margins(Params params) {
     return declinedAt + 1 + lease.spread((long) tries * window() / 3);
   }
 
-  /** The next of a contract's turns, which are a third of a window apart and spread evenly. */
-  long nextTurn(long now, Hash contract) {
+  /**
+   * The next of a contract's or lease's turns, which are a third of a window apart and spread
+   * evenly.
+   */
+  long nextTurn(long now, Hash subject) {
     int apart = Math.max(1, window() / 3);
-    return now + 1 + Math.floorMod(contract.spread(apart) - now, apart);
+    return now + 1 + Math.floorMod(subject.spread(apart) - now, apart);
   }
 
   /** Over how many blocks a hub declines so many leases: 1,000 in each, within a 16th of a term. */
@@ -66,6 +69,15 @@ record Margins(Params params) {
   /** When a renewal that has not completed is taken to have failed. */
   long giveUp(long renewAt, long deadline) {
     return renewAt + Math.max(2, (deadline - renewAt) / 4);
+  }
+
+  /**
+   * When a renewal stops waiting for the node's pace: after a quarter of the time that it has to
+   * complete, beyond two windows. After an outage that counts from the node's start.
+   */
+  long renewalUnpaced(long renewAt, long deadline, long startedAt) {
+    long wait = Math.max(0, giveUp(renewAt, deadline) - renewAt - 2L * window()) / 4;
+    return Math.min(Math.max(renewAt, startedAt) + wait, latestRenewal(deadline) - wait);
   }
 
   /**

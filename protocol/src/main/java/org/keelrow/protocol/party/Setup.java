@@ -25,4 +25,4 @@ public record Setup(
     Store store,
     Policy policy,
     BooleanSupplier overQuota,
-    SettlementPace pace) {}
+    RoundPace pace) {}

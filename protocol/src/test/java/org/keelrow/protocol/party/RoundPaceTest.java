@@ -8,19 +8,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SettlementPaceTest {
+class RoundPaceTest {
   @Test
   void aQuietBlockCostsLittleOfThePaceAndAQuietMonthAllOfIt() {
-    SettlementPace pace = new SettlementPace();
+    RoundPace pace = new RoundPace();
     int before = 0;
     for (long height = 1; height <= 10; height++) {
       before = settleAll(pace, height);
     }
     assertThat(settleAll(pace, 12)).isGreaterThan(before * 3 / 4).isGreaterThan(2000);
-    assertThat(settleAll(pace, 1_000_000)).isEqualTo(SettlementPace.FEWEST);
+    assertThat(settleAll(pace, 1_000_000)).isEqualTo(RoundPace.FEWEST);
   }
 
-  private static int settleAll(SettlementPace pace, long height) {
+  private static int settleAll(RoundPace pace, long height) {
     int count = 0;
     for (; pace.tryBegin(height); count++) {
       pace.ended(height, height);
@@ -31,7 +31,7 @@ class SettlementPaceTest {
   @ParameterizedTest
   @ValueSource(ints = {300, 2_000, 20_000})
   void itFindsWhatTheNetworkCanDoAndKeepsItsQueueShort(int capacity) {
-    SettlementPace pace = new SettlementPace();
+    RoundPace pace = new RoundPace();
     Queue<Long> begun = new ArrayDeque<>();
     long ended = 0;
     for (long height = 1; height <= 200; height++) {

@@ -1,11 +1,12 @@
 package org.keelrow.protocol.party;
 
 /**
- * How many settlements at maturity the parties of one node may begin in a block. A month's
- * contracts mature together, and if all began at once their messages would wait so long that each
- * was sent many times. So the number follows how many ended in the last block, and how soon.
+ * How many settlements at maturity and renewals the parties of one node may begin in a block. A
+ * month's contracts mature together, and an outage leaves many leases due. If all began at once
+ * their messages would wait so long that each was sent many times. So the number follows how many
+ * ended in the last block, and how soon.
  */
-public final class SettlementPace {
+public final class RoundPace {
   /** These may begin even if none ended, so that absent parties cannot stop the rest. */
   static final int FEWEST = 128;
 
@@ -27,9 +28,9 @@ public final class SettlementPace {
   }
 
   /** For the first end only, so that each counts once. */
-  synchronized void ended(long settledAt, long now) {
+  synchronized void ended(long begunAt, long now) {
     moveTo(now);
-    if (now - settledAt <= 1) {
+    if (now - begunAt <= 1) {
       endedPromptly++;
     } else {
       endedLate++;
