@@ -187,3 +187,24 @@ A search for repeated code found none that these commits added. Of 19 pairs in `
 
 - The pace holds back a shard's whole backlog, so records that fall due move only in step with the statuses for up to three quarters of a block. A hand-off can leave that much later.
 - Only the arithmetic of the two paces has tests. `Shard`'s and `Watch`'s use of it has none of its own, and the simulator has neither.
+
+# Review after 0.3.0
+
+A fifth model, which wrote none of the code, read the replica, its client, the keeper's server, the command line outside `cli.client`, and each
+use of RocksDB, Ratis and Netty that had changed since b14c01b. It ran the commands in the README and most of the docs, but no full-size benchmark.
+
+## Libraries
+
+| library | read | result |
+|---|---|---|
+| RocksDB 11.8.1 | its options and file writer, from public copies of unknown versions; its pull requests 7701 and 13226 | We had assumed that recovery keeps a prefix of unsynced writes. By default it does not: if a log file has lost its end at a record's edge, recovery goes on with the next file. A node's cache then has a watermark that is ahead of its records. Reproduced by cutting a log file; no power was cut. `track_and_verify_wals` stops at the gap, but refuses a folder with no log file. A keeper syncs every write, and is not affected. |
+| Ratis 3.3.0 | its source: the default appender and the leader's commit | That appender does not announce a commit, and we turn off the entries that would. On a quiet group of three, an append took 278 ms at a follower and 16 ms at the leader (means of 20). No promise depends on it. |
+| Netty 4.2.21 | our side only; its source was not to be had | Nothing found. |
+
+## Left
+
+- A heartbeat after each commit would end that lag. But Ratis sends no entries with a triggered heartbeat, so a follower whose round trip is longer than the gap
+  between commits would get none. That is from reading; it was not built.
+
+A search for repeated code listed 198 pairs, all but seven alike only in shape, and none of the seven is logic that the product has twice. The command line's root
+lost its value parsers and its error handling to files of their own, and a keeper's server its metrics.
