@@ -31,6 +31,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.OpenPace;
 import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
@@ -101,6 +102,7 @@ public final class Node implements Host, AutoCloseable {
       shards.add(new Shard(crew, outlets, tally, network.params()));
     }
     RoundPace pace = new RoundPace();
+    OpenPace opens = new OpenPace();
     this.feed =
         new LedgerFeed(
             identity.fingerprint(),
@@ -119,7 +121,8 @@ public final class Node implements Host, AutoCloseable {
                     store,
                     policy,
                     () -> overQuota,
-                    pace));
+                    pace,
+                    opens));
   }
 
   /** Once started, changes to these keepers, of which at most one may be new. */

@@ -16,6 +16,7 @@ import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.OpenPace;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
@@ -98,7 +99,8 @@ final class BareParties {
                 disk,
                 TRUSTING,
                 () -> false,
-                new RoundPace()));
+                new RoundPace(),
+                new OpenPace()));
     party.onBlock(
         0, snapshot.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
     members.add(new Member(party, disk, directory));

@@ -13,6 +13,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.OpenPace;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
@@ -79,7 +80,8 @@ final class PartyProcess {
                 store,
                 host.policy,
                 () -> host.overQuota,
-                new RoundPace()));
+                new RoundPace(),
+                new OpenPace()));
     show(snapshot);
   }
 

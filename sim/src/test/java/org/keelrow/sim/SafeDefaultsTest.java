@@ -10,7 +10,9 @@ import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +133,29 @@ class SafeDefaultsTest {
         .contains("it is too busy");
     assertThat(world.host(HUB).views().lease(terms.address())).isNull();
     assertThat(scene.transactions()).isZero();
+    scene.audit();
+  }
+
+  @Test
+  void opensWaitAtTheirSenderWhileAHubIsLate() {
+    world.run(1);
+    Set<Hash> offered = new HashSet<>();
+    world.wires.gates.add(
+        letter -> {
+          if (letter.message() instanceof LeaseMessage.Offer offer) {
+            offered.add(offer.terms().contract());
+          }
+          return !(letter.message() instanceof LeaseMessage.Offer);
+        });
+    List<Clients.Request> opens = new ArrayList<>(List.of(scene.askToOpen(LEASE)));
+    world.run(2);
+    for (int i = 0; i < 100; i++) {
+      opens.add(scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), new Amounts(100, 100), LEASE));
+    }
+    world.run(1);
+    assertThat(offered).hasSize(32);
+    world.wires.gates.clear();
+    opens.forEach(scene::done);
     scene.audit();
   }
 

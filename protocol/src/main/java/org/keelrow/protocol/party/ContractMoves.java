@@ -46,6 +46,9 @@ final class ContractMoves {
       return;
     }
     LeaseState candidate = contract.candidate == null ? null : c.lease(contract.candidate);
+    if (candidate != null && (Grounds.isSpent(candidate) || Grounds.mayBack(c, candidate))) {
+      c.setup.opens().answered(contract.address, c.height);
+    }
     try {
       if (candidate == null || Grounds.isSpent(candidate)) {
         attempt(c, contract, move, candidate);
@@ -164,12 +167,23 @@ final class ContractMoves {
     Refusal.OVERLOADED.unless(
         contract.leases.size() < LeaseChecks.MOST_PER_CONTRACT,
         "earlier leases of this contract have not ended yet");
+    if (waitsForItsTurn(c, contract, hubs)) {
+      contract.wakeBy(c.height + 1);
+      return;
+    }
     List<Integer> via = hubs;
     contract.candidate =
         ContractSteps.guarded(() -> LeaseDrafts.open(c, contract, via, stakes, move.route()))
             .address;
     contract.attempts++;
     c.changed(contract);
+  }
+
+  /** Only the first try of an open waits: any other move may have a deadline to meet. */
+  private static boolean waitsForItsTurn(Context c, ContractState contract, List<Integer> hubs) {
+    return contract.leasesMade == 0
+        && c.height < c.margins.lastTurn(contract.since)
+        && !c.setup.opens().tryBegin(contract.address, hubs, c.height);
   }
 
   /**

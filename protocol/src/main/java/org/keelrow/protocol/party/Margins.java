@@ -31,6 +31,11 @@ record Margins(Params params) {
     return declinedAt + 1 + lease.spread((long) tries * window() / 3);
   }
 
+  /** When an open that waits for slow hubs begins anyway, to be declined or to expire. */
+  long lastTurn(long grantedAt) {
+    return grantedAt + Math.min(3L * window(), params.lease() / 8);
+  }
+
   /**
    * The next of a contract's or lease's turns, which are a third of a window apart and spread
    * evenly.

@@ -15,6 +15,7 @@ import org.keelrow.protocol.store.Store;
  * @param policy applies until the party has saved one of its own
  * @param overQuota whether its records take too much room, so that it should take on nothing new
  * @param pace shared by the parties of a node
+ * @param opens likewise
  */
 public record Setup(
     int account,
@@ -25,4 +26,5 @@ public record Setup(
     Store store,
     Policy policy,
     BooleanSupplier overQuota,
-    RoundPace pace) {}
+    RoundPace pace,
+    OpenPace opens) {}
