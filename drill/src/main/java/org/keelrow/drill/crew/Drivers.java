@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.keelrow.drill.crew.Line.Kind;
 import org.keelrow.drill.load.Traffic;
 import org.keelrow.drill.run.Contract;
@@ -63,10 +62,9 @@ public final class Drivers {
   public void lendContracts(Run run) {
     List<Contract> book = run.live();
     for (int index = 1; index < share.drivers(); index++) {
+      int driver = index;
       List<Contract> part =
-          IntStream.iterate(index, rank -> rank < book.size(), rank -> rank + share.drivers())
-              .mapToObj(book::get)
-              .toList();
+          book.stream().filter(each -> run.desks().driverOf(each.deal()) == driver).toList();
       lend(assistants.get(index - 1), part);
       lent.addAll(part);
     }

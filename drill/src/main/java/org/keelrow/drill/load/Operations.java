@@ -19,6 +19,7 @@ import org.keelrow.drill.market.Zipf;
 import org.keelrow.drill.run.Bulk;
 import org.keelrow.drill.run.Contract;
 import org.keelrow.drill.run.Contracts;
+import org.keelrow.drill.run.Desks;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.scenario.Scenario;
@@ -80,7 +81,7 @@ final class Operations {
     untouched.offer();
     run.driver()
         .offer(
-            eitherEnd(deal),
+            markingEnd(deal),
             Requests.mark(contract.id(), price(deal)),
             deal,
             due,
@@ -242,7 +243,7 @@ final class Operations {
     Deal deal = contract.deal();
     run.driver()
         .offer(
-            eitherEnd(deal),
+            markingEnd(deal),
             Requests.mark(contract.id(), price),
             deal,
             due,
@@ -308,6 +309,10 @@ final class Operations {
   private void count(String what, Meter meter, Result result, long latency) {
     meter.record(result, latency);
     complaints.note(what, result);
+  }
+
+  private int markingEnd(Deal deal) {
+    return run.share().drivers() == 1 ? eitherEnd(deal) : Desks.markingEnd(deal);
   }
 
   private int eitherEnd(Deal deal) {

@@ -33,7 +33,7 @@ public final class Traffic implements Driver.Source {
     this.startsAtS = startsAtS;
     this.operations = new Operations(run, phase);
     Flow updates =
-        new Flow(arrivals("updates", phase.updates() / run.share().drivers()), operations::update);
+        new Flow(arrivals("updates", phase.updates() * run.desks().part()), operations::update);
     this.flows =
         !run.share().leads()
             ? List.of(updates)

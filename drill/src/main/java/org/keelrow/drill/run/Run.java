@@ -34,6 +34,7 @@ public final class Run {
   private final Consumer<String> log;
   private final Recorder recorder;
   private final Driver driver;
+  private final Desks desks;
   private final Chain chain;
   private final Contracts contracts;
   private volatile long timeZero;
@@ -47,6 +48,7 @@ public final class Run {
     this.log = log;
     this.recorder = new Recorder(threads);
     this.driver = new Driver(access.hosts(), share, recorder);
+    this.desks = new Desks(access.hosts(), market.book(), share);
     this.chain = new Chain(recorder);
     this.contracts = new Contracts(market.scenario().random("ranks " + share.index()));
   }
@@ -75,6 +77,10 @@ public final class Run {
 
   public Share share() {
     return share;
+  }
+
+  public Desks desks() {
+    return desks;
   }
 
   public Genesis genesis() {
