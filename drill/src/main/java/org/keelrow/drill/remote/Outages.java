@@ -59,8 +59,11 @@ final class Outages implements Hooks {
   }
 
   private void watch(NodeApi node) {
+    // A probe costs a slow node milliseconds, so more drivers do not ask more often.
+    Duration gap = PROBE_GAP.multipliedBy(run.share().drivers());
+    Threads.sleep(PROBE_GAP.multipliedBy(run.share().index()));
     while (true) {
-      Threads.sleep(PROBE_GAP);
+      Threads.sleep(gap);
       long asked = System.nanoTime();
       if (!serves(node)) {
         node.setFaults(true, false);
