@@ -25,6 +25,13 @@ public record Resources(int threads, int heapMb, List<String> flags) {
           "-XX:InlineSmallCode=800",
           "-XX:LoopOptsCount=5");
 
+  /**
+   * What outlives two young collections is cached, and copying it again doubles each pause. The
+   * classes must fit too, or loading them sets off full collections.
+   */
+  private static final List<String> SHORT_PAUSES =
+      List.of("-XX:MaxTenuringThreshold=1", "-XX:MetaspaceSize=128m");
+
   private static final int YOUNG_MB = 500;
   private static final int SPARING_YOUNG_MB = 192;
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
@@ -79,6 +86,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=5"));
     if (cores == 1) {
       all.addAll(THRIFTY_COMPILER);
+      all.addAll(SHORT_PAUSES);
     }
     if (threads > 1) {
       // Parties are scattered over the heap, so small pages cost a miss for each. Only Linux has
