@@ -174,6 +174,9 @@ public final class Transport implements AutoCloseable {
         if (proxy != null) {
           channel.pipeline().addLast(new Socks5ProxyHandler(proxy));
         }
+        if (Runtime.getRuntime().availableProcessors() == 1) {
+          channel.pipeline().addLast(new DelayedAcks());
+        }
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         channel.pipeline().addLast(new FrameReader(admits, handler, tickMillis));
       }
