@@ -142,7 +142,7 @@ final class BenchLoad implements AutoCloseable {
 
     Node(Identity identity) throws InterruptedException {
       transport = new Transport(identity, null, 1);
-      log = KeeperLog.open(transport, keepers, this, this, PACE);
+      log = KeeperLog.open(transport, keepers, this, this, PACE, Duration.ZERO);
     }
 
     void save(int record, Runnable then) {

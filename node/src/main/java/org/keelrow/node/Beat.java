@@ -14,24 +14,31 @@ final class Beat {
 
   private final long shortest;
   private final long longest;
+  private final Duration hold;
   private volatile long usualSaveNanos;
 
-  Beat(Duration shortest, Duration longest) {
+  Beat(Duration shortest, Duration longest, Duration hold) {
     this.shortest = shortest.toNanos();
     this.longest = longest.toNanos();
+    this.hold = hold;
   }
 
   /** A single core cannot afford the packets and wake-ups that buy a short wait. */
   static Beat forCores(int cores) {
     return cores == 1
-        ? new Beat(Duration.ofMillis(7), Duration.ofMillis(16))
-        : new Beat(Duration.ZERO, Duration.ZERO);
+        ? new Beat(Duration.ofMillis(7), Duration.ofMillis(16), Duration.ofMillis(50))
+        : new Beat(Duration.ZERO, Duration.ZERO, Duration.ZERO);
   }
 
   /** One thread at a time. A long stall counts for little, so that it is soon forgotten. */
   void onSaved(long tookNanos) {
     long usual = usualSaveNanos;
     usualSaveNanos = usual + (Math.min(tookNanos, 4 * longest) - usual) / MEMORY;
+  }
+
+  /** How long the slowest keeper's entries are gathered. */
+  Duration hold() {
+    return hold;
   }
 
   long nanos() {

@@ -66,7 +66,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   /** Fences earlier copies of the node, and blocks until the cache has caught up. */
   void open(Transport transport, List<Endpoint> keepers, Cache cache) throws InterruptedException {
-    log = KeeperLog.open(transport, keepers, cache, this, PACE);
+    log = KeeperLog.open(transport, keepers, cache, this, PACE, beat.hold());
   }
 
   /** Adds a batch, to be saved whole or not at all by a later commit, and returns its ticket. */

@@ -27,14 +27,23 @@ public interface KeeperLog extends AutoCloseable {
    */
   static KeeperLog open(Transport transport, List<Endpoint> keepers, Cache cache, Listener listener)
       throws InterruptedException {
-    return open(transport, keepers, cache, listener, PACE);
+    return open(transport, keepers, cache, listener, PACE, Duration.ZERO);
   }
 
-  /** Opens the log with another {@link #PACE}: a longer one trades latency for CPU. */
+  /**
+   * Opens the log with another {@link #PACE}: a longer one trades latency for CPU.
+   *
+   * @param hold about how long the slowest keeper's entries are gathered, while the others save
+   */
   static KeeperLog open(
-      Transport transport, List<Endpoint> keepers, Cache cache, Listener listener, Duration pace)
+      Transport transport,
+      List<Endpoint> keepers,
+      Cache cache,
+      Listener listener,
+      Duration pace,
+      Duration hold)
       throws InterruptedException {
-    ReplicatedLog log = new ReplicatedLog(transport, listener, pace);
+    ReplicatedLog log = new ReplicatedLog(transport, listener, pace, hold);
     try {
       log.start(keepers, cache);
       return log;

@@ -46,6 +46,9 @@ final class ReplicatedLog implements KeeperLog {
   /** A group this large gains nothing by waiting. */
   private static final int GROUP_BYTES = 512 << 10;
 
+  /** How long two keepers get to save an entry before the third is sent it too. */
+  private static final long HEDGE_MILLIS = 8;
+
   /** A keeper repeats its notice every second or two. */
   private static final long NOTICE_NANOS = 4_000_000_000L;
 
@@ -57,6 +60,7 @@ final class ReplicatedLog implements KeeperLog {
 
   // All that follows is guarded by this.
   private final Writer writer = new Writer(this::send, ReplicatedLog::epochAbove, WINDOW_BYTES);
+  private final Thrift thrift;
   private final List<KeeperLink> keepers = new ArrayList<>();
   private final List<byte[]> group = new ArrayList<>();
   private final Queue<Unsaved> unsaved = new ArrayDeque<>();
@@ -70,10 +74,11 @@ final class ReplicatedLog implements KeeperLog {
   private boolean closed;
   private volatile boolean full;
 
-  ReplicatedLog(Transport transport, Listener listener, Duration pace) {
+  ReplicatedLog(Transport transport, Listener listener, Duration pace, Duration hold) {
     this.transport = transport;
     this.listener = listener;
     this.paceNanos = pace.toNanos();
+    this.thrift = new Thrift(hold, System.nanoTime());
   }
 
   void start(List<Endpoint> endpoints, Cache cache) throws InterruptedException {
@@ -229,9 +234,21 @@ final class ReplicatedLog implements KeeperLog {
     group.forEach(writes::put);
     group.clear();
     groupBytes = 0;
-    nextCommitNanos = System.nanoTime() + paceNanos;
-    unsaved.add(new Unsaved(writer.append(writes.array()), lastTicket));
+    long now = System.nanoTime();
+    nextCommitNanos = now + paceNanos;
+    int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), now);
+    long seq = writer.append(writes.array(), spared);
+    unsaved.add(new Unsaved(seq, lastTicket));
     full = writer.unsavedBytes() > FULL_BYTES;
+    if (spared != Writer.NOBODY) {
+      var _ = transport.scheduler().schedule(() -> hedge(seq), HEDGE_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private synchronized void hedge(long seq) {
+    if (writer.saved().seq() < seq) {
+      writer.spareNobody();
+    }
   }
 
   private synchronized void tick() {
@@ -249,6 +266,7 @@ final class ReplicatedLog implements KeeperLog {
   private void onState(int index, Message.State state) {
     Phase before = writer.phase();
     writer.onState(index, state);
+    thrift.onMatched(index, state.matched(), System.nanoTime());
     if (writer.phase() != before && !isStarting()) {
       notifyAll();
     }

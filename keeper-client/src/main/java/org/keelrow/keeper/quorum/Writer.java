@@ -16,6 +16,7 @@ import org.keelrow.keeper.quorum.Message.State;
  */
 public final class Writer {
   public static final int KEEPERS = 3;
+  public static final int NOBODY = -1;
   private static final int QUORUM = 2;
 
   /** How often a keeper is asked for its state when there is nothing to tell it. */
@@ -63,6 +64,7 @@ public final class Writer {
   private Backlog backlog = new Backlog(0, Position.START);
   private long saved;
   private long furthestSent;
+  private int spared = NOBODY;
 
   /**
    * Starts fencing.
@@ -101,15 +103,35 @@ public final class Writer {
     return keepers[index].silentTicks < SILENT_TICKS && keepers[index].state.matched() >= saved;
   }
 
+  /** The number that the next entry will get. */
+  public long next() {
+    return backlog.head().seq() + 1;
+  }
+
   /** Adds an entry and returns its number. */
   public long append(byte[] writes) {
+    return append(writes, NOBODY);
+  }
+
+  /**
+   * The same, but while the other two keep up, one keeper is sent nothing until the next entry, the
+   * next tick or {@link #spareNobody}.
+   */
+  public long append(byte[] writes, int toSpare) {
     if (phase != Phase.WRITING) {
       throw new IllegalStateException("cannot append while " + phase);
     }
     backlog.add(writes);
-
+    spared = toSpare;
     streamToAll();
     return backlog.head().seq();
+  }
+
+  public void spareNobody() {
+    if (spared != NOBODY && phase == Phase.WRITING) {
+      spared = NOBODY;
+      streamToAll();
+    }
   }
 
   public void onConnected(int index) {
@@ -156,6 +178,7 @@ public final class Writer {
 
   /** To be called about ten times a second. */
   public void tick() {
+    spareNobody();
     for (int index = 0; index < KEEPERS; index++) {
       Keeper keeper = keepers[index];
       int silent = ++keeper.silentTicks;
@@ -236,8 +259,14 @@ public final class Writer {
 
   private void streamToAll() {
     for (int index = 0; index < KEEPERS; index++) {
-      stream(index);
+      if (index != spared || !keepsUp((index + 1) % KEEPERS) || !keepsUp((index + 2) % KEEPERS)) {
+        stream(index);
+      }
     }
+  }
+
+  private boolean keepsUp(int index) {
+    return isInStep(index) && holdsSaved(index);
   }
 
   /** Sends a keeper what it lacks, as far as its window allows. */

@@ -53,8 +53,13 @@ final class SimNode {
 
   void append() {
     if (writer.phase() == Phase.WRITING) {
-      appended = writer.append(new byte[8]);
+      appended = writer.append(new byte[8], toSpare());
     }
+  }
+
+  /** Each keeper and then nobody, for a few entries each. */
+  private int toSpare() {
+    return (int) (writer.next() / 3 % (Writer.KEEPERS + 1)) - 1;
   }
 
   private void send(int index, Message message) {
