@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -15,7 +16,9 @@ import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
@@ -57,7 +60,7 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
   public RocksCache(Path folder) {
     this.folder = folder;
     this.options =
-        new Options()
+        stoppingAtAGap()
             .setCreateIfMissing(true)
             .setCompressionType(CompressionType.NO_COMPRESSION) // Mostly hashes and signatures.
             .setWriteBufferSize(32 << 20)
@@ -155,6 +158,19 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
     }
   }
 
+  /**
+   * By default, if one log file has lost its end at the edge of a record, recovery goes on with the
+   * next. The watermark would then be ahead of the records. Java has no setter for this option.
+   */
+  static Options stoppingAtAGap() {
+    Properties named = new Properties();
+    named.setProperty("track_and_verify_wals", "true");
+    try (DBOptions database = DBOptions.getDBOptionsFromProps(named);
+        ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+      return new Options(database, family);
+    }
+  }
+
   /** Where the file system discards freed blocks, deleting a large file at once stalls the disk. */
   private static SstFileManager gradualDeletions() {
     try {
@@ -167,6 +183,7 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
   private RocksDB open() {
     try {
       Files.createDirectories(folder);
+      ensureALog();
       RocksDB opened = RocksDB.open(options, folder.toString());
       byte[] format = opened.get(FORMAT_KEY);
       if (format != null && !Arrays.equals(format, FORMAT)) {
@@ -178,6 +195,16 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
     } catch (RocksDBException | IOException e) {
       throw new UncheckedIOException(
           "cannot open " + folder + ": " + e.getMessage(), new IOException(e));
+    }
+  }
+
+  /** RocksDB cannot look for a gap without a log file, and a power cut may have left none. */
+  private void ensureALog() throws IOException, RocksDBException {
+    try (var logs = Files.newDirectoryStream(folder, "*.log");
+        Options plain = new Options().setCreateIfMissing(true).setDisableAutoCompactions(true)) {
+      if (!logs.iterator().hasNext()) {
+        RocksDB.open(plain, folder.toString()).close();
+      }
     }
   }
 

@@ -1,0 +1,80 @@
+package org.keelrow.node.store;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.protocol.store.Write;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+
+class RocksCacheTest {
+  private static final byte[] KEPT = {0, 1};
+  private static final byte[] LOST = {0, 2};
+  private static final byte[] LATER = {0, 3};
+
+  @TempDir Path running;
+  @TempDir Path afterPowerCut;
+
+  @Test
+  void keepsNothingThatFollowsALostWrite() throws Exception {
+    try (Options options = RocksCache.stoppingAtAGap().setCreateIfMissing(true);
+        FlushOptions switchLog =
+            new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
+        RocksDB db = RocksDB.open(options.setMaxWriteBufferNumber(3), running.toString())) {
+      db.put(KEPT, KEPT);
+      Path older = logs().getFirst();
+      long onDisk = Files.size(older);
+      db.put(LOST, LOST);
+      db.pauseBackgroundWork();
+      db.flush(switchLog);
+      db.put(LATER, LATER);
+      for (Path file : files()) {
+        Files.copy(file, afterPowerCut.resolve(file.getFileName()));
+      }
+      db.continueBackgroundWork();
+      try (FileChannel log = FileChannel.open(afterPowerCut.resolve(older.getFileName()), WRITE)) {
+        log.truncate(onDisk);
+      }
+    }
+
+    try (RocksCache cache = new RocksCache(afterPowerCut)) {
+      assertThat(cache.get(KEPT)).isEqualTo(KEPT);
+      assertThat(cache.get(LOST)).isNull();
+      assertThat(cache.get(LATER)).isNull();
+    }
+  }
+
+  @Test
+  void opensWithNoLogAtAll() throws IOException {
+    try (RocksCache cache = new RocksCache(running)) {
+      cache.apply(List.of(new Write(LOST, LOST)), LOST);
+    }
+    for (Path log : logs()) {
+      Files.delete(log);
+    }
+
+    try (RocksCache cache = new RocksCache(running)) {
+      assertThat(cache.watermark()).isNull();
+      assertThat(cache.get(LOST)).isNull();
+    }
+  }
+
+  private List<Path> logs() throws IOException {
+    return files().stream().filter(file -> file.toString().endsWith(".log")).toList();
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> files = Files.list(running)) {
+      return files.toList();
+    }
+  }
+}
