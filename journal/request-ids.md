@@ -32,8 +32,8 @@ With 512 it found 3,023 for 1,800 young ones, where we expected 2,400: records l
 | Keep such marks for 90 days | Needs a second kind of mark in the party, and a read on every filed mark to tell them apart. Not built. |
 | **Save the first try's height, in the API** | One more save before the mark, and one record for 90 days. The party is unchanged. |
 
-The record is a refusal under an id of its own, since a party already keeps those and repeats the first one's words. Streams are left out:
-they carry the volume that the 9 GB an hour was computed for, and plain HTTP clients cannot open one.
+The record is a refusal under an id of its own, since a party already keeps those and repeats the first one's words. Streams were left out at first,
+since they carry the volume that the 9 GB an hour was computed for. But that default applied a mark twice, and a client in volume can give the age.
 
 The Java client used to send an age of 0 for an id that its caller chose, which switched that off. It now sends none.
 

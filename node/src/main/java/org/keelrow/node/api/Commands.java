@@ -92,19 +92,13 @@ final class Commands {
         CommandMapping.asked(request));
   }
 
-  /** As {@link #submit}, and a mark is safe to repeat even if its client does not say its age. */
-  void submitSingle(Accepted accepted, Consumer<Reply> callback) {
-    Request request = accepted.request();
-    if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
-      new MarkAges(host).submit(accepted.account(), request.getRequestId(), mark, callback);
-    } else {
-      submit(accepted, callback);
-    }
-  }
-
   /** The callback gets one reply, on any thread. */
   void submit(Accepted accepted, Consumer<Reply> callback) {
     Request request = accepted.request();
+    if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
+      new MarkAges(host).submit(accepted.account(), request.getRequestId(), mark, callback);
+      return;
+    }
     if (!request.hasSetPolicy() && !request.hasPublish()) {
       host.submit(accepted.account(), request.getRequestId(), accepted.command(), callback);
       return;

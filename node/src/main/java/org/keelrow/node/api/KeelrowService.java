@@ -109,7 +109,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
       return;
     }
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    commands.submitSingle(accepted, reply::complete);
+    commands.submit(accepted, reply::complete);
     reply
         .completeOnTimeout(Commands.waitElapsed(), accepted.waitMs(), TimeUnit.MILLISECONDS)
         .thenAcceptAsync(

@@ -112,6 +112,19 @@ class ResultsTest extends ScriptedApiTestBase {
     assertThat(agesOfMarks()).singleElement().matches(ageMs -> ageMs >= hourMs);
   }
 
+  @Test
+  void aStreamCountsAMarksAgeFromItsFirstTry() throws Exception {
+    for (long height : List.of(100L, 700L)) {
+      host.height = height;
+      Collector stream = new Collector();
+      try (CommandStream commands = operator.stream(stream)) {
+        commands.send(List.of(mark("bob").clearAgeMs().build()));
+      }
+      assertThat(stream.end.get()).isEqualTo(ErrorCode.NO_ERROR);
+    }
+    assertThat(agesOfMarks()).containsExactly(0L, 600L * host.network().params().blockMs());
+  }
+
   private List<Long> agesOfMarks() {
     return host.submitted.stream()
         .map(ScriptedHost.Submitted::command)
