@@ -11,6 +11,17 @@ import java.util.stream.Stream;
 public final class Folders {
   private Folders() {}
 
+  /** Copies a folder to a place where there is none. */
+  public static void copy(Path from, Path to) {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot copy " + from, e);
+    }
+  }
+
   /** Deletes a folder and all in it, if it exists. */
   public static void delete(Path folder) {
     if (!Files.exists(folder)) {

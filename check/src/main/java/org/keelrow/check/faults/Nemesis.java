@@ -1,7 +1,5 @@
 package org.keelrow.check.faults;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +13,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.keelrow.check.clients.Tasks;
 import org.keelrow.check.record.Entry;
 import org.keelrow.check.record.RecordFile;
@@ -187,7 +184,7 @@ public final class Nemesis {
       case ROLL_BACK -> {
         child.wipe();
         if (Files.exists(oldDisk(child))) {
-          copy(oldDisk(child), child.home().data());
+          Folders.copy(oldDisk(child), child.home().data());
         }
       }
       case REPLACE -> network.replaceKeeper(place);
@@ -232,17 +229,7 @@ public final class Nemesis {
     Folders.delete(oldDisk(child));
     child.pause();
     Tasks.sleep(100);
-    copy(child.home().data(), oldDisk(child));
+    Folders.copy(child.home().data(), oldDisk(child));
     child.resume();
-  }
-
-  private static void copy(Path from, Path to) {
-    try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot copy " + from, e);
-    }
   }
 }

@@ -38,7 +38,7 @@ public final class Member {
   synchronized void saveDisk() {
     child.pause();
     Threads.sleep(SETTLING);
-    Disks.copy(child.home().data(), savedDisk());
+    Folders.copy(child.home().data(), savedDisk());
     child.resume();
   }
 
@@ -49,7 +49,7 @@ public final class Member {
       child.wipe();
     }
     if (fault == Fault.Kind.ROLLBACK) {
-      Disks.copy(savedDisk(), child.home().data());
+      Folders.copy(savedDisk(), child.home().data());
     }
   }
 

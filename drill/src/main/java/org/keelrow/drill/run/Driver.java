@@ -97,7 +97,7 @@ public final class Driver {
   private Call newCall(int party, Request.Builder command, @Nullable Deal deal, long due) {
     lastTag += drivers; // So no two drivers use the same.
     long tag = lastTag;
-    command.setParty(Integer.toString(party)).setRequestId("d-" + tag).setTag(tag);
+    command.setParty(Integer.toString(party)).setRequestId("d-" + tag).setTag(tag).setAgeMs(0);
     return new Call(party, command.build(), deal, due);
   }
 

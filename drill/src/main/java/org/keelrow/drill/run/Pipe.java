@@ -77,9 +77,9 @@ final class Pipe {
       if (ticket.hasPerished(now)) {
         driver.finish(ticket, ticket.unsent(), now);
       } else {
+        batch.add(ticket.request(now));
         driver.noteSent(ticket);
         outstanding.put(ticket.call.request().getTag(), ticket);
-        batch.add(ticket.call.request());
       }
     }
     open.send(batch);

@@ -1,6 +1,9 @@
 package org.keelrow.drill.run;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 
 /** A call on its way. Only the driver's thread touches it. */
@@ -23,6 +26,13 @@ final class Ticket {
 
   boolean hasPerished(long now) {
     return perishable && !sent && now - call.dueNanos() > Driver.PATIENCE.toNanos();
+  }
+
+  /** A repeat gives its age, which is no more than the time since it was due. */
+  Request request(long now) {
+    return sent
+        ? call.request().toBuilder().setAgeMs(NANOSECONDS.toMillis(now - call.dueNanos())).build()
+        : call.request();
   }
 
   Result unsent() {

@@ -2,7 +2,6 @@ package org.keelrow.ledger.wire;
 
 import java.util.function.Function;
 import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
@@ -48,7 +47,7 @@ public final class Frames {
   /** Reads the rest of a request. */
   public static Request readRequest(In in, Hash network) {
     Refusal.INVALID.unless(Hash.read(in).equals(network), "this ledger has another genesis");
-    return whole(in, Request::read);
+    return in.rest(Request::read);
   }
 
   /** Reads the rest of a reply, or throws the {@link Refused} that it holds. */
@@ -56,7 +55,7 @@ public final class Frames {
     if (!in.flag()) {
       throw readRefusal(in);
     }
-    return whole(in, reader);
+    return in.rest(reader);
   }
 
   public static void writeRefusal(Out out, Refused why) {
@@ -66,12 +65,6 @@ public final class Frames {
 
   public static Refused readRefusal(In in) {
     return Refusal.read(in).because(in.text(3 * MAX_DETAIL_CHARS));
-  }
-
-  private static <T> T whole(In in, Function<In, T> reader) {
-    T value = reader.apply(in);
-    Malformed.unless(in.isDone(), "bytes left over");
-    return value;
   }
 
   private static Out start(long id) {

@@ -21,9 +21,13 @@ public final class In {
 
   /** Reads one value that must fill the bytes exactly. */
   public static <T> T decode(byte[] bytes, Function<In, T> reader) {
-    In in = new In(bytes);
-    T value = reader.apply(in);
-    Malformed.unless(in.isDone(), "bytes left over");
+    return new In(bytes).rest(reader);
+  }
+
+  /** Reads one value that must take all the bytes that are left. */
+  public <T> T rest(Function<In, T> reader) {
+    T value = reader.apply(this);
+    Malformed.unless(isDone(), "bytes left over");
     return value;
   }
 
