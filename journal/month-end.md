@@ -28,4 +28,4 @@ keepers and never got them back. No money was at risk, but nothing more was conf
 
 **The same shape elsewhere.** A hub that drains declined all its leases at once, and each decline starts a re-route. It now declines
 1,000 a block; that was tested in the simulator and not at full size. Renewals are spread by their deadlines, but a node that has been away for hours
-finds many due together, and nothing paces those.
+finds many due together. Those were [paced later](renewals-at-once.md).

@@ -40,3 +40,17 @@ The reads are now about 1% of the process. On a book of 500,000, 100,000 updates
 The first version gave each record the next multiple of 128 bytes. Nearly all then outgrew their place with their first marks, the
 cache overflowed at full size, and a fixing took as long as before. Places are now multiples of 256 bytes, and vacant ones are reused.
 The read that is left, of a mark's request id, finds nothing and takes 2 to 5%.
+
+## Request ids that are not there
+
+We had put that read at 2 to 5%. A profiler that also sees native code gave 11% of the crews' time at 20,000 updates a second on the
+full book: the key is sought in each memtable and in about ten files, and each filter is a cache miss.
+
+| option | result |
+|---|---|
+| Skip the read on a first try | Not safe: a first try can arrive after its repeat, or reuse an id. |
+| A column family for requests | On paper: fewer files, but still a native call, and a new format. |
+| An exact set of ids on the heap | On paper: 16 bytes an id, with no bound. |
+| **A Bloom filter of at most 30 MB (`RequestFilter`)** | The read is gone from the profile. |
+
+The thread that writes the disk also fills the filter, a little after each write, so there is no race and a start reads nothing more.
