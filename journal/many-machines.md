@@ -194,4 +194,24 @@ From that block the lane was full, at 16 to 29 leases a place and in the end 2, 
 That probably explains the 225 s, but that run was not reproduced. Nor does it explain why two runs agreed to 0.01 s, since time 0 is not tied to a block.
 Nothing was changed: on 100 machines the hubs now finish 40 blocks after the claims. Packing does not help a trader with few leases, so slower hubs would still meet this.
 
-In that last run 2,996 of the book's opens expired, beginning with those sent in its first seconds, where the full book had had no retry. The cause was not found.
+In that last run 2,996 of the book's opens expired, where the full book had had no retry. [The likely cause](slow-hubs.md#opens-that-expired-in-a-book) was found later.
+
+## After 0.3.0
+
+**The driver was part of the latency.** With one driver for 70 traders' nodes, a round trip to its machine took 11 ms at the median and 29 at p99, against 2.6 and 12 between others.
+Its cores were a third idle, but its tunnel was full. More drivers had made it worse for the nodes, since each driver talked to all of them. Now each has nodes of its own. With four, the median
+update went from 53 to 36 ms on the same machines, in runs that also differed in the collector's flags. So a contract is marked from one end, and two ends' proposals no longer cross in these runs.
+
+**What sets p99.** At 20,000 a second on 100 machines, p99 was about 90 ms:
+
+- Over half of the updates slower than 60 ms began in the same 300 ms of every 2 s. I took that for the ledger's block. But a machine with nothing of ours running showed the same burst, in its
+  tunnel. Without the worst 500 ms of every 2 s, p99 was 72 ms.
+- Without the 7 slowest traders' machines of 70 it was 74 ms, and without the slower half 61.
+
+So no placement would reach 50 ms here. The median is 33 to 36 ms, for three saves and four hops of which a bare round trip is 2.6 ms. A shorter beat lowers it, and not p99.
+
+**Scaling.** On 250 machines, at 320 a second for each, the median traders' machine is now 61% busy, where it was 78%. That is as on 25 and 100 machines, so the cost of an update no longer grows with the network.
+What still falls is the rate under 100 ms, since among more machines the slowest are slower: at 200 a second for each, the busiest was at 67%, 79% and 93%.
+
+**Relays were not built.** They would let mail share frames, for two more hops each way and a session inside each connection. But on 25 machines a node has only 8 peers, which is about
+what relays would give it, and it does 400 a second for each machine at best. The goal needs 800.

@@ -67,4 +67,36 @@ took p99 from 105 to 86 ms at 5,000 a second, and from 442 to 198 at 10,000, for
 minutes, against 19, and the node's threads used 24.5% of a core against 23%. That is the default on one core. Huge pages changed nothing.
 
 **What is left.** On a slow machine the kernel had half of the samples, compiled Java a quarter, and signatures 7%. A frame to another node almost
-always holds one message. Not tried: relays that would let many messages share a frame, delaying TCP's acknowledgements, and an ahead-of-time cache.
+always holds one message.
+
+## Fewer packets
+
+At 20,000 updates a second on 100 machines, a traders' node sent about 1,150 packets a second: 490 of mail, 290 bare acknowledgements of mail, 215 to keepers and 145 to its client.
+Settings were switched every 6 s in one warm run, four or five periods each. Segments are all that a traders' machine received, its tunnels' included.
+
+| | p50 / p99 ms | traders busy | keepers busy | segments a second |
+|---|---|---|---|---|
+| *20,000 a second, 27 keepers* | | | | |
+| As in 0.3.0 | 36 / 92 | 58% | 53% | 5,550 |
+| The slowest keeper's entries gathered for 50 ms | 36 / 86 | 56% | 47% | 5,260 |
+| A beat from 5 ms, of 1.5 saves | 33 / 91 | 61% | 56% | 5,920 |
+| Both | 33 / 100 | 60% | 48% | 5,560 |
+| Both, and acknowledgements delayed | 34 / 88 | 59% | 49% | 5,320 |
+| *30,000 a second, 21 keepers* | | | | |
+| Every entry to all three | 39 / 147 | 62% | 56% | 6,360 |
+| Entries gathered | 39 / 172 | 61% | 50% | 6,140 |
+| **And acknowledgements delayed** | 39 / 146 | 60% | 50% | 5,920 |
+| And a beat from 10 to 24 ms | 43 / 154 | 58% | 49% | 5,630 |
+| The bold row, and the drivers gathering for 8 ms, not 4 | 41 / 124 | 59% | 52% | 5,760 |
+
+**Choice.** The bold row. Each change saves a few percent, and neither moved p99 by more than it varies. Gathering frees enough for 21 keepers' machines where there were 27.
+Unlike [the first lazy third keeper](short-waits.md), it spares whichever keeper lost the latest races, and sends to it at once when a save is late.
+
+**The collector.** Flags differed by machine, five machines a group, and these are each group's median. A young collection took 6.7 ms every 4 s. Promoting after one survival made that 2.9 ms.
+A young generation of 16 MB took 4.4 ms, four times as often.
+
+**No gain.** [Letting the sockets' thread sleep until the beat](alternatives/napping-sockets.patch) left the traders 59% busy. Asking for delayed acknowledgements only after a read saved about
+half as many packets, since Linux forgets the request 40 ms later. One save in flight at a time changed nothing.
+
+**Starting.** On an idle core a node's API was up after 9 to 10 s. With a class-data archive it took 5.4 s, and with an ahead-of-time cache 6.2 s and two warnings from the JVM.
+The archive takes 17 s of that core to make, for each build, and a machine that replaces a lost one has none. It was not built.

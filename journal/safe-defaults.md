@@ -25,4 +25,4 @@ in all. The request stays pending meanwhile, which slows a client that keeps a f
 Failing at once with `OVERLOADED` was not possible: that code says to repeat the same id, and a failed
 open's address cannot be used again.
 
-This is tested in the simulator with one late offer. It has not been run against a hub under real overload.
+This is tested in the simulator with one late offer. Under real overload it was not enough, so [senders now wait](slow-hubs.md).
