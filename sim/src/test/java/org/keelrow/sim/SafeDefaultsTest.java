@@ -160,6 +160,21 @@ class SafeDefaultsTest {
   }
 
   @Test
+  void opensThatTheirSenderRefusesKeepNoPlaceAtALateHub() {
+    world.run(1);
+    world.wires.gates.add(letter -> !(letter.message() instanceof LeaseMessage.Offer));
+    scene.askToOpen(LEASE);
+    world.run(2);
+    Route noChannel = Route.via(List.of(HUB, BOB));
+    List<Clients.Request> opens = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      opens.add(scene.askToOpen(ALICE, noChannel, new Amounts(100, 100), LEASE));
+    }
+    world.run(1);
+    assertThat(opens).allMatch(open -> open.hasEnded() && !open.isDone());
+  }
+
+  @Test
   void oneSenderCannotTakeEveryPlaceForInvitations() {
     setTrusted(BOB, List.of());
     List<Refusal> answers = new ArrayList<>();

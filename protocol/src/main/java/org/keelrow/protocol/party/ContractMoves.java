@@ -57,6 +57,7 @@ final class ContractMoves {
             ContractState.StepId.of(move.step()), move.step().onto(candidate.address));
       }
     } catch (Refused refused) {
+      c.setup.opens().answered(contract.address, c.height);
       ContractOutcomes.drop(c, contract, move.step(), Reply.Failed.of(refused));
     }
   }
