@@ -33,13 +33,14 @@ public final class OpenPace {
     int limit = Integer.MAX_VALUE;
   }
 
-  private record Begun(List<Integer> hubs, long height) {}
+  /** The height is when it began or, while it waits, when it last asked. */
+  private record Open(List<Integer> hubs, long height) {}
 
   private final Map<Integer, Lane> lanes = new HashMap<>();
-  private final Map<Hash, Begun> begun = new HashMap<>();
+  private final Map<Hash, Open> begun = new HashMap<>();
 
-  /** The hubs of each open that waits, oldest first. */
-  private final Map<Hash, List<Integer>> waiting = new LinkedHashMap<>();
+  /** Oldest first. One that stops asking has ended, and is forgotten. */
+  private final Map<Hash, Open> waiting = new LinkedHashMap<>();
 
   /** The hubs that are full, and for which some open waits. */
   private final Set<Integer> awaited = new HashSet<>();
@@ -49,8 +50,8 @@ public final class OpenPace {
   /** If not, the open keeps its place in the line, and should ask again at each block. */
   synchronized boolean tryBegin(Hash contract, List<Integer> hubs, long now) {
     moveTo(now);
-    if (!begun.containsKey(contract) && !waiting.containsKey(contract) && !admit(contract, hubs)) {
-      waiting.put(contract, hubs);
+    if (!begun.containsKey(contract) && (waiting.containsKey(contract) || !admit(contract, hubs))) {
+      waiting.put(contract, new Open(hubs, height));
     }
     return begun.containsKey(contract);
   }
@@ -59,7 +60,7 @@ public final class OpenPace {
   synchronized void answered(Hash contract, long now) {
     moveTo(now);
     waiting.remove(contract);
-    Begun open = begun.remove(contract);
+    Open open = begun.remove(contract);
     if (open == null) {
       return;
     }
@@ -75,7 +76,7 @@ public final class OpenPace {
     List<Integer> full = hubs.stream().filter(this::isFull).toList();
     awaited.addAll(full);
     if (full.isEmpty()) {
-      begun.put(contract, new Begun(hubs, height));
+      begun.put(contract, new Open(hubs, height));
       hubs.forEach(hub -> lane(hub).underWay++);
     }
     return full.isEmpty();
@@ -92,9 +93,10 @@ public final class OpenPace {
     }
     height = now;
     begun.values().removeIf(open -> now - open.height >= STUCK);
+    waiting.values().removeIf(open -> now - open.height >= STUCK);
     lanes.values().forEach(lane -> lane.underWay = 0);
     Set<Integer> late = new HashSet<>();
-    for (Begun open : begun.values()) {
+    for (Open open : begun.values()) {
       open.hubs.forEach(hub -> lane(hub).underWay++);
       if (now - open.height >= LATE) {
         open.hubs.stream().filter(hub -> !lane(hub).prompt).forEach(late::add);
@@ -108,7 +110,7 @@ public final class OpenPace {
           lane.prompt = false;
         });
     awaited.clear();
-    waiting.entrySet().removeIf(open -> admit(open.getKey(), open.getValue()));
+    waiting.entrySet().removeIf(open -> admit(open.getKey(), open.getValue().hubs));
   }
 
   private Lane lane(int hub) {

@@ -75,6 +75,21 @@ class OpenPaceTest {
     assertThat(waiting).isNotEmpty();
   }
 
+  /** As when they are withdrawn, or the other end gives them up. */
+  @Test
+  void opensThatStopAskingLeaveTheLine() {
+    for (int i = 0; i < 5; i++) {
+      block(3000, 1000);
+    }
+    assertThat(waiting).hasSizeGreaterThan(3000);
+    waiting.clear();
+    for (int i = 0; i < 2 * OpenPace.STUCK; i++) {
+      block(1, 1000);
+    }
+    block(100, 1000);
+    assertThat(waiting).isEmpty();
+  }
+
   private void block(int newOpens, int capacity) {
     height++;
     for (int i = 0; i < newOpens; i++) {
