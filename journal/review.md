@@ -197,7 +197,7 @@ use of RocksDB, Ratis and Netty that had changed since b14c01b. It ran the comma
 
 | library | read | result |
 |---|---|---|
-| RocksDB 11.8.1 | its options and file writer, from public copies of unknown versions; its pull requests 7701 and 13226 | We had assumed that recovery keeps a prefix of unsynced writes. By default it does not: if a log file has lost its end at a record's edge, recovery goes on with the next file. A node's cache then has a watermark that is ahead of its records. Reproduced by cutting a log file; no power was cut. `track_and_verify_wals` stops at the gap, but refuses a folder with no log file. A keeper syncs every write, and is not affected. |
+| RocksDB 11.8.1 | its options and file writer, from public copies of unknown versions; its pull requests 7701 and 13226 | We had assumed that recovery keeps a prefix of unsynced writes. By default it does not: if a log file has lost its end at a record's edge, recovery goes on with the next file. A node's cache then has a watermark that is ahead of its records. Reproduced by cutting a log file; no power was cut. That is now fixed: `RocksCache` sets `track_and_verify_wals`, which stops at the gap, and first makes a log file if there is none, since the option refuses such a folder. A keeper syncs every write, and is not affected. |
 | Ratis 3.3.0 | its source: the default appender and the leader's commit | That appender does not announce a commit, and we turn off the entries that would. On a quiet group of three, an append took 278 ms at a follower and 16 ms at the leader (means of 20). No promise depends on it. |
 | Netty 4.2.21 | our side only; its source was not to be had | Nothing found. |
 
@@ -208,3 +208,41 @@ use of RocksDB, Ratis and Netty that had changed since b14c01b. It ran the comma
 
 A search for repeated code listed 198 pairs, all but seven alike only in shape, and none of the seven is logic that the product has twice. The command line's root
 lost its value parsers and its error handling to files of their own, and a keeper's server its metrics.
+
+# Review of write-offs, paces and the cache
+
+A sixth model, which wrote none of the code, read the product's changes from a5004b6 to a09c2a0. It ran no drill and no real node.
+
+## Fixed
+
+| what could happen | fix | evidence |
+|---|---|---|
+| An open that was withdrawn while it waited stayed in `OpenPace`'s line, later took a place, and made its hub look late. Each 1,000 of them would hold up the node's opens through that hub for about 250 blocks, each for three windows. | One that stops asking is forgotten. | reproduced in `OpenPaceTest`; the 250 by arithmetic |
+| Opens that their own node refused did the same. | Its author freed their places at the same time. | reproduced; `SafeDefaultsTest` |
+
+## Suspected, and found sound
+
+- **The cache after a gap.** A scratch program copied a running cache five times in a row, in 60 histories, and cut, emptied or deleted log files at random. A third began with a folder
+  written without the new option. All 300 opened, with exactly the records up to their watermark. With 0.3.0's class, 39 histories failed. No power was cut.
+
+The rest are arguments from reading.
+
+- **The request filter.** A key is in the filter before it leaves the heap, and the first filter is filled only after the restore.
+- **Write-offs.** A restart begins with every channel's status, so the two windows start again. A block's channels are taken in before its leases.
+- **The spared keeper.** Sparing changes only when an entry is sent, and each tick ends it.
+- **Paced renewals** stop waiting a window or more before the deadline. **The shard's split** keeps the order and limits of its work.
+
+## Tests that others changed
+
+| test | as strict? |
+|---|---|
+| `StaleCloseTest`, `EmptyChannelTest` | Yes, and they check amounts against the ledger. The old test had a proxy that the stale version lacked wait for an empty channel, which was wrong. That wait is still tested for 0.3.0's records. |
+| `TornRenewalsTest`, `MailboxTest` | Yes. The first makes its old record in two steps, and the second gained the limit on unread mail. |
+| The promise check's judge | Stricter in all four. A statement must list exactly the events that moved money, which implies the old sum. |
+| The drill | With one driver the rates, random draws and probes are unchanged, and `age_ms` 0 is what a stream assumed. The audit takes either text as a write-off, on the same conditions. With several drivers the load is easier, since no two marks cross, so those figures do not compare with earlier ones. |
+
+## Left
+
+- A mark with no `age_ms` can be overtaken on its stream by another kind of request, or by a mark that gives one. No order was promised, and docs/api.md now says so.
+- If a neighbour has a proxy paid from a spent channel after it was written off, a second `CHANNEL_CLOSED` writes it off again. No balance or `payout` changes.
+- After an outage that outlasts a renewal's time, a lease whose hand-off slot comes before its turn is handed off. That costs fees and no principal.
