@@ -199,7 +199,7 @@ In that last run 2,996 of the book's opens expired, where the full book had had 
 ## After 0.3.0
 
 **The driver was part of the latency.** With one driver for 70 traders' nodes, a round trip to its machine took 11 ms at the median and 29 at p99, against 2.6 and 12 between others.
-Its cores were a third idle, but its tunnel was full. More drivers had made it worse for the nodes, since each driver talked to all of them. Now each has nodes of its own. With four, the median
+Its cores were a third idle, but its one tunnel carried every packet. More drivers would not have helped, since each talked to all the nodes. Now each has nodes of its own. With four, the median
 update went from 53 to 36 ms on the same machines, in runs that also differed in the collector's flags. So a contract is marked from one end, and two ends' proposals no longer cross in these runs.
 
 **What sets p99.** At 20,000 a second on 100 machines, p99 was about 90 ms:
@@ -210,8 +210,11 @@ update went from 53 to 36 ms on the same machines, in runs that also differed in
 
 So no placement would reach 50 ms here. The median is 33 to 36 ms, for three saves and four hops of which a bare round trip is 2.6 ms. A shorter beat lowers it, and not p99.
 
-**Scaling.** On 250 machines, at 320 a second for each, the median traders' machine is now 61% busy, where it was 78%. That is as on 25 and 100 machines, so the cost of an update no longer grows with the network.
+**Scaling.** On 250 machines, at 320 a second for each, the median traders' machine is now 61% busy, where it was 78%. The hosts differed, and traders had 192 machines and not 178. But it is no busier than on 25 and 100 machines.
 What still falls is the rate under 100 ms, since among more machines the slowest are slower: at 200 a second for each, the busiest was at 67%, 79% and 93%.
 
 **Relays were not built.** They would let mail share frames, for two more hops each way and a session inside each connection. But on 25 machines a node has only 8 peers, which is about
 what relays would give it, and it does 400 a second for each machine at best. The goal needs 800.
+
+**The goals are still missed.** Whole runs on the same 100 machines, of today's build, 0.3.0 and today's again, had a p99 of 65, 75 and 121 ms at 20,000 a second. The replicas, whose work hardly
+differed, were 15, 17 and 22% busy. So only [settings switched within one run](one-core.md#fewer-packets) show the gains. The full market's p99 was 122 to 146 ms, against 76 to 133 on earlier hosts.

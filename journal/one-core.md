@@ -96,7 +96,7 @@ Unlike [the first lazy third keeper](short-waits.md), it spares whichever keeper
 A young generation of 16 MB took 4.4 ms, four times as often.
 
 **No gain.** [Letting the sockets' thread sleep until the beat](alternatives/napping-sockets.patch) left the traders 59% busy. Asking for delayed acknowledgements only after a read saved about
-half as many packets, since Linux forgets the request 40 ms later. One save in flight at a time changed nothing.
+a quarter as many packets, since Linux forgets the request 40 ms later. One save in flight at a time changed nothing.
 
 **Starting.** On an idle core a node's API was up after 9 to 10 s. With a class-data archive it took 5.4 s, and with an ahead-of-time cache 6.2 s and two warnings from the JVM.
 The archive takes 17 s of that core to make, for each build, and a machine that replaces a lost one has none. It was not built.

@@ -1,6 +1,6 @@
 # Opens through a slow hub
 
-**Problem.** Nothing slowed the senders. With one hub offered about twice what it could do, 15% of the opens took over 30 s. Each waiting open was
+**Problem.** Nothing slowed the senders. With one hub offered more than it could do, 15% of the opens took over 30 s. Each waiting open was
 repeated, the repeats lengthened the hub's queue, and [declining late offers](safe-defaults.md#hubs-that-are-too-busy) came too late to help.
 
 **Options.**
@@ -22,6 +22,8 @@ The medians are of the opens that took under 30 s.
 
 **Choice.** The last. My first rule blamed hub 3 for hub 0's queue, and so held up the paths that avoid hub 0. A window does not make the hub faster: p99 was still 26 s.
 An open begins anyway after three windows, so one through a dead hub still ends.
+
+**A mistake.** An open that its own node then refused kept its place. After a hub's channels had closed, 8,000 waited for a minute to be told so. `torn-installs` with its faults showed that.
 
 ## Opens that expired in a book
 
