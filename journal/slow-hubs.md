@@ -32,3 +32,6 @@ hub never did, and the hub before it was on one machine that was 100% busy. So t
 
 A party reads its mail before it proposes. If it is so slow that its neighbour's next version is always there first, it only ever accepts. The rule that
 [crossings take turns](one-sequencer.md) does not help, since it never gets a proposal out. Two bare parties, one flushed a tenth as often as the other, show this.
+
+Now a party that accepts while it has changes of its own counts that as a lost crossing, and proposes before it reads the next version (`SlowNeighbourTest`).
+The next full book had no retry. It ran on other machines, and two earlier ones had had none either.

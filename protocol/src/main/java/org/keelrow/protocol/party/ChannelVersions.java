@@ -42,6 +42,9 @@ final class ChannelVersions {
 
   static void onProposal(
       Context c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
+    if (channel.versions.isOwedATurn() && !c.isBatchFull()) {
+      propose(c, channel); // Else a slow party would always have the next one to accept first.
+    }
     ChannelVersion version = proposal.version();
     Versions.Reception reception = channel.versions.receive(version);
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
@@ -207,6 +210,9 @@ final class ChannelVersions {
     ChannelVersion version = proposal.version();
     channel.overtaken = channel.versions.pending;
     channel.versions.complete(version, c.sign(version.digest(c.network)), proposal.signature());
+    if (!channel.wishes.isEmpty()) {
+      channel.versions.passedOver();
+    }
     hold(c, channel, proposal.changes(), removals);
     sendAcceptance(c, channel);
   }

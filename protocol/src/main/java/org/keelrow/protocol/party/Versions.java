@@ -103,6 +103,15 @@ final class Versions<V extends Cosigned.Version, C extends Writable> {
     return pending.size() >= 2;
   }
 
+  /** This party had changes to propose when it accepted the held version, as in a lost crossing. */
+  void passedOver() {
+    lostCrossing = true;
+  }
+
+  boolean isOwedATurn() {
+    return lostCrossing && pending.isEmpty();
+  }
+
   long nextNumber() {
     long next = passed() + (lostCrossing && pending.isEmpty() ? 3 : 1);
     return Side.proposerOf(next) == side ? next : next + 1;
