@@ -10,6 +10,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.OpenPace;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
@@ -37,7 +38,8 @@ final class ReopenedParty {
                 store,
                 Policy.DEFAULT,
                 () -> false,
-                new RoundPace()));
+                new RoundPace(),
+                new OpenPace()));
     new Views(account, genesis.network(), store)
         .events(
             0,
