@@ -17,6 +17,8 @@ stalled for up to 8.7 s. The hubs' collectors then used ten cores, since their h
 **What it costs.** The pace grows until rounds take over a block, so it fills the machine. The median update took 80 to 180 ms meanwhile,
 where the unpaced run had 50 to 95 after its stall. The last fifth is slow, since a waiting lease has its turn every ten blocks.
 
+On the full book (`scenarios/renewal-at-once.toml`) the pace held 3,800 to 4,800 a second with memory flat. We did not run that size unpaced.
+
 **A renewal must not wait until it has failed.** It waits for at most a quarter of the time that it has to complete, less two windows. So a short term
 does not wait at all. Our first rule had no such floor. By arithmetic, it would have taken 12 of the 59 spare blocks from the
 pile-up, whose hubs decline. The wait counts from the node's start, or an outage of 90 minutes would have used it up.
