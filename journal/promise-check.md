@@ -183,3 +183,42 @@ Another model, which wrote none of it, judged the new audit as strict, and ran t
 
 It found that a written-off contract still reported the verdict's share as its payout, and that a pending hand-off could bring a write-off on early.
 [Both are mended](write-offs.md).
+
+## After 0.3.0
+
+A model that had written none of the code ran these at b0b0f96, on virtual machines of 8 cores unless stated, and found no fault.
+*As one core* means `KEELROW_JAVA_OPTS=-XX:ActiveProcessorCount=1`, which turns on the one-core paths in every process.
+
+| run | result |
+|---|---|
+| The check, seeds 9001 to 9024, 90 s each | All held. Twelve ran as one core. Two more were pinned to one real core, and got through only one and three rounds of faults. |
+| `renewals-in-the-dark` and `opens-through-a-sick-hub`, which are new, also as one core | Clean, with every stale claim answered. |
+| Five more new scenarios, not kept: renewals after an outage, two of stale closes, marks through restarts, and a paused hub. All but the last also as one core | Clean. |
+| `cheats-in-the-dark`; `one-thread-overload` and `torn-month-end` as one core | Clean. |
+| 12 one-core machines at 1,000 updates a second, with ten power cuts. Four hit all machines: one as the book fell due for renewal, and one during a restart | Clean over 622,583 operations, and after the cash-out. |
+| The simulator, seeds 65,000,000 to 65,149,999; the keepers' simulator, seeds 0 to 499,999 | All pass. |
+
+**A slow party's turn** was read for safety. It uses the usual `propose`, with a fresh view and a saved version, and its number still rises. So it makes only an ordinary crossing.
+
+**The keepers' simulator** now spares a keeper, and is as strict. Its old form, and one that spares a keeper for 40 entries, each pass 100,000 seeds. Seeds that catch a broken `Writer`:
+
+| error planted | seeds | old | new |
+|---|---|---|---|
+| One keeper is a quorum | 30,000 | 12,062 | 12,123 |
+| A vote of an earlier round counts | 30,000 | 2,900 | 2,939 |
+| A keeper that is catching up votes | 30,000 | 1,650 | 1,713 |
+| A new view starts no round | 30,000 | 29 | 24 |
+| `furthestSent` never rises | 600,000 | 24 | 17 |
+| `Sent` is never sent | 30,000 | 0 | 0 |
+| A tick does not end the sparing, which `SparingTest` asserts | 30,000 | | 0 |
+
+**Holding opens has a price.** With a hub paused for 3 s in every 5, all opens were confirmed, with a p50 of 2.3 s against 0.3.0's 1.5 s, in one run each.
+In `opens-through-a-sick-hub`, most of the first phase's 20,172 opens still expire: 14,337, against 16,246 on the same machine.
+
+**Not shown by these runs:**
+
+- No stale version stood against an honest party, so the payouts shown after one rest on `StaleCloseTest`.
+- The power cuts tore the caches' logs within a record. A gap between two log files was not seen, and rests on `RocksCacheTest`.
+- The check sends no `age_ms` and the drill always does. Neither sends a stream's mark without it, or repeats one from a later run of a client.
+- No run filled a request filter, which takes a million ids. Restarts rebuilt it.
+- The audit judges deadlines and money, and not the pace of renewals or opens.
