@@ -54,3 +54,7 @@ full book: the key is sought in each memtable and in about ten files, and each f
 | **A Bloom filter of at most 30 MB (`RequestFilter`)** | The read is gone from the profile. |
 
 The thread that writes the disk also fills the filter, a little after each write, so there is no race and a start reads nothing more.
+
+**The gain is not shown.** Three alternating runs on a book of 400,000 gave 8.0 cores at 20,000 a second, against 8.4 for 0.3.0, which is within that build's spread of 1.0.
+The quietest pair differed by 0.04. At 60,000 a second p99 was 42 to 46 ms, against 51, 69 and 1,510. The first 20 s were worse in all three pairs, 37 ms against 30, perhaps
+while the filter fills. Other changes lay between the two builds, and the full book, which has more files, was not compared.
