@@ -14,6 +14,8 @@ and not alternated, so a difference between two rows is not a measured gain or l
 | `d85d9e1`, the same product | nothing, on a quiet host | 134 | 5.8, 12 | all; p99 170 ms | 24.1 | 48 | clean |
 | `4d66c42`, with the [bursts spread](bursts.md) | nothing, 70 minutes later | 183 | 9.2, 17 | all; p99 1.5 s | 23.2 | 47 | clean |
 | `f229799` | two short builds; the host took up to a core away | 239 | 10.5, 26 | all; p99 4.7 s | 22.5 | 53 | clean |
+| `a5004b6`, which is 0.3.0 | builds on six cores; a slow host | 268 | 11.3, 26 | all; p99 9.5 s | 22.9 | 64 | clean |
+| `b0b0f96` | nothing; a slow host | 197 | 9.8, 21 | all; p99 2.4 s | 23.3 | 63 | clean |
 
 **The keeper.** A keeper's heap held about 200 MB of live data in a benchmark, so we cut it from 768 to 512 MB to meet
 the goal for memory, and did not try that at full size first. In the run of `2691dde`, the keeper that had been killed fell behind during
