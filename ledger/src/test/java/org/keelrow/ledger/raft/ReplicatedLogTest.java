@@ -164,7 +164,9 @@ class ReplicatedLogTest {
       // The open file can still be written, but the next cannot be made.
       for (int next = 1; next < 100; next++) {
         Path file = group.storage(failing).resolve("current/log_inprogress_" + next);
-        Files.createSymbolicLink(file, folder.resolve("nowhere/log"));
+        if (!Files.exists(file)) { // After a second election, the open file is one of these.
+          Files.createSymbolicLink(file, folder.resolve("nowhere/log"));
+        }
       }
       for (int i = 0; i < 4; i++) {
         group.offer((leader + 2) % 3, "x".repeat(2_500_000));
