@@ -28,3 +28,13 @@ A run that was to tell the hubs' share from the keepers' was spoilt, when the ho
 
 **Not built.** A watchtower could skip the read of a record that its node saves after the dispute opens, which four of five do. A replica could check a
 transaction's merged signatures in one sum. Each might save 1.5 cores.
+
+**A possible loss since 0.3.0.** An exit of 200,000 contracts ran alternately on 0.3.0 and `b0b0f96`. The host was much busier in the last three of the six runs.
+
+| in the order run | 0.3.0 | new | 0.3.0 | new | 0.3.0 | new |
+|---|---|---|---|---|---|---|
+| repaid, s | 27.1 | 30.5 | 28.6 | 33.7 | 33.9 | 32.3 |
+| updates' p99, ms | 194 | 110 | 241 | 1,005 | 392 | 785 |
+| waiting for the host, s | 73 | 57 | 72 | 371 | 197 | 278 |
+
+The new build's one quiet run was 2 to 3 s slower. We suspect the [slow party's turn](slow-hubs.md), which makes more proposals cross, and have not timed it alone.

@@ -246,3 +246,6 @@ The rest are arguments from reading.
 - A mark with no `age_ms` can be overtaken on its stream by another kind of request, or by a mark that gives one. No order was promised, and docs/api.md now says so.
 - If a neighbour has a proxy paid from a spent channel after it was written off, a second `CHANNEL_CLOSED` writes it off again. No balance or `payout` changes.
 - After an outage that outlasts a renewal's time, a lease whose hand-off slot comes before its turn is handed off. That costs fees and no principal.
+
+A test of a replica's unwritable log failed on two cores while it set up its fault, because a second election had already made a file that it meant to block. It now leaves that
+file alone. Another model read the change, and found the test wrong before and as strict now.
