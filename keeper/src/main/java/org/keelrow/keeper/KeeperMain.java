@@ -10,6 +10,8 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ConfigWatch;
 import org.keelrow.net.Monitor;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.net.Transport;
@@ -42,8 +44,8 @@ public final class KeeperMain implements AutoCloseable {
     reloader = new ConfigWatch(configFile, edited -> server.serve(edited.serves()));
     monitor =
         Monitor.start(
-            config.monitor(),
-            this::waitingFor,
+            config,
+            new Problems().watch(this::waitingFor),
             scrape -> {
               server.report(scrape);
               watch.report(scrape);
@@ -64,11 +66,11 @@ public final class KeeperMain implements AutoCloseable {
     server.close();
   }
 
-  private @Nullable String waitingFor() {
+  private @Nullable Problem waitingFor() {
     long behind = server.nodesBehind();
     if (behind > 0) {
-      return "the other keepers of " + behind + " of its nodes";
+      return Problem.waitingFor("keepers", "the other keepers of " + behind + " of its nodes");
     }
-    return watch.hasSeenABlock() ? null : "the ledger";
+    return watch.hasSeenABlock() ? null : Problem.waitingFor("ledger", "the ledger");
   }
 }

@@ -12,6 +12,8 @@ import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Monitor;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
@@ -41,6 +43,7 @@ public final class LedgerServer implements AutoCloseable {
   private final Ticker ticker;
   private final ReplicatedLog<List<Receipt>> log;
   private final Desk desk;
+  private final Problems problems = new Problems();
   private final Monitor monitor;
   private final int blankClaims;
   private boolean led;
@@ -69,11 +72,9 @@ public final class LedgerServer implements AutoCloseable {
     var intake = new Intake(chain, batcher, config.threads());
     this.desk = new Desk(genesis.params(), log, batcher, intake, chain, feed);
     var figures = new Figures(chain, intake);
-    this.monitor =
-        Monitor.start(
-            config.monitor(),
-            () -> log.caughtUp() ? null : "a quorum, to catch up from",
-            scrape -> figures.addTo(scrape, log.leads()));
+    problems.watch(
+        () -> log.caughtUp() ? null : Problem.waitingFor("replicas", "a quorum, to catch up from"));
+    this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
     transport.listen(
         config.listen(),
         _ -> true,

@@ -2,82 +2,125 @@ package org.keelrow.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@code /health}, {@code /ready} and {@code /metrics} over plain HTTP, for a process that
- * has no client API. It asks for no token, so it must be given nothing private.
+ * Serves {@code /health}, {@code /ready}, {@code /metrics} and {@code /status} over plain HTTP. It
+ * asks for no token, so it must be given nothing private.
  */
 public final class Monitor implements AutoCloseable {
+  static final int MAX_CONNECTIONS = 256;
+
   private static final String TEXT = "text/plain; charset=utf-8";
+  private static final String ADDRESS_FILE = "monitor.url";
+  private static final int PATIENCE_MS = 2000;
+  private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final @Nullable HttpServer server;
+  static {
+    // The JDK's server takes its limits in no other way.
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "8192");
+    System.setProperty("sun.net.httpserver.maxReqTime", "5");
+    System.setProperty("sun.net.httpserver.maxRspTime", "30");
+  }
 
-  private Monitor(@Nullable HttpServer server) {
+  /** What a process says of itself at {@code /status}. */
+  public record Report(String name, String version, List<Problem> problems) {}
+
+  private final ProcessConfig config;
+  private final Problems problems;
+  private final Consumer<Scrape> metrics;
+  private final HttpServer server;
+
+  private Monitor(
+      ProcessConfig config, Problems problems, Consumer<Scrape> metrics, HttpServer server) {
+    this.config = config;
+    this.problems = problems;
+    this.metrics = metrics;
     this.server = server;
   }
 
   /**
-   * Starts to serve, unless there is no address. Both callbacks may block.
+   * Serves at the config's {@code monitor} address, or else at a free port on loopback, and leaves
+   * the address in the data folder for {@link #ask}.
    *
-   * @param waitingFor what keeps the process from being ready, or null if it is
+   * @param metrics may block
    */
-  public static Monitor start(
-      @Nullable Address address, Supplier<@Nullable String> waitingFor, Consumer<Scrape> metrics) {
-    if (address == null) {
-      return new Monitor(null);
-    }
+  public static Monitor start(ProcessConfig config, Problems problems, Consumer<Scrape> metrics) {
+    Address address = Objects.requireNonNullElse(config.monitor(), Address.loopback(0));
     try {
-      HttpServer server = HttpServer.create(address.resolve(), 0);
-      server.setExecutor(Thread::startVirtualThread);
-      server.createContext("/", exchange -> answer(exchange, waitingFor, metrics));
-      server.start();
-      return new Monitor(server);
+      var monitor = new Monitor(config, problems, metrics, HttpServer.create(address.resolve(), 0));
+      monitor.server.setExecutor(Thread::startVirtualThread);
+      monitor.server.createContext("/", monitor::answer);
+      monitor.server.start();
+      Files.writeString(
+          Files.createDirectories(config.data()).resolve(ADDRESS_FILE),
+          "http://" + new Address(address.host(), monitor.port()));
+      return monitor;
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
+      throw new UncheckedIOException("cannot monitor at " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The report of a process on this machine, unless it does not answer. */
+  public static Optional<Report> ask(ProcessConfig process) {
+    try {
+      URI monitor = URI.create(Files.readString(process.data().resolve(ADDRESS_FILE)));
+      URLConnection request = monitor.resolve("/status").toURL().openConnection(Proxy.NO_PROXY);
+      request.setConnectTimeout(PATIENCE_MS);
+      request.setReadTimeout(PATIENCE_MS);
+      try (InputStream body = request.getInputStream()) {
+        // The file outlives its process, and another may have got the port since.
+        return Optional.of(JSON.readValue(body, Report.class))
+            .filter(report -> report.name.equals(process.name()));
+      }
+    } catch (IOException | IllegalArgumentException down) {
+      return Optional.empty();
     }
   }
 
   /** The port that it really got. */
   public int port() {
-    return Objects.requireNonNull(server, "it has no address").getAddress().getPort();
+    return server.getAddress().getPort();
   }
 
   @Override
   public void close() {
-    if (server != null) {
-      server.stop(0);
-    }
+    server.stop(0);
   }
 
-  private static void answer(
-      HttpExchange exchange, Supplier<@Nullable String> waitingFor, Consumer<Scrape> metrics)
-      throws IOException {
+  private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       switch (exchange.getRequestURI().getPath()) {
         case "/health" -> send(exchange, 200, TEXT, "up\n");
         case "/ready" -> {
-          String missing = waitingFor.get();
-          if (missing == null) {
-            send(exchange, 200, TEXT, "ready\n");
-          } else {
-            send(exchange, 503, TEXT, "waits for " + missing + "\n");
-          }
+          String why = problems.whyNotReady();
+          send(exchange, why.isEmpty() ? 200 : 503, TEXT, (why.isEmpty() ? "ready" : why) + "\n");
+        }
+        case "/status" -> {
+          var report = new Report(config.name(), Version.CURRENT, problems.now());
+          send(exchange, 200, "application/json", JSON.writeValueAsString(report));
         }
         case "/metrics" -> {
           Scrape scrape = new Scrape();
-          scrape.gauge("ready", "1 if /ready answers 200", waitingFor.get() == null ? 1 : 0);
+          problems.addTo(scrape);
           metrics.accept(scrape);
           send(exchange, 200, Scrape.CONTENT_TYPE, scrape.text());
         }
-        default -> send(exchange, 404, TEXT, "try /health, /ready or /metrics\n");
+        default -> send(exchange, 404, TEXT, "try /health, /ready, /status or /metrics\n");
       }
     }
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepers a node's three keepers
  * @param serves the nodes that a keeper serves
  * @param node what only a node needs
- * @param monitor where a keeper or a replica runs its {@link Monitor}, if it does
+ * @param monitor where it runs its {@link Monitor}, if not at a free port on loopback
  */
 public record ProcessConfig(
     @JsonProperty(required = true) Role role,

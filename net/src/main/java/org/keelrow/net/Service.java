@@ -36,9 +36,16 @@ public final class Service {
       if (config.role() != role) {
         throw new ConfigException(file, "role must be \"" + kind + "\"");
       }
-      LOG.info("Starting {} {} on {}", kind, config.name(), config.listen());
+      // Before anything is touched, since a second start must not harm the first.
+      DataFolder data = DataFolder.claim(config.data());
+      LOG.info(
+          "Starting {} {} on {}, version {}",
+          kind,
+          config.name(),
+          config.listen(),
+          Version.CURRENT);
       AutoCloseable service = starter.start(config);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(service), "stop"));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(service, data), "stop"));
     } catch (ConfigException | UncheckedIOException e) {
       refuse(String.valueOf(e.getMessage()));
     }
@@ -58,8 +65,8 @@ public final class Service {
     }
   }
 
-  private static void stop(AutoCloseable service) {
-    try {
+  private static void stop(AutoCloseable service, DataFolder data) {
+    try (data) {
       service.close();
       LOG.info("Stopped");
     } catch (Exception e) {

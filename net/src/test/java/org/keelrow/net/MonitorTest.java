@@ -6,28 +6,60 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MonitorTest {
-  private volatile @Nullable String waitingFor = "its peers";
+  private final Problems problems = new Problems();
+
+  static ProcessConfig keeper(String name, Path folder) {
+    var replica = new Endpoint(Address.loopback(1), Fingerprint.parse("00".repeat(32)));
+    return new ProcessConfig(
+        ProcessConfig.Role.KEEPER,
+        name,
+        Address.loopback(0),
+        folder,
+        folder,
+        folder.resolve("data"),
+        null,
+        1,
+        List.of(replica),
+        List.of(),
+        List.of(),
+        null,
+        null);
+  }
 
   @Test
-  void itServesHealthReadinessAndMetrics() throws Exception {
+  void everyProblemShowsInReadinessStatusAndMetrics(@TempDir Path folder) throws Exception {
+    ProcessConfig config = keeper("one", folder);
+    Problem waiting = Problem.waitingFor("keepers", "its peers");
+    Problem warning = Problem.warning("disk_low", "has little room");
+    problems.raise(waiting);
+    problems.watch(() -> warning);
+    assertThat(Monitor.ask(config)).isEmpty();
     try (HttpClient http = HttpClient.newHttpClient();
         Monitor monitor =
             Monitor.start(
-                Address.loopback(0),
-                () -> waitingFor,
-                scrape -> scrape.counter("syncs", "Syncs", 7, "node", "a\"b"))) {
+                config, problems, scrape -> scrape.counter("syncs", "Syncs", 7, "node", "a\"b"))) {
       assertThat(get(http, monitor, "/health")).isEqualTo("200 up\n");
       assertThat(get(http, monitor, "/ready")).isEqualTo("503 waits for its peers\n");
       assertThat(get(http, monitor, "/metrics"))
-          .contains("keelrow_ready 0.0", "keelrow_syncs_total{node=\"a\\\"b\"} 7.0");
-      waitingFor = null;
+          .contains(
+              "keelrow_ready 0.0",
+              "keelrow_problem{cause=\"keepers\",kind=\"waiting\"} 1.0",
+              "keelrow_problem{cause=\"disk_low\",kind=\"warning\"} 1.0",
+              "keelrow_version{version=\"" + Version.CURRENT + "\"} 1.0",
+              "keelrow_syncs_total{node=\"a\\\"b\"} 7.0");
+      assertThat(Monitor.ask(config).orElseThrow().problems()).containsExactly(waiting, warning);
+      assertThat(Monitor.ask(keeper("another", folder))).isEmpty();
+      problems.clear("keepers");
       assertThat(get(http, monitor, "/ready")).isEqualTo("200 ready\n");
       assertThat(get(http, monitor, "/other")).startsWith("404");
     }
+    assertThat(Monitor.ask(config)).isEmpty();
   }
 
   private static String get(HttpClient http, Monitor monitor, String path) throws Exception {

@@ -3,7 +3,10 @@ package org.keelrow.node;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
@@ -60,6 +63,9 @@ public interface Host {
 
   Health health();
 
+  /** All that keeps the node or a party of it from its job, its {@link Health#problem} too. */
+  Problems problems();
+
   Counters counters();
 
   enum State {
@@ -83,6 +89,22 @@ public interface Host {
     /** Whether a command can be carried out now. */
     public boolean isReady() {
       return state == State.SERVING && fresh && keepersInStep >= 2;
+    }
+
+    /** Why no command can be carried out now, or null. */
+    public @Nullable Problem problem() {
+      return switch (state) {
+        case RESTORING -> Problem.waitingFor("keepers", "its keepers, to catch up");
+        case LOADING -> Problem.waitingFor("ledger", "the ledger, to load its parties");
+        case FENCED -> Problem.fault("fenced", "has stopped, as a newer copy of it has started");
+        case STOPPED -> Problem.waitingFor("stopped", "a restart");
+        case SERVING -> {
+          if (!fresh) {
+            yield Problem.waitingFor("ledger", "news from the ledger");
+          }
+          yield isReady() ? null : Problem.waitingFor("keepers", "two of its keepers");
+        }
+      };
     }
   }
 

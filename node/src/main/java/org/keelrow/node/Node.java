@@ -17,6 +17,7 @@ import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.store.RocksCache;
@@ -50,6 +51,7 @@ public final class Node implements Host, AutoCloseable {
   private static final long TICK_MS = 10;
 
   private final ProcessConfig config;
+  private final Problems problems = new Problems().watch(() -> health().problem());
   private final Genesis genesis;
   private final Network network;
   private final Duration staleAfter;
@@ -234,6 +236,11 @@ public final class Node implements Host, AutoCloseable {
     Duration lag = feed.lag();
     boolean fresh = now == State.SERVING && lag.compareTo(staleAfter) < 0;
     return new Health(now, feed.height(), lag, fresh, saver.keepersInStep());
+  }
+
+  @Override
+  public Problems problems() {
+    return problems;
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.keelrow.net.ConfigWatch;
+import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.node.api.ApiServer;
@@ -31,6 +32,7 @@ public final class NodeMain {
             });
     Thread.ofPlatform().name("start").daemon().start(started);
     ApiServer api = ApiServer.start(node);
+    Monitor monitor = Monitor.start(config, node.problems(), _ -> {});
     try {
       started.get();
     } catch (ExecutionException e) {
@@ -39,6 +41,7 @@ public final class NodeMain {
     var reloader = new ConfigWatch(configFile, edited -> node.useKeepers(edited.keepers()));
     return () -> {
       reloader.close();
+      monitor.close();
       try (api) {
         node.close();
       }

@@ -48,8 +48,7 @@ record Access(Host host, Names names) {
 
   void requireServing() {
     if (!isServing()) {
-      throw new ApiError(
-          ErrorCode.NOT_READY, "the node waits for " + NodeReport.waitingFor(host.health()));
+      throw new ApiError(ErrorCode.NOT_READY, "the node " + host.problems().whyNotReady());
     }
   }
 

@@ -1,20 +1,16 @@
 package org.keelrow.node.api;
 
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.keelrow.net.Scrape;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Summary;
 
 /** One Prometheus scrape. Parties' figures are summed over those that the token covers. */
 final class Metrics {
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Scrape scrape = new Scrape();
 
   private Metrics() {}
 
@@ -28,12 +24,12 @@ final class Metrics {
     metrics.gauge("parties", "Parties that the token covers", asked.size());
     metrics.gauge("parties.silent", "Those missing from the sums", asked.size() - summaries.size());
     metrics.addParties(summaries, host.network().params());
-    return metrics.registry.scrape();
+    return metrics.scrape.text();
   }
 
   private void addHealth(Host host) {
     Host.Health health = host.health();
-    gauge("ready", "1 if commands can be carried out", health.isReady() ? 1 : 0);
+    host.problems().addTo(scrape);
     gauge("ledger.height", "The latest block seen", health.height());
     gauge(
         "ledger.lag.seconds",
@@ -101,12 +97,10 @@ final class Metrics {
   }
 
   private void gauge(String name, String help, Number value) {
-    Gauge.builder("keelrow." + name, () -> value).description(help).register(registry);
+    scrape.gauge(name, help, value);
   }
 
   private void counter(String name, String help, long value) {
-    FunctionCounter.builder("keelrow." + name, registry, _ -> (double) value)
-        .description(help)
-        .register(registry);
+    scrape.counter(name, help, value);
   }
 }

@@ -16,10 +16,11 @@ final class NodeReport {
   NodeStatus status(Caller caller) {
     Host.Health health = host.health();
     Host.Counters counters = host.counters();
+    String why = host.problems().whyNotReady();
     return NodeStatus.newBuilder()
         .setName(host.config().name())
-        .setReady(health.isReady())
-        .setWaitingFor(waitingFor(health))
+        .setReady(why.isEmpty())
+        .setWaitingFor(why)
         .setHeight(health.height())
         .setLedgerLagMs(health.ledgerLag().toMillis())
         .setKeepersInStep(health.keepersInStep())
@@ -33,17 +34,5 @@ final class NodeReport {
         .setParams(LedgerReport.show(host.network().params()))
         .setCaller(caller.token())
         .build();
-  }
-
-  /** Empty if the node is ready. */
-  static String waitingFor(Host.Health health) {
-    return switch (health.state()) {
-      case RESTORING -> "its keepers, to catch up";
-      case LOADING -> "the ledger, to load its parties";
-      case FENCED -> "nothing: a newer copy of it has started";
-      case STOPPED -> "a restart";
-      case SERVING ->
-          health.isReady() ? "" : health.fresh() ? "two of its keepers" : "news from the ledger";
-    };
   }
 }

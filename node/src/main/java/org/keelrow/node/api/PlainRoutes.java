@@ -43,10 +43,10 @@ final class PlainRoutes {
   }
 
   private HttpResponse ready() {
-    Host.Health health = host.health();
-    return health.isReady()
+    String why = host.problems().whyNotReady();
+    return why.isEmpty()
         ? HttpResponse.of("ready\n")
-        : HttpErrors.of(ErrorCode.NOT_READY, "the node waits for " + NodeReport.waitingFor(health));
+        : HttpErrors.of(ErrorCode.NOT_READY, "the node " + why);
   }
 
   private void metrics(Caller caller, CompletableFuture<HttpResponse> out) {

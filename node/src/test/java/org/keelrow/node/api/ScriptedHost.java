@@ -22,6 +22,7 @@ import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Block;
@@ -62,6 +63,7 @@ final class ScriptedHost implements Host {
   volatile Function<Command, @Nullable Reply> script = this::agree;
 
   private final Map<List<?>, Reply> refusals = new ConcurrentHashMap<>();
+  private final Problems problems = new Problems().watch(() -> health().problem());
   private final ProcessConfig config;
   private final Genesis genesis = new Genesis(Hash.ZERO, Params.DEFAULT, List.of(), List.of());
   private final Network network = genesis.network();
@@ -210,6 +212,11 @@ final class ScriptedHost implements Host {
   @Override
   public Health health() {
     return new Health(state, height, lag, lag.isZero(), 3);
+  }
+
+  @Override
+  public Problems problems() {
+    return problems;
   }
 
   @Override

@@ -1,0 +1,40 @@
+package org.keelrow.net;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/**
+ * Something that keeps a process, or a party on it, from doing its job.
+ *
+ * @param cause one of a few fixed names, such as {@code disk_full}; it becomes a metric's label
+ * @param detail what is wrong, in words that anyone who can reach the process may read
+ */
+public record Problem(Kind kind, String cause, String detail) {
+  public enum Kind {
+    /** The process waits for others, and goes on by itself once they answer. */
+    @JsonProperty("waiting")
+    WAITING,
+    /** Some or all of its work is not done until an operator acts. */
+    @JsonProperty("fault")
+    FAULT,
+    /** It still does its job, and so counts as ready, but an operator should act. */
+    @JsonProperty("warning")
+    WARNING
+  }
+
+  /** The detail is "waits for" and then {@code what}. */
+  public static Problem waitingFor(String cause, String what) {
+    return new Problem(Kind.WAITING, cause, "waits for " + what);
+  }
+
+  public static Problem fault(String cause, String detail) {
+    return new Problem(Kind.FAULT, cause, detail);
+  }
+
+  public static Problem warning(String cause, String detail) {
+    return new Problem(Kind.WARNING, cause, detail);
+  }
+
+  public boolean preventsReadiness() {
+    return kind != Kind.WARNING;
+  }
+}
