@@ -23,6 +23,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.rules.ForwardTerms;
 
@@ -34,6 +35,7 @@ final class CommandMapping {
     return switch (command) {
       case OPEN, UPDATE, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, FREEZE, HAND_OFF, POST_FIXINGS ->
           Role.TRADING;
+      case ACCEPT_RATE -> Role.TRADING;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
       case TRANSFER, SPONSOR, PUBLISH, SET_POLICY -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
@@ -54,6 +56,14 @@ final class CommandMapping {
           new Command.Reroute(
               contract(request.getReroute().getContract()),
               route(request.getReroute().getRoute(), account, names));
+      case ACCEPT_RATE ->
+          new Command.AcceptRate(
+              contract(request.getAcceptRate().getContract()),
+              Inputs.range(
+                  "rate_ppm",
+                  request.getAcceptRate().getRatePpm(),
+                  0,
+                  LeaseTerms.MAX_HUBS * Interest.MAX_RATE_PPM));
       case DECIDE ->
           new Command.Decide(
               contract(request.getDecide().getContract()),

@@ -23,6 +23,7 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.command.Summary;
@@ -126,6 +127,12 @@ record ViewMapping(Host host, Names names) {
             .setMaturity(rules.maturity(terms.params()))
             .setPayout(view.payout())
             .setReason(view.reason());
+    if (view.price() instanceof HubPrice(long accepted, long asked)) {
+      shown.setAcceptedRatePpm(accepted);
+      if (asked > 0 && view.phase() == ContractView.Phase.LIVE) {
+        shown.setAskedRatePpm(asked);
+      }
+    }
     ForwardTerms forward = TermsMapping.forwardOf(terms);
     if (forward != null) {
       ForwardState now = ForwardState.of(state);

@@ -194,6 +194,7 @@ class TradeMatchingTest {
         false,
         null,
         0,
-        "");
+        "",
+        null);
   }
 }

@@ -51,7 +51,8 @@ class ViewMappingTest {
             false,
             null,
             payout,
-            "");
+            "",
+            null);
     ScriptedHost host = new ScriptedHost(folder);
     return new ViewMapping(host, new Names(host.directory())).show(view, false).getValue();
   }

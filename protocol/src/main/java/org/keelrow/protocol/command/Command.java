@@ -82,6 +82,14 @@ public sealed interface Command {
     }
   }
 
+  /** Lets a contract's hubs together charge up to this yearly rate from now on. Done when saved. */
+  record AcceptRate(Hash contract, long ratePpm) implements Once {
+    @Override
+    public void write(Out out) {
+      out.u8(40).put(contract).count(ratePpm);
+    }
+  }
+
   /**
    * Approves or rejects what the other end asked for, an open included. Done when saved.
    *

@@ -21,6 +21,7 @@ import org.keelrow.protocol.doc.Side;
  * @param pending whether this end has signed a version that is not complete
  * @param payout what the backing lease paid this end, once it has
  * @param reason why it ended, failed or is disputed; otherwise empty
+ * @param price what the hubs may charge; null at the second end, and before the open
  */
 public record ContractView(
     Hash address,
@@ -36,7 +37,8 @@ public record ContractView(
     boolean pending,
     Status.@Nullable Contract status,
     long payout,
-    String reason) {
+    String reason,
+    @Nullable HubPrice price) {
 
   /** Its number does not tell: an open that was signed and refused leaves an empty version. */
   public boolean isOpened() {

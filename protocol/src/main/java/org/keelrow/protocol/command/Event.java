@@ -73,7 +73,9 @@ public record Event(
     CONTRACT_DISPUTED,
     /** All is collected. The amount is what the backing lease paid this party. */
     CONTRACT_ENDED,
-    CONTRACT_FAILED
+    CONTRACT_FAILED,
+    /** The hubs ask more than was accepted. The amount is their rates added up, in ppm a year. */
+    RATE_CONSENT_NEEDED
   }
 
   private static final Kind[] KINDS = Kind.values();

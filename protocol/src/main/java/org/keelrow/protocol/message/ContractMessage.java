@@ -28,6 +28,7 @@ public sealed interface ContractMessage extends Message {
           new Request(ContractTerms.read(in), in.text(Command.Open.MAX_REFERENCE), Ask.read(in));
       case 36 -> new Grant(Hash.read(in), in.i64());
       case 37 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in));
+      case 44 -> new Ping(Hash.read(in), in.flag());
       case 47 -> new Deny(Hash.read(in), Side.read(in), in.i64(), Refusal.read(in), readReason(in));
       default -> throw new Malformed("unknown contract message");
     };
@@ -103,6 +104,14 @@ public sealed interface ContractMessage extends Message {
     @Override
     public void write(Out out) {
       out.u8(35).put(terms).text(reference).put(ask);
+    }
+  }
+
+  /** Asks whether the other end is there before a payment is signed, or says that this one is. */
+  record Ping(Hash contract, boolean wantsReply) implements ContractMessage {
+    @Override
+    public void write(Out out) {
+      out.u8(44).put(contract).flag(wantsReply);
     }
   }
 

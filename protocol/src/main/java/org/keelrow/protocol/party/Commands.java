@@ -52,6 +52,7 @@ final class Commands {
       case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
       case Command.Decide decide -> atOnce(c, id, decide, () -> decide(c, decide));
       case Command.WithdrawAsk ask -> atOnce(c, id, ask, () -> withdrawAsk(c, ask));
+      case Command.AcceptRate accept -> atOnce(c, id, accept, () -> HubPrices.accept(c, accept));
       case Command.Freeze freeze -> freeze(c, id, freeze);
       case Command.HandOff handOff -> handOff(c, id, handOff);
       case Command.DeclineRenewal decline ->

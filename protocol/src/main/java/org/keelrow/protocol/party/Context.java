@@ -83,6 +83,9 @@ final class Context {
   long height;
   long startedAt = -1;
 
+  /** The last height at which its agenda was far behind, as after a pause or in an overload. */
+  long lateAt;
+
   /** The batch that the next flush writes. */
   long batch = 1;
 

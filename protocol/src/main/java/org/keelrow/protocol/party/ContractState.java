@@ -17,6 +17,7 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
@@ -103,6 +104,12 @@ final class ContractState extends Stored {
   /** When it last made progress other than by a mark; repeats are timed from this. */
   long since;
 
+  /** When this end first signed a step, other than a mark, that is still undecided; or 0. */
+  long signedAt;
+
+  /** For the first end, from the open on. Records from 0.4.0 have none until they next need it. */
+  @Nullable HubPrice price;
+
   long payout;
   String reason = "";
 
@@ -117,6 +124,11 @@ final class ContractState extends Stored {
 
   /** A proposal that came before its base, or before the lease that it names counts here. */
   @Nullable Proposal<ContractVersion, Step> parked;
+
+  /** When the other end last wrote about it, and when to ask again whether it is there. */
+  long heardAt;
+
+  long pingAt;
 
   /** Whether its leases must hear of a change, once that counts. */
   boolean leasesBehind;
@@ -187,6 +199,10 @@ final class ContractState extends Stored {
               Integer.MAX_VALUE,
               i -> new Overtaken(0, Proposal.read(i, ContractVersion::read, Step::read)));
     }
+    if (!in.isDone()) {
+      k.signedAt = in.count();
+      k.price = in.maybe(HubPrice::read);
+    }
     for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
       signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
     }
@@ -206,8 +222,12 @@ final class ContractState extends Stored {
       out.choice(failure);
     }
     out.count(endedAt).count(since).count(firstVisit()).count(payout).text(reason);
-    if (filesMarks || !overtaken.isEmpty()) {
+    boolean bounded = signedAt > 0 || price != null;
+    if (bounded || filesMarks || !overtaken.isEmpty()) {
       out.flag(filesMarks).list(overtaken.stream().map(Overtaken::proposal).toList());
+    }
+    if (bounded) {
+      out.count(signedAt).maybe(price);
     }
     return out.toBytes();
   }

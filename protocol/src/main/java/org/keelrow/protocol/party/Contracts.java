@@ -24,7 +24,9 @@ final class Contracts {
     if (contract == null || contract.peer() != from) {
       return;
     }
+    contract.heardAt = c.height;
     switch (message) {
+      case ContractMessage.Ping m -> Unanswered.onPing(c, contract, m);
       case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m.proposal());
       case ContractMessage.Accept m -> ContractVersions.onAccept(c, contract, m);
       case ContractMessage.Refuse m -> ContractVersions.onRefuse(c, contract, m);

@@ -120,7 +120,7 @@ public final class Views {
         channel.reason);
   }
 
-  private static ContractView view(ContractState contract) {
+  private ContractView view(ContractState contract) {
     // After a freeze, a refund is known before it comes.
     boolean paid = !contract.leases.contains(contract.versions.held.lease());
     return new ContractView(
@@ -137,7 +137,8 @@ public final class Views {
         !contract.versions.pending.isEmpty(),
         contract.status,
         paid ? contract.payout : 0,
-        contract.reason);
+        contract.reason,
+        HubPrices.of(contract, address -> LeaseState.load(store, account, address, params)));
   }
 
   private LeaseView view(LeaseState lease) {
