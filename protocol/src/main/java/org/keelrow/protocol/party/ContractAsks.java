@@ -280,7 +280,8 @@ final class ContractAsks {
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.add(ask);
-    if (!needsApproval(contract, ask) || Trust.approves(c, contract, step)) {
+    if (!needsApproval(contract, ask)
+        || (Trust.approves(c, contract, step) && !References.isSpokenFor(c, contract))) {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);
     } else {
@@ -291,6 +292,9 @@ final class ContractAsks {
   }
 
   private static void grant(Context c, ContractState contract, Ask ask) {
+    if (ask.step().by() != contract.side) {
+      References.claim(c, contract);
+    }
     contract.setStage(ask, Ask.Stage.GRANTED);
     contract.since = c.height;
     contract.leasesBehind |= contract.isFrozen();

@@ -31,6 +31,7 @@ final class ContractCommands {
       c.requests.begin(id, open);
       Step step = ContractMoves.plainMove(Side.FIRST, id);
       ContractAsks.tryOut(c, fresh, step);
+      References.claim(c, fresh);
       fresh.stay = open.route().stay();
       c.contracts.add(fresh);
       ContractAsks.ask(c, fresh, step, open.route());

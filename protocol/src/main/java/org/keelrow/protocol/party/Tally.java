@@ -32,6 +32,7 @@ final class Tally {
   private final Map<Flow, Long> unarmedOnward = new HashMap<>();
   final Places invitations = new Places();
   final Places failedInvitations = new Places();
+  final References references = new References();
   private long installing;
   private long lent;
   private long recovering;
@@ -89,12 +90,16 @@ final class Tally {
   }
 
   void update(ContractState contract) {
-    add(contract, -1);
-    contract.tallied = contract.deleted ? ContractView.Phase.ENDED : contract.phase();
-    add(contract, 1);
+    ContractView.Phase phase = contract.deleted ? ContractView.Phase.ENDED : contract.phase();
+    if (phase != contract.tallied) {
+      add(contract, -1);
+      contract.tallied = phase;
+      add(contract, 1);
+    }
   }
 
   void add(ContractState contract, int sign) {
+    references.set(contract, sign > 0 && References.holds(contract.tallied));
     liveContracts += contract.tallied == ContractView.Phase.LIVE ? sign : 0;
     if (contract.tallied == ContractView.Phase.INVITED) {
       invitations.add(contract.peer(), sign);
