@@ -35,6 +35,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.rules.StandardRules;
 
 /** Writes a network's keys, identities, genesis, tokens and configs. */
 public final class Layout {
@@ -100,7 +101,12 @@ public final class Layout {
 
   private Genesis genesis() {
     List<Genesis.Account> accounts = accounts().parallel().mapToObj(this::account).toList();
-    return new Genesis(Hash.of(Keys.random()), blueprint.params(), accounts, blueprint.channels());
+    return new Genesis(
+        Hash.of(Keys.random()),
+        blueprint.params(),
+        accounts,
+        blueprint.channels(),
+        StandardRules.BOOK.latest());
   }
 
   private Genesis.Account account(int id) {

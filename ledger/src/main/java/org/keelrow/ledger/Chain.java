@@ -13,6 +13,7 @@ import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.raft.Machine;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -45,10 +46,10 @@ final class Chain implements Machine<List<Receipt>> {
     return switch (In.decode(entry, Entry::read)) {
       case Entry.Batch(List<Blob> checked) ->
           locked(_ -> checked.stream().map(this::offer).toList());
-      case Entry.Tick(long height, int blankClaims, boolean packsHandOffs) -> {
+      case Entry.Tick(long height, int blankClaims, boolean packsHandOffs, long epochMs) -> {
         if (height == ledger.height() + 1) {
           ticker.blockMade(System.nanoTime());
-          feed.publish(locked(state -> state.nextBlock(blankClaims, packsHandOffs)));
+          feed.publish(locked(state -> state.nextBlock(epochMs, blankClaims, packsHandOffs)));
         }
         yield List.of();
       }
@@ -58,6 +59,11 @@ final class Chain implements Machine<List<Receipt>> {
   private Receipt offer(Blob checked) {
     Refusal refusal = ledger.offer(In.decode(checked.bytes(), Checked::read));
     return refusal == null ? Receipt.QUEUED : new Receipt(refusal.because("it was not queued"));
+  }
+
+  /** Any thread may ask. */
+  Status.Rules rules() {
+    return ledger.rules();
   }
 
   /** Checks signatures, with no lock. */

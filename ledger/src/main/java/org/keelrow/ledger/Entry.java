@@ -12,11 +12,12 @@ import org.keelrow.protocol.codec.Writable;
 sealed interface Entry extends Writable {
   static Entry read(In in) {
     return switch (in.u8()) {
-      case 1 -> new Tick(in.count(), Tick.UNBOUNDED, false);
+      case 1 -> new Tick(in.count(), Tick.UNBOUNDED, false, 0);
       case 2 ->
           new Batch(in.list(Integer.MAX_VALUE, i -> Blob.read(i, ReplicatedLog.MAX_ENTRY_BYTES)));
-      case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1), false);
-      case 4 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true);
+      case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1), false, 0);
+      case 4 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, 0);
+      case 5 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, in.count());
       default -> throw new Malformed("unknown log entry");
     };
   }
@@ -26,13 +27,16 @@ sealed interface Entry extends Writable {
    *
    * @param blankClaims its bound on lease claims that show nothing; logs of release 0.1.0 have none
    * @param packsHandOffs false in logs of releases up to 0.2.0, where a place held one transaction
+   * @param epochMs the leader's clock; 0 under the first edition, whose logs 0.4.0 must still read
    */
-  record Tick(long height, int blankClaims, boolean packsHandOffs) implements Entry {
+  record Tick(long height, int blankClaims, boolean packsHandOffs, long epochMs) implements Entry {
     static final int UNBOUNDED = Integer.MAX_VALUE;
 
     @Override
     public void write(Out out) {
-      if (packsHandOffs) {
+      if (epochMs > 0) {
+        out.u8(5).count(height).count(blankClaims).count(epochMs);
+      } else if (packsHandOffs) {
         out.u8(4).count(height).count(blankClaims);
       } else if (blankClaims == UNBOUNDED) {
         out.u8(1).count(height);

@@ -40,6 +40,7 @@ public final class LedgerServer implements AutoCloseable {
   private final Transport transport;
   private final ReplicaLinks links;
   private final Feed feed = new Feed();
+  private final Chain chain;
   private final Ticker ticker;
   private final ReplicatedLog<List<Receipt>> log;
   private final Desk desk;
@@ -61,7 +62,7 @@ public final class LedgerServer implements AutoCloseable {
     this.links = new ReplicaLinks(transport, network, config.ledger());
     this.blankClaims = Capacity.blankClaimsPerBlock(genesis.params());
     this.ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
-    var chain = new Chain(genesis, feed, ticker);
+    this.chain = new Chain(genesis, feed, ticker);
     try {
       var group = new UUID(network.w0(), network.w1());
       this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
@@ -94,7 +95,8 @@ public final class LedgerServer implements AutoCloseable {
     if (wait.isPositive()) {
       Thread.sleep(wait);
     } else if (log.leads()) {
-      log.append(new Entry.Tick(height + 1, blankClaims, true).encode());
+      long now = chain.rules().edition().isFirst() ? 0 : System.currentTimeMillis();
+      log.append(new Entry.Tick(height + 1, blankClaims, true, now).encode());
     } else {
       Thread.sleep(GLANCE);
     }

@@ -9,6 +9,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.rules.StandardRules;
 
 /**
  * The dials of one schedule. Traders have the first accounts, then come the hubs, then an outsider
@@ -133,6 +134,6 @@ record Plan(
                 : new Genesis.Channel(peer, account, deposits));
       }
     }
-    return new Genesis(Hash.ZERO, params, accounts, channels);
+    return new Genesis(Hash.ZERO, params, accounts, channels, StandardRules.BOOK.latest());
   }
 }

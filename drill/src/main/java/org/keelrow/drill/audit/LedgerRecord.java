@@ -54,6 +54,7 @@ public final class LedgerRecord implements Observer {
         case Status.Channel channel -> channels.put(channel.id(), channel);
         case Status.Lease lease -> leases.put(lease.address(), lease);
         case Status.Contract contract -> contracts.put(contract.address(), contract);
+        case Status.Rules _, Status.Time _ -> {}
         case Status.Fixing fixing ->
             fixings
                 .computeIfAbsent(

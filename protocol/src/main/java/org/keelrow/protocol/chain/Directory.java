@@ -44,6 +44,9 @@ public final class Directory implements Keyring {
   /** The other usable channels of an account and a peer, for when the newest closes. */
   private final Map<List<Integer>, NavigableSet<Integer>> olderLinks = new HashMap<>();
 
+  private final BlockTimes times = new BlockTimes();
+  private volatile Status.Rules rules = new Status.Rules(Edition.FIRST, 0);
+  private volatile int channelsMade;
   private volatile int handOffPlaces;
 
   public Directory(Scheme scheme) {
@@ -59,11 +62,16 @@ public final class Directory implements Keyring {
     }
     for (Status status : block.statuses()) {
       if (status instanceof Status.Channel channel) {
+        channelsMade = Math.max(channelsMade, channel.id() + 1);
         channels.put(channel.id(), channel);
         link(channel.first(), channel);
         link(channel.second(), channel);
       } else if (status instanceof Status.Fixing fixing) {
         fixings.add(fixing);
+      } else if (status instanceof Status.Rules adopted) {
+        rules = adopted;
+      } else if (status instanceof Status.Time time) {
+        times.add(time);
       }
     }
   }
@@ -125,6 +133,24 @@ public final class Directory implements Keyring {
   /** Those of {@link #neighbours} that are or have been hubs. */
   public NavigableMap<Integer, Integer> hubNeighbours(int account) {
     return hubLinks.getOrDefault(account, Collections.emptyNavigableMap());
+  }
+
+  public Status.Rules rules() {
+    return rules;
+  }
+
+  public Edition edition() {
+    return rules.edition();
+  }
+
+  public BlockTimes times() {
+    return times;
+  }
+
+  /** What the ledger would now burn for an item, if that is more than the fee. */
+  public long priceOf(Item item, Params params) {
+    return Prices.of(
+        item, edition(), params, new Prices.Counts(accounts(), channelsMade, fixings.size()));
   }
 
   public FixingBook fixings() {

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.rules.Fixings;
 
@@ -18,12 +19,21 @@ public final class FixingBook implements Fixings {
   private final Map<Series, NavigableMap<Integer, NavigableMap<Long, Status.Fixing>>> series =
       new ConcurrentHashMap<>();
 
+  private final AtomicInteger size = new AtomicInteger();
+
   public void add(Status.Fixing fixing) {
-    series
-        .computeIfAbsent(
-            new Series(fixing.publisher(), fixing.index()), _ -> new ConcurrentSkipListMap<>())
-        .computeIfAbsent(fixing.date(), _ -> new ConcurrentSkipListMap<>())
-        .put(fixing.revision(), fixing);
+    Status.Fixing known =
+        series
+            .computeIfAbsent(
+                new Series(fixing.publisher(), fixing.index()), _ -> new ConcurrentSkipListMap<>())
+            .computeIfAbsent(fixing.date(), _ -> new ConcurrentSkipListMap<>())
+            .put(fixing.revision(), fixing);
+    size.addAndGet(known == null ? 1 : 0);
+  }
+
+  /** How many revisions it has. */
+  public int size() {
+    return size.get();
   }
 
   /** The latest revision for a date that is in a block before the given height. */

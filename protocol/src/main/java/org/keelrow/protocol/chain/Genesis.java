@@ -12,17 +12,31 @@ import org.keelrow.protocol.doc.Domain;
 /**
  * The ledger at height 0. Ids of accounts and channels are positions in these lists. A channel's
  * deposits are on top of its parties' balances.
+ *
+ * @param edition the rules that it starts with; format 1 means the first
  */
-public record Genesis(Hash salt, Params params, List<Account> accounts, List<Channel> channels)
+public record Genesis(
+    Hash salt, Params params, List<Account> accounts, List<Channel> channels, Edition edition)
     implements Writable {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   public static Genesis read(In in) {
+    int format = in.formatUpTo(FORMAT);
     return new Genesis(
-        Hash.read(in.format(FORMAT)),
+        Hash.read(in),
         Params.read(in),
         in.list(Integer.MAX_VALUE, Account::read),
-        in.list(Integer.MAX_VALUE, Channel::read));
+        in.list(Integer.MAX_VALUE, Channel::read),
+        format == 1 ? Edition.FIRST : Edition.read(in));
+  }
+
+  /** With this program's ledger rules, and only the kinds of contract that every ledger knows. */
+  public Genesis(Hash salt, Params params, List<Account> accounts, List<Channel> channels) {
+    this(salt, params, accounts, channels, new Edition(Edition.LATEST, List.of()));
+  }
+
+  public Genesis under(Edition other) {
+    return new Genesis(salt, params, accounts, channels, other);
   }
 
   /** A party that is registered from the start. */
@@ -56,6 +70,10 @@ public record Genesis(Hash salt, Params params, List<Account> accounts, List<Cha
 
   @Override
   public void write(Out out) {
-    out.u8(FORMAT).put(salt).put(params).list(accounts).list(channels);
+    // A network's id is the hash of these bytes.
+    out.u8(edition.isFirst() ? 1 : FORMAT).put(salt).put(params).list(accounts).list(channels);
+    if (!edition.isFirst()) {
+      out.put(edition);
+    }
   }
 }

@@ -22,7 +22,7 @@ public sealed interface Status extends Writable {
 
   /** Whether every follower gets it, to keep its {@link Directory}. */
   default boolean isPublic() {
-    return this instanceof Listing || this instanceof Channel || this instanceof Fixing;
+    return !(this instanceof Balance || this instanceof Lease || this instanceof Contract);
   }
 
   static Status read(In in) {
@@ -33,6 +33,8 @@ public sealed interface Status extends Writable {
       case 4 -> Lease.read(in);
       case 5 -> Contract.read(in);
       case 6 -> new Fixing(in.id(), in.text(40), in.id(), in.count(), in.cents(), in.count());
+      case 7 -> new Rules(Edition.read(in), in.count());
+      case 8 -> new Time(in.count(), in.count());
       default -> throw new Malformed("unknown status");
     };
   }
@@ -56,6 +58,32 @@ public sealed interface Status extends Writable {
     @Override
     public void write(Out out) {
       out.count(sender).count(opened).count(end);
+    }
+  }
+
+  /** The edition that is in force from a height on. The first edition has no status. */
+  record Rules(Edition edition, long from) implements Status {
+    @Override
+    public List<Integer> accounts() {
+      return List.of();
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(7).put(edition).count(from);
+    }
+  }
+
+  /** A block's time by the leader's clock. Every one is kept; see {@link BlockTimes}. */
+  record Time(long height, long epochMs) implements Status {
+    @Override
+    public List<Integer> accounts() {
+      return List.of();
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(8).count(height).count(epochMs);
     }
   }
 

@@ -49,6 +49,15 @@ public final class In {
     return this;
   }
 
+  /** Reads a format's number, where this release reads every one up to the latest. */
+  public int formatUpTo(int latest) {
+    int found = u8();
+    if (found < 1 || found > latest) {
+      throw new Malformed("format " + found + ", but this release reads formats up to " + latest);
+    }
+    return found;
+  }
+
   public boolean flag() {
     return upTo(1) == 1;
   }

@@ -137,7 +137,7 @@ final class Accounts {
     add(account, lost ? 0 : bond, -bond, 0, lost ? bond : 0, 0);
   }
 
-  /** Takes a balance, listing or fixing from an image. */
+  /** Takes any status but that of a channel, lease or contract, and tells nobody. */
   void restore(Status status) {
     if (status instanceof Status.Balance balance) {
       balances.put(balance.account(), balance);
@@ -173,7 +173,7 @@ final class Accounts {
     announce(balance.account(), balance);
   }
 
-  private void announce(Object id, Status status) {
+  void announce(Object id, Status status) {
     restore(status);
     changes.note(id, status);
   }

@@ -51,7 +51,7 @@ final class Admission {
   /** Drops the items that are hopeless or already queued, and refuses if that is all of them. */
   Checked.Items stillWanted(Checked.Items tx, long height) {
     Refusal.EXPIRED.unless(height <= tx.expiry(), "the transaction has expired");
-    long funds = state.accounts.get(tx.sender()).free() - network.params().fee();
+    long funds = state.accounts.get(tx.sender()).free();
     // A repeat is worth replicating only to keep its queued copy from expiring soon.
     long soon = Math.min(tx.expiry(), height + network.params().window() / 3);
     return keep(
@@ -90,11 +90,13 @@ final class Admission {
   }
 
   private long centsFor(int sender, Item item, long height) {
+    long fee = network.params().fee();
     try {
-      return state.plan(sender, item, height).cents();
+      Plan plan = state.plan(sender, item, height);
+      return plan.cents() + plan.burns(fee);
     } catch (Refused refused) {
       if (item instanceof Item.Transfer transfer && refused.code() == Refusal.NOT_READY) {
-        return transfer.amount(); // The transfers before it may be in the queue.
+        return transfer.amount() + fee; // The transfers before it may be in the queue.
       }
       throw refused;
     }

@@ -140,7 +140,7 @@ final class BlockMaker {
     }
     try {
       Plan plan = state.plan(sender, entry.item(), height);
-      return plan.cents() + fee <= state.accounts.get(sender).free() ? plan : null;
+      return plan.cents() + plan.burns(fee) <= state.accounts.get(sender).free() ? plan : null;
     } catch (Refused refused) {
       return null;
     }
@@ -222,7 +222,7 @@ final class BlockMaker {
       if (plan.opensWindow()) {
         booked += state.budget.cost(plan.answerBytes());
       }
-      state.accounts.burnFee(sender, fee);
+      state.accounts.burnFee(sender, plan.burns(fee));
       plan.effect().accept(end);
       items++;
       bytes += entry.size();

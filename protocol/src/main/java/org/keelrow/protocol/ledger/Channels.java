@@ -83,6 +83,10 @@ final class Channels {
     return held;
   }
 
+  int count() {
+    return byId.size();
+  }
+
   /** In order of id. */
   List<Held> all() {
     return IntStream.range(0, byId.size()).mapToObj(this::get).toList();

@@ -3,6 +3,8 @@ package org.keelrow.protocol.ledger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Prices;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -32,12 +34,14 @@ final class Contracts {
     }
   }
 
+  private final Params params;
   private final Accounts accounts;
   private final Disputes disputes;
   private final Changes changes;
   private final Table<Held> table = new Table<>(Held::status, "the contract has not been claimed");
 
-  Contracts(Accounts accounts, Disputes disputes, Changes changes) {
+  Contracts(Params params, Accounts accounts, Disputes disputes, Changes changes) {
+    this.params = params;
     this.accounts = accounts;
     this.disputes = disputes;
     this.changes = changes;
@@ -72,11 +76,13 @@ final class Contracts {
       throw (number > held.status.shown().number() ? Refusal.DISPUTED : Refusal.ALREADY_DONE)
           .because("the contract has been claimed");
     }
-    return disputes.opening(
-        new Disputes.Claim(address, Dispute.Kind.CONTRACT, number, AnswerSizes.CONTRACT),
-        sender,
-        height,
-        window -> save(address, terms, version, window));
+    return disputes
+        .opening(
+            new Disputes.Claim(address, Dispute.Kind.CONTRACT, number, AnswerSizes.CONTRACT),
+            sender,
+            height,
+            window -> save(address, terms, version, window))
+        .at(Prices.ofRecord(accounts.directory().edition(), params));
   }
 
   void show(Cosigned<ContractVersion> version) {

@@ -55,6 +55,7 @@ final class Disputes {
   Plan opening(Claim claim, int sender, long height, Consumer<Status.Window> effect) {
     return new Plan(
         params.bond(),
+        0,
         claim.answerBytes,
         false,
         end -> {

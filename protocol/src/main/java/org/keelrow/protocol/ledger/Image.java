@@ -47,6 +47,7 @@ public final class Image {
   Image(Hash network, long height, State state, TxQueue queue) {
     long arrivals = queue.arrivals();
     head = out -> out.put(network).count(height).count(arrivals);
+    accounts.addAll(state.calendar());
     for (Status.Listing listing : state.accounts.listings()) {
       accounts.add(listing);
       accounts.add(state.accounts.get(listing.account()));
@@ -84,6 +85,7 @@ public final class Image {
       In in = next(chunks);
       Part part = in.choice(Part.values());
       if (part == Part.END) {
+        state.requireSupport(state.edition());
         return height;
       }
       while (!in.isDone()) {

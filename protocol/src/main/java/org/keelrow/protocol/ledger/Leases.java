@@ -3,6 +3,7 @@ package org.keelrow.protocol.ledger;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Prices;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -87,19 +88,21 @@ final class Leases {
       Refusal.ALREADY_DONE.unless(
           signed.version().rank() > lease.shownRank(), "the ledger holds as high a version");
       if (lease.window() != null || signed.version() instanceof LeaseVersion.Closed) {
-        return Plan.of(() -> show(held, signed));
+        return Plan.of(() -> show(held, signed)).at(priceOf(held));
       }
     }
-    return disputes.opening(
-        claimOn(held, Dispute.Kind.LEASE_CLAIM),
-        sender,
-        height,
-        window -> {
-          Edit edit = new Edit(held);
-          edit.raiseTo(signed, true);
-          edit.window = window;
-          edit.save();
-        });
+    return disputes
+        .opening(
+            claimOn(held, Dispute.Kind.LEASE_CLAIM),
+            sender,
+            height,
+            window -> {
+              Edit edit = new Edit(held);
+              edit.raiseTo(signed, true);
+              edit.window = window;
+              edit.save();
+            })
+        .at(priceOf(held));
   }
 
   Plan handOff(int sender, Item.HandOff item, long height) {
@@ -127,7 +130,8 @@ final class Leases {
               edit.window = window;
               edit.save();
             })
-        .endingLateIf(item.isBrief());
+        .endingLateIf(item.isBrief())
+        .at(priceOf(held));
   }
 
   /**
@@ -229,6 +233,11 @@ final class Leases {
     }
     Refusal.ALREADY_DONE.unless(held.status.verdict() == null, "the lease has its verdict");
     return held;
+  }
+
+  private long priceOf(Held held) {
+    boolean isNew = find(held.status.address()) == null;
+    return isNew ? Prices.ofRecord(accounts.directory().edition(), params) : 0;
   }
 
   private static Disputes.Claim claimOn(Held held, Dispute.Kind kind) {

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Network;
@@ -104,19 +105,41 @@ public final class Ledger {
     }
   }
 
-  /** Fills a block from the queue, and decides the disputes whose windows end in it. */
-  public Block nextBlock() {
-    return nextBlock(Capacity.blankClaimsPerBlock(network.params()), true);
+  /** The rules by which the next block is made. */
+  public Status.Rules rules() {
+    return state.accounts.directory().rules();
   }
 
   /**
-   * The same, by the rules that a stored log gives.
+   * Follows this edition from the next block on. One that adds nothing to the present edition, or
+   * takes something away, changes nothing.
    *
+   * @return whether the rules changed
+   * @throws UnsupportedEdition if this program lacks it; the ledger is then of no further use
+   */
+  public boolean adopt(Edition edition) {
+    boolean upgrades = edition.includes(state.edition()) && !edition.equals(state.edition());
+    if (upgrades) {
+      state.adopt(edition, height + 1);
+    }
+    return upgrades;
+  }
+
+  /** The next block, on the beat of those before it. */
+  public Block nextBlock() {
+    return nextBlock(0, Capacity.blankClaimsPerBlock(network.params()), true);
+  }
+
+  /**
+   * Fills a block from the queue, and decides the disputes whose windows end in it.
+   *
+   * @param epochMs its time by the leader's clock, or 0 if the log gives none
    * @param blankClaims the bound on claims that show nothing
    * @param packsHandOffs whether a place is filled up from its sender's other hand-offs
    */
-  public Block nextBlock(int blankClaims, boolean packsHandOffs) {
+  public Block nextBlock(long epochMs, int blankClaims, boolean packsHandOffs) {
     long next = height + 1;
+    state.beginBlock(next, epochMs);
     List<Integer> byLane =
         new BlockMaker(state, answers, queue, next, blankClaims, packsHandOffs).fill();
     state.endWindows(next);

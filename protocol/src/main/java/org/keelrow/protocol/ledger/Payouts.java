@@ -87,7 +87,7 @@ final class Payouts {
       return version.gain();
     }
     try {
-      ContractRules kind = rules.named(contract.terms().rules());
+      ContractRules kind = rules.inForce(contract.terms().rules(), accounts.directory().edition());
       Blob params = contract.terms().params();
       if (height >= kind.maturity(params)) {
         long outcome = kind.outcome(params, version.state(), accounts.directory().fixings());

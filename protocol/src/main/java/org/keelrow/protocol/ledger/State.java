@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Prices;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -25,20 +28,23 @@ final class State {
   final Contracts contracts;
   private final Payouts payouts;
   private final Scheme scheme;
+  private final RuleBook rules;
 
   State(Params params, Scheme scheme, RuleBook rules) {
     this.params = params;
     this.scheme = scheme;
+    this.rules = rules;
     accounts = new Accounts(scheme, changes);
     budget = new WindowBudget(params);
     disputes = new Disputes(params, accounts, budget);
     channels = new Channels(accounts, disputes, changes);
     leases = new Leases(params, accounts, channels, disputes, changes);
-    contracts = new Contracts(accounts, disputes, changes);
+    contracts = new Contracts(params, accounts, disputes, changes);
     payouts = new Payouts(rules, accounts, channels, leases, contracts);
   }
 
   void start(Genesis genesis) {
+    adopt(genesis.edition(), 0);
     long issued = 0;
     for (Genesis.Account account : genesis.accounts()) {
       String name = account.profile().name();
@@ -60,12 +66,61 @@ final class State {
     changes.drain();
   }
 
+  Edition edition() {
+    return accounts.directory().edition();
+  }
+
+  /** Followers hear of it in the block at that height. */
+  void adopt(Edition edition, long from) {
+    requireSupport(edition);
+    if (!edition.isFirst()) {
+      accounts.restore(new Status.Rules(edition, from));
+    }
+  }
+
+  void requireSupport(Edition edition) {
+    if (!rules.latest().includes(edition)) {
+      throw new UnsupportedEdition(edition, rules.latest());
+    }
+  }
+
+  /** Notes a new edition, and the block's time if it has one that is off the beat. */
+  void beginBlock(long height, long epochMs) {
+    Directory directory = accounts.directory();
+    if (directory.rules().from() == height) {
+      changes.note(height, directory.rules());
+    }
+    if (!edition().isFirst()
+        && epochMs > 0
+        && directory.times().isOffBeat(height, epochMs, params.blockMs())) {
+      accounts.announce(height, new Status.Time(height, epochMs));
+    }
+  }
+
+  /** The edition and the blocks' times. */
+  List<Status> calendar() {
+    List<Status> statuses = new ArrayList<>();
+    if (!edition().isFirst()) {
+      statuses.add(accounts.directory().rules());
+    }
+    statuses.addAll(accounts.directory().times().all());
+    return statuses;
+  }
+
   /**
    * Judges an item for the block at a height. Its signatures are not looked at here.
    *
    * @throws Refused if the item is not acceptable
    */
   Plan plan(int sender, Item item, long height) {
+    Plan plan = effectOf(sender, item, height);
+    Directory directory = accounts.directory();
+    var made =
+        new Prices.Counts(directory.accounts(), channels.count(), directory.fixings().size());
+    return plan.at(Math.max(plan.price(), Prices.of(item, edition(), params, made)));
+  }
+
+  private Plan effectOf(int sender, Item item, long height) {
     return switch (item) {
       case Item.Register register -> accounts.register(sender, register);
       case Item.Publish publish -> accounts.publish(sender, publish);
@@ -104,7 +159,8 @@ final class State {
   }
 
   List<Status> statuses(Collection<Integer> wanted) {
-    List<Status> statuses = new ArrayList<>(accounts.listings());
+    List<Status> statuses = new ArrayList<>(calendar());
+    statuses.addAll(accounts.listings());
     channels.all().forEach(held -> statuses.add(held.status()));
     statuses.addAll(accounts.directory().fixings().all());
     wanted.stream().distinct().map(accounts::find).filter(Objects::nonNull).forEach(statuses::add);

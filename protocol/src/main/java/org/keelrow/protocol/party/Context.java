@@ -183,7 +183,7 @@ final class Context {
   }
 
   ContractRules rulesOf(ContractState contract) {
-    return setup.rules().named(contract.terms.rules());
+    return setup.rules().inForce(contract.terms.rules(), directory.edition());
   }
 
   void changed(LeaseState lease) {

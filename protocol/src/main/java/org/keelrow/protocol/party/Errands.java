@@ -61,8 +61,9 @@ final class Errands {
         !c.directory.neighbours(c.account).containsKey(peer)
             && !any(c, item -> item instanceof Item.OpenChannel open && open.peer() == peer),
         "there is a channel with this party already; deposit into it");
-    afford(c, deposit);
-    start(c, id, List.of(new Item.OpenChannel(peer, id >>> 2, deposit)));
+    Item open = new Item.OpenChannel(peer, id >>> 2, deposit);
+    afford(c, deposit, price(c, List.of(open)));
+    start(c, id, List.of(open));
   }
 
   static boolean isDepositing(Context c, ChannelState channel) {
@@ -73,7 +74,7 @@ final class Errands {
   static void deposit(Context c, ChannelState channel, long id, long amount) {
     Refusal.DISPUTED.unless(channel.isUsable(), "the channel is closing or closed");
     Refusal.OVERLOADED.unless(!isDepositing(c, channel), "another deposit is under way");
-    afford(c, amount);
+    afford(c, amount, 0);
     long total = channel.status.deposited().of(channel.side) + amount;
     start(c, id, List.of(new Item.Deposit(channel.id(), total)));
   }
@@ -82,7 +83,7 @@ final class Errands {
     Refusal.NOT_FOUND.unless(c.directory.listing(to) != null, "no such party");
     Refusal.OVERLOADED.unless(
         !any(c, Item.Transfer.class::isInstance), "another transfer is under way");
-    afford(c, amount);
+    afford(c, amount, 0);
     start(c, id, List.of(new Item.Transfer(c.self.balance.transfers(), to, amount)));
   }
 
@@ -90,7 +91,7 @@ final class Errands {
     if (c.directory.accountWithKey(registration.key()) == null) {
       String name = registration.profile().name();
       Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
-      afford(c, registration.funds());
+      afford(c, registration.funds(), price(c, List.of(registration)));
     }
     start(c, id, List.of(registration));
   }
@@ -126,6 +127,7 @@ final class Errands {
     for (Command.PostFixings.Value value : values) {
       items.add(new Item.PostFixing(value.index(), value.date(), ++revision, value.value()));
     }
+    afford(c, 0, price(c, items));
     start(c, id, items);
   }
 
@@ -136,7 +138,7 @@ final class Errands {
         (c.params.fee() + c.params.bond())
             * c.channels.inMemory().stream().filter(Errands::mayNeedAClaim).count();
     for (PartyState.Errand errand : c.self.errands) {
-      spendable -= c.params.fee() + cost(c, errand.items().getFirst());
+      spendable -= c.params.fee() + price(c, errand.items()) + cost(c, errand.items().getFirst());
     }
     return c.self.errands.size() < MOST_ERRANDS ? spendable : 0;
   }
@@ -179,17 +181,26 @@ final class Errands {
     c.outbox.submitAll(items, errand.expiry());
   }
 
-  private static void afford(Context c, long amount) {
+  private static void afford(Context c, long amount, long price) {
     Refusal.INVALID.unless(amount >= 0 && amount <= In.MAX_CENTS, "the amount is out of range");
     Refusal.OVERLOADED.unless(
         c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
     long spendable = Math.max(0, spendable(c));
-    if (amount > spendable) {
+    if (amount + price > spendable) {
       throw Refusal.INSUFFICIENT_FUNDS.because(
           "the ledger account has "
               + Amounts.dollars(spendable)
-              + " beyond its reserve for fees and bonds");
+              + " beyond its reserve for fees and bonds"
+              + (price == 0
+                  ? ""
+                  : ", and the ledger charges " + Amounts.dollars(price) + " for this"));
     }
+  }
+
+  /** What the ledger charges for items of one kind, beyond the fee for one place. */
+  private static long price(Context c, List<Item> items) {
+    long each = c.directory.priceOf(items.getFirst(), c.params);
+    return Math.clamp((long) ((double) each * items.size()) - c.params.fee(), 0, In.MAX_CENTS);
   }
 
   /**

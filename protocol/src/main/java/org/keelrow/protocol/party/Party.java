@@ -77,7 +77,7 @@ public final class Party {
         case Status.Balance balance -> Errands.onBalance(c, balance);
         case Status.Channel channel -> ChannelClaims.onStatus(c, channel);
         case Status.Contract contract -> c.unseenContracts.put(contract.address(), contract);
-        case Status.Lease _, Status.Listing _, Status.Fixing _ -> {}
+        default -> {}
       }
     }
     for (Delivery delivery : early.reversed()) {

@@ -58,7 +58,7 @@ class AccountsTest {
     m.queue(B, register(m.key(6), "new"));
     assertThat(m.block().transactions()).isEqualTo(1);
     assertThat(m.ledger.accounts()).isEqualTo(6);
-    assertThat(m.ledger.totals().feesPaid()).isEqualTo(FEE);
+    assertThat(m.ledger.totals().feesPaid()).isEqualTo(500 * FEE);
   }
 
   @Test

@@ -14,13 +14,23 @@ import org.keelrow.protocol.rules.RuleBook;
 final class Bet implements ContractRules {
   static final RuleBook BOOK = new RuleBook(List.of(new Bet()));
 
+  private final String name;
+
+  Bet() {
+    this("bet");
+  }
+
+  Bet(String name) {
+    this.name = name;
+  }
+
   static Blob number(long value) {
     return new Blob(new Out().signed(value).toBytes());
   }
 
   @Override
   public String name() {
-    return "bet";
+    return name;
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
@@ -34,6 +35,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.rules.RuleBook;
 
 /** A ledger and everyone's keys. By default: a path A, H1, H2, B, and a stranger. */
 final class Market {
@@ -63,10 +65,16 @@ final class Market {
     this(params(30, WINDOW, Params.AS_MANY_AS_FIT));
   }
 
-  /** The middle channel's first side is the hop's right party. */
   Market(Params params) {
+    this(params, Bet.BOOK.latest(), Bet.BOOK);
+  }
+
+  /** The middle channel's first side is the hop's right party. */
+  Market(Params params, Edition edition, RuleBook rules) {
     this(
         params,
+        edition,
+        rules,
         Collections.nCopies(5, FUNDS),
         List.of(funded(A, H1, DEPOSIT), funded(H2, H1, DEPOSIT), funded(H2, B, DEPOSIT)));
   }
@@ -77,13 +85,22 @@ final class Market {
   }
 
   Market(Params params, List<Long> balances, List<Genesis.Channel> channels) {
+    this(params, Bet.BOOK.latest(), Bet.BOOK, balances, channels);
+  }
+
+  private Market(
+      Params params,
+      Edition edition,
+      RuleBook rules,
+      List<Long> balances,
+      List<Genesis.Channel> channels) {
     List<Genesis.Account> accounts =
         IntStream.range(0, balances.size())
             .mapToObj(
                 i -> new Genesis.Account(key(i).publicKey(), profile("p" + i), balances.get(i)))
             .toList();
-    genesis = new Genesis(Hash.ZERO, params, accounts, channels);
-    ledger = new Ledger(genesis, scheme, Bet.BOOK);
+    genesis = new Genesis(Hash.ZERO, params, accounts, channels, edition);
+    ledger = new Ledger(genesis, scheme, rules);
     network = ledger.network().id();
     directory.apply(ledger.snapshot(List.of()));
     issued =

@@ -37,6 +37,8 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.rules.Refusal;
 
 class QueueTest {
+  private static final long FIXING = 10 * FEE;
+
   private static final Amounts TINY = new Amounts(1, 1);
 
   private int date;
@@ -89,7 +91,7 @@ class QueueTest {
     assertThat(m.submit(m.tx(A, 9, kept))).isNull();
     assertThat(m.ledger.waiting(Lane.REST)).isEqualTo(3);
     m.until(5);
-    assertThat(m.balance(A).feesPaid()).isEqualTo(2 * FEE);
+    assertThat(m.balance(A).feesPaid()).isEqualTo(2 * FIXING);
     assertThat(m.send(A, kept)).isEqualTo(Refusal.ALREADY_DONE);
   }
 
@@ -151,7 +153,7 @@ class QueueTest {
     assertThat(handedOff(m, 40)).containsSequence(9, 10, 11, 12, 13, 14, 15, 20, 21, 22, 23);
     m.until(4);
     assertThat(handedOff(m, 40)).hasSize(34);
-    assertThat(m.balance(A).feesPaid() + m.balance(H1).feesPaid()).isEqualTo(4 * FEE);
+    assertThat(m.balance(A).feesPaid() + m.balance(H1).feesPaid()).isEqualTo(34 * FEE);
   }
 
   @Test
@@ -181,7 +183,7 @@ class QueueTest {
   void aLogFromBeforePackingKeepsATransactionToAPlace() {
     Market m = new Market(params(1, WINDOW, 10));
     IntStream.range(0, 3).forEach(i -> m.queue(A, brief(m, i, 99)));
-    m.ledger.nextBlock(1, false);
+    m.ledger.nextBlock(0, 1, false);
     assertThat(handedOff(m, 3)).containsExactly(0);
   }
 
@@ -201,15 +203,17 @@ class QueueTest {
     Market m =
         new Market(
             params(10, WINDOW, 1),
-            List.of(100_000L, 100_000L, 5_000L, 0L),
-            List.of(funded(0, 3, 200_000)));
+            List.of(1_000_000L, 1_000_000L, 50_000L, 0L),
+            List.of(funded(0, 3, 2_000_000)));
     for (int i = 0; i < 1000; i++) {
       IntStream.range(0, 3).forEach(sender -> m.queue(sender, fixing()));
     }
     m.until(81);
-    assertThat(m.balance(0).feesPaid()).isBetween(590L, 610L);
-    assertThat(m.balance(1).feesPaid()).isBetween(190L, 210L);
-    assertThat(m.balance(2).feesPaid()).as("owed an eighth of a place a block").isBetween(7L, 13L);
+    assertThat(m.balance(0).feesPaid() / FIXING).isBetween(590L, 610L);
+    assertThat(m.balance(1).feesPaid() / FIXING).isBetween(190L, 210L);
+    assertThat(m.balance(2).feesPaid() / FIXING)
+        .as("owed an eighth of a place a block")
+        .isBetween(7L, 13L);
   }
 
   @Test
@@ -223,7 +227,7 @@ class QueueTest {
     assertThat(crowd).contains(Refusal.OVERLOADED);
     IntStream.range(0, 5).forEach(_ -> m.queue(0, fixings(100)));
     m.until(6);
-    assertThat(m.balance(0).feesPaid()).isEqualTo(10 * FEE);
+    assertThat(m.balance(0).feesPaid()).isEqualTo(10 * 100 * FIXING);
   }
 
   @Test
@@ -244,7 +248,7 @@ class QueueTest {
     Block snapshot = m.ledger.snapshot(List.of(H1, H2, H2, 99));
     assertThat(snapshot.snapshot()).isTrue();
     assertThat(snapshot.height()).isEqualTo(2);
-    assertThat(snapshot.statuses().stream().filter(Status::isPublic)).hasSize(5 + 3);
+    assertThat(snapshot.statuses().stream().filter(Status::isPublic)).hasSize(1 + 5 + 3);
     assertThat(snapshot.statuses().stream().filter(status -> !status.isPublic()))
         .containsExactlyInAnyOrder(m.balance(H1), m.balance(H2), m.status(tiny(0)));
     assertThat(m.ledger.snapshot(List.of(B)).statuses())

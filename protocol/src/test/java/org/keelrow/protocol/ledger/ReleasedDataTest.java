@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -21,6 +22,8 @@ import org.keelrow.protocol.doc.Verdict;
  */
 class ReleasedDataTest {
   private static final int ANY = Integer.MAX_VALUE;
+
+  private static final Params PARAMS = Market.params(30, Market.WINDOW, Params.AS_MANY_AS_FIT);
 
   private record Step(List<Checked> offered, Hash block) {}
 
@@ -52,10 +55,10 @@ class ReleasedDataTest {
   void itsLogsGiveTheSameBlocks() {
     assertThat(logs).hasSize(12);
     for (Log log : logs) {
-      Ledger ledger = new Market(log.params).ledger;
+      Ledger ledger = released(log.params).ledger;
       for (Step step : log.steps) {
         step.offered.forEach(ledger::offer);
-        assertThat(Hash.of(ledger.nextBlock(ANY, false).encode())).isEqualTo(step.block);
+        assertThat(Hash.of(ledger.nextBlock(0, ANY, false).encode())).isEqualTo(step.block);
       }
     }
   }
@@ -66,7 +69,7 @@ class ReleasedDataTest {
         new Checked.Items(Market.A, 99, List.of(Market.handOff(Market.lease(0), 0, null)));
     for (Runnable opening :
         List.<Runnable>of(
-            () -> new Market().ledger.offer(logged),
+            () -> released(PARAMS).ledger.offer(logged),
             () -> open(bareQueued),
             () -> open(bareOpen))) {
       assertThatThrownBy(opening::run)
@@ -83,8 +86,12 @@ class ReleasedDataTest {
     assertThat(Market.chunks(ledger.image())).containsExactlyElementsOf(bareEnded);
   }
 
+  private static Market released(Params params) {
+    return new Market(params, Edition.FIRST, Bet.BOOK);
+  }
+
   private static Ledger open(List<byte[]> image) {
-    Market m = new Market();
+    Market m = released(PARAMS);
     return Ledger.read(m.genesis, m.scheme, Bet.BOOK, image.iterator());
   }
 }

@@ -1,0 +1,57 @@
+package org.keelrow.protocol.chain;
+
+import java.util.List;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+
+/**
+ * The rules that a ledger follows. They change only by an entry in its log, so a block is replayed
+ * under the rules that first made it, whatever program replays it.
+ *
+ * @param number of the ledger's own rules
+ * @param contracts the kinds of contract that it knows, besides those that every ledger knows
+ */
+public record Edition(int number, List<String> contracts) implements Writable {
+  /** The rules of a ledger that was started by 0.4.0 or earlier, until its operator upgrades it. */
+  public static final Edition FIRST = new Edition(1, List.of());
+
+  /** The highest number that this program can follow. */
+  public static final int LATEST = 2;
+
+  private static final int MAX_CONTRACTS = 256;
+  private static final int MAX_NAME = 64;
+
+  public Edition {
+    Malformed.unless(number >= 1, "editions are numbered from 1");
+    Malformed.unless(number > 1 || contracts.isEmpty(), "the first edition adds no contracts");
+    contracts = contracts.stream().distinct().sorted().toList();
+  }
+
+  public static Edition read(In in) {
+    return new Edition(in.id(), in.list(MAX_CONTRACTS, i -> i.text(MAX_NAME)));
+  }
+
+  public boolean isFirst() {
+    return number == 1;
+  }
+
+  /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */
+  public boolean includes(Edition other) {
+    return number >= other.number && contracts.containsAll(other.contracts);
+  }
+
+  @Override
+  public String toString() {
+    return "edition "
+        + number
+        + (contracts.isEmpty() ? "" : " with " + String.join(", ", contracts));
+  }
+
+  @Override
+  public void write(Out out) {
+    out.count(number).count(contracts.size());
+    contracts.forEach(out::text);
+  }
+}
