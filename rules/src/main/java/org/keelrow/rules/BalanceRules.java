@@ -43,6 +43,11 @@ public final class BalanceRules implements ContractRules {
   }
 
   @Override
+  public boolean settlesWithNoPrice() {
+    return true;
+  }
+
+  @Override
   public long maturity(Blob params) {
     return BalanceTerms.of(params).maturity();
   }

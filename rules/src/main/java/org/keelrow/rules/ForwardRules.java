@@ -1,6 +1,7 @@
 package org.keelrow.rules;
 
 import java.math.BigInteger;
+import java.util.List;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.doc.Amounts;
@@ -89,6 +90,17 @@ public final class ForwardRules implements ContractRules {
   public boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
     ForwardTerms terms = ForwardTerms.of(params);
     return Band.around(terms, fixings, bandPpm).allows(terms, ForwardState.of(state), gain);
+  }
+
+  @Override
+  public List<Integer> publishers(Blob params) {
+    return List.of(ForwardTerms.of(params).publisher());
+  }
+
+  @Override
+  public long publishedValue(Blob params, Blob state, Fixings fixings) {
+    ForwardTerms terms = ForwardTerms.of(params);
+    return ForwardState.of(state).gainAt(terms, Band.around(terms, fixings, 0).middle);
   }
 
   /** The prices that a standing policy takes unseen. */

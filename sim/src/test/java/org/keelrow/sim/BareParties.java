@@ -28,7 +28,8 @@ final class BareParties {
       new Policy(
           new Policy.Trading(true, List.of(), 0, 250_000, false),
           Policy.DEFAULT.lending(),
-          Policy.DEFAULT.rebalancing());
+          Policy.DEFAULT.rebalancing(),
+          Policy.TrustLimits.none(List.of()));
 
   record Member(Party party, Disk disk, Directory directory) {}
 

@@ -120,9 +120,7 @@ final class Clients {
     byTicket.add(request);
     long ageMs = (world.clock.now() - request.sentAt) * Plan.BLOCK_MS / Clock.BLOCK;
     Command command =
-        request.command instanceof Command.Update update
-            ? new Command.Update(update.contract(), update.operation(), ageMs)
-            : request.command;
+        request.command instanceof Command.Update update ? update.aged(ageMs) : request.command;
     world.host(request.account).command(byTicket.size(), request.id, command);
   }
 

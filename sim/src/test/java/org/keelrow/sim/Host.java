@@ -71,7 +71,8 @@ final class Host {
         new Policy(
             new Policy.Trading(true, List.of(), 100_000, 250_000, true),
             Policy.DEFAULT.lending(),
-            Policy.DEFAULT.rebalancing());
+            Policy.DEFAULT.rebalancing(),
+            Policy.TrustLimits.none(List.of(world.plan.outsider())));
     world.chain.watchers.add(block -> each(process -> process.feed(block)));
   }
 

@@ -153,7 +153,8 @@ class OutcomesTest {
 
     long last = markOf(contract);
     long age = (world.height() - started) * Plan.BLOCK_MS;
-    Command late = new Command.Update(contract, new ForwardOperation.Mark(PRICE - 1).toBlob(), age);
+    Command late =
+        new Command.Update(contract, new ForwardOperation.Mark(PRICE - 1).toBlob()).aged(age);
     assertThat(send(ALICE, first.id, late))
         .isInstanceOfSatisfying(
             Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.TOO_OLD));

@@ -141,7 +141,8 @@ final class OneJvmNetwork implements AutoCloseable {
         new Policy(
             new Policy.Trading(true, List.of(), 100_000, 250_000, true),
             Policy.DEFAULT.lending(),
-            Policy.DEFAULT.rebalancing());
+            Policy.DEFAULT.rebalancing(),
+            Policy.TrustLimits.none(List.of(ALICE, NEAR_HUB, FAR_HUB, BOB)));
     Profile.Offer offer = new Profile.Offer(80_000, 1, FUNDS);
     Amounts deposits = new Amounts(FUNDS, FUNDS);
     return new Blueprint(

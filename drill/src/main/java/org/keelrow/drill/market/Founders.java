@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.doc.LeaseTerms;
 
 /**
@@ -16,7 +17,19 @@ public record Founders(Market market, List<String> hosts) {
   /** The policy that every party starts with. */
   public static Map<String, Object> policy(Market market) {
     long mostRate = 2 * market.scenario().network().interestPpm();
-    return Map.of("trading", Map.of("trust_anyone", true, "max_rate_ppm", mostRate));
+    return Map.of(
+        "trading",
+        Map.of("trust_anyone", true, "max_rate_ppm", mostRate),
+        "trust_limits",
+        Map.of(
+            "limit",
+            In.MAX_CENTS,
+            "publishers",
+            List.of(market.roster().publisher()),
+            "days",
+            Integer.MAX_VALUE,
+            "any_price",
+            true));
   }
 
   public Blueprint on(

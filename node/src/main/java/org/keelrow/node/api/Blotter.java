@@ -18,6 +18,7 @@ import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -240,7 +241,9 @@ final class Blotter {
     Trade trade = note.trade();
     long height = matching.clock().height();
     Blob terms = trade.terms(matching.cutOff(trade)).toBlob();
-    var open = new Command.Open(trade.peer(), ForwardRules.NAME, terms, note.id(), Route.ANY);
+    var open =
+        new Command.Open(
+            trade.peer(), ForwardRules.NAME, terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
     String requestId = "blotter/" + height + "/" + note.id();
     host.submit(account, requestId, open, _ -> {});
 

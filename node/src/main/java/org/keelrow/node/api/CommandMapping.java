@@ -19,6 +19,7 @@ import org.keelrow.api.v1.SettleContract;
 import org.keelrow.api.v1.SponsorParty;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
@@ -45,17 +46,19 @@ final class CommandMapping {
   /** For a change of policy, gives the command that fetches the policy to be changed. */
   static Command read(Request request, int account, Names names) {
     return switch (request.getCommandCase()) {
-      case OPEN -> open(request.getOpen(), account, names);
+      case OPEN -> open(request.getOpen(), scope(request), account, names);
       case UPDATE ->
           new Command.Update(
               contract(request.getUpdate().getContract()),
               TermsMapping.read(request.getUpdate().getOperation()),
-              request.getAgeMs());
-      case SETTLE -> settle(request.getSettle());
+              request.getAgeMs(),
+              scope(request));
+      case SETTLE -> settle(request.getSettle(), scope(request));
       case REROUTE ->
           new Command.Reroute(
               contract(request.getReroute().getContract()),
-              route(request.getReroute().getRoute(), account, names));
+              route(request.getReroute().getRoute(), account, names),
+              scope(request));
       case ACCEPT_RATE ->
           new Command.AcceptRate(
               contract(request.getAcceptRate().getContract()),
@@ -134,19 +137,25 @@ final class CommandMapping {
         route.getStay());
   }
 
-  static Command.Open open(OpenContract open, int account, Names names) {
+  static Command.Open open(OpenContract open, Ask.Scope scope, int account, Names names) {
     int peer = other("peer", open.getPeer(), account, names);
     TermsMapping.Checked terms = TermsMapping.read(open.getTerms(), names);
     Route route = route(open.getRoute(), account, names);
     Inputs.require(!route.via().contains(peer), "via: list only the hubs, not the peer");
     String reference = Inputs.text("reference", open.getReference(), Command.Open.MAX_REFERENCE);
-    return new Command.Open(peer, terms.rules().name(), terms.params(), reference, route);
+    return new Command.Open(peer, terms.rules().name(), terms.params(), reference, route, scope);
   }
 
-  private static Command settle(SettleContract settle) {
+  private static Ask.Scope scope(Request request) {
+    return new Ask.Scope(
+        Inputs.cents("seen_version", request.getSeenVersion()),
+        Inputs.cents("ask_lifetime_ms", request.getAskLifetimeMs()));
+  }
+
+  private static Command settle(SettleContract settle, Ask.Scope scope) {
     Inputs.range("gain", settle.getGain(), -LeaseTerms.MAX_TOTAL, LeaseTerms.MAX_TOTAL);
     return new Command.Settle(
-        contract(settle.getContract()), settle.hasGain() ? settle.getGain() : null);
+        contract(settle.getContract()), settle.hasGain() ? settle.getGain() : null, scope);
   }
 
   private static Command sponsor(SponsorParty sponsor) {

@@ -37,7 +37,7 @@ record MarkAges(Host host) {
           if (reply instanceof Reply.Failed first && first.code() == stamp.code()) {
             long blocks = host.health().height() - Long.parseLong(first.detail());
             long ageMs = blocks * host.network().params().blockMs();
-            var aged = new Command.Update(mark.contract(), mark.operation(), ageMs);
+            var aged = mark.aged(ageMs);
             host.submit(account, requestId, aged, callback);
           } else {
             callback.accept(reply);

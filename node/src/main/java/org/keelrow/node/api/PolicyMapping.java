@@ -23,8 +23,18 @@ final class PolicyMapping {
 
   static Policy change(Policy policy, PartyPolicy change, Names names) {
     PartyPolicy next =
-        show(policy, names).toBuilder().clearTrusted().clearCaps().mergeFrom(change).build();
+        show(policy, names).toBuilder()
+            .clearTrusted()
+            .clearTrustPublishers()
+            .clearCaps()
+            .mergeFrom(change)
+            .build();
     Inputs.range("the length of trusted", next.getTrusted().getPartiesCount(), 0, MAX_ENTRIES);
+    Inputs.range(
+        "the length of trust_publishers",
+        next.getTrustPublishers().getPartiesCount(),
+        0,
+        MAX_ENTRIES);
     Inputs.range("the length of caps", next.getCaps().getByNeighbourCount(), 0, MAX_ENTRIES);
     return new Policy(
         new Policy.Trading(
@@ -44,13 +54,23 @@ final class PolicyMapping {
             Inputs.index("unarmed_cap", next.getUnarmedCap())),
         new Policy.Rebalancing(
             Inputs.cents("rebalance_low", next.getRebalanceLow()),
-            Inputs.cents("rebalance_high", next.getRebalanceHigh())));
+            Inputs.cents("rebalance_high", next.getRebalanceHigh())),
+        new Policy.TrustLimits(
+            Inputs.cents("trust_limit", next.getTrustLimit()),
+            change.hasTrustPublishers()
+                ? names.accounts("trust_publishers", change.getTrustPublishers().getPartiesList())
+                : policy.trustLimits().publishers(),
+            Inputs.index("trust_days", next.getTrustDays()),
+            next.getTrustAnyPrice()));
   }
 
   static PartyPolicy show(Policy policy, Names names) {
     PartyPolicy.Builder shown =
         PartyPolicy.newBuilder()
             .setTrustAnyone(policy.trading().trustAnyone())
+            .setTrustLimit(policy.trustLimits().limit())
+            .setTrustDays(policy.trustLimits().days())
+            .setTrustAnyPrice(policy.trustLimits().anyPrice())
             .setMarkBandPpm(policy.trading().markBandPpm())
             .setMaxRatePpm(policy.trading().maxRatePpm())
             .setReroute(policy.trading().reroute())
@@ -64,6 +84,9 @@ final class PolicyMapping {
     shown
         .getTrustedBuilder()
         .addAllParties(policy.trading().trusted().stream().map(names::nameOf).toList());
+    shown
+        .getTrustPublishersBuilder()
+        .addAllParties(policy.trustLimits().publishers().stream().map(names::nameOf).toList());
     PartyPolicy.Caps.Builder caps = shown.getCapsBuilder();
     for (Policy.Cap cap : policy.lending().caps()) {
       caps.putByNeighbour(names.nameOf(cap.neighbour()), cap.cents());

@@ -7,6 +7,7 @@ import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.Amounts;
@@ -31,6 +32,7 @@ record Quotes(Host host, Names names) {
                 .setTerms(query.getTerms())
                 .setRoute(query.getRoute())
                 .build(),
+            Ask.Scope.USUAL,
             account,
             names);
     ContractRules rules = StandardRules.BOOK.named(open.rules());

@@ -55,7 +55,8 @@ final class SaleNotices {
         ForwardRules.NAME,
         trade.terms(cutOff).toBlob(),
         "notice at " + height + " of the sale " + note.id(),
-        Route.via(List.of(trade.peer())));
+        Route.via(List.of(trade.peer())),
+        Ask.Scope.LONGEST);
   }
 
   /** Takes note of any of the party's contracts that is a notice. */

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.command;
 
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
@@ -9,8 +10,10 @@ import org.keelrow.protocol.codec.Writable;
  *
  * @param route for a MOVE, the path that is wanted
  * @param expiry the last height at which it may be signed
+ * @param basis the contract's version that its maker saw; 0 for an open or a change of path alone
  */
-public record Ask(Step step, Route route, long expiry, Stage stage) implements Writable {
+public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
+    implements Writable {
   /** How far an ask has come. */
   public enum Stage {
     SENT,
@@ -20,18 +23,49 @@ public record Ask(Step step, Route route, long expiry, Stage stage) implements W
     REJECTED
   }
 
+  /**
+   * What an owner says of the ask that its command may make. It is no part of what is asked, so a
+   * repeat of the command may differ in it.
+   *
+   * @param seenVersion the version that the owner saw; 0 for the one that the party holds
+   * @param lifetimeMs how long the ask stands, which is cut to half a lease length; 0 for the
+   *     default
+   */
+  public record Scope(long seenVersion, long lifetimeMs) {
+    public static final Scope USUAL = new Scope(0, 0);
+    public static final Scope LONGEST = new Scope(0, Long.MAX_VALUE);
+  }
+
   private static final Stage[] STAGES = Stage.values();
 
+  public Ask {
+    Malformed.unless(basis >= 0 && basis <= In.MAX_CENTS, "version out of range");
+  }
+
+  public Ask(Step step, Route route, long expiry, Stage stage) {
+    this(step, route, expiry, stage, 0);
+  }
+
+  /** The stage and the basis share one number, which for a basis of 0 is the stage alone. */
   public static Ask read(In in) {
-    return new Ask(Step.read(in), Route.read(in), in.count(), in.choice(STAGES));
+    Step step = Step.read(in);
+    Route route = Route.read(in);
+    long expiry = in.count();
+    long both = in.count();
+    return new Ask(step, route, expiry, STAGES[(int) (both % STAGES.length)], both / STAGES.length);
   }
 
   public Ask at(Stage next) {
-    return new Ask(step, route, expiry, next);
+    return new Ask(step, route, expiry, next, basis);
+  }
+
+  /** The same, but expiring by this height. */
+  public Ask until(long height) {
+    return new Ask(step, route, Math.min(expiry, height), stage, basis);
   }
 
   @Override
   public void write(Out out) {
-    out.put(step).put(route).count(expiry).choice(stage);
+    out.put(step).put(route).count(expiry).count(basis * STAGES.length + stage.ordinal());
   }
 }

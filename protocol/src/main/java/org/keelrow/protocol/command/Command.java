@@ -32,8 +32,13 @@ public sealed interface Command {
    *
    * @param reference a label that both ends see, such as a trade id
    */
-  record Open(int peer, String rules, Blob params, String reference, Route route) implements Once {
+  record Open(int peer, String rules, Blob params, String reference, Route route, Ask.Scope scope)
+      implements Once {
     public static final int MAX_REFERENCE = 120;
+
+    public Open(int peer, String rules, Blob params, String reference, Route route) {
+      this(peer, rules, params, reference, route, Ask.Scope.USUAL);
+    }
 
     /** The terms that this has under a request id, known before it is done. */
     public ContractTerms terms(int account, String requestId) {
@@ -52,9 +57,13 @@ public sealed interface Command {
    *
    * @param ageMs how long ago the first try was sent, which is no part of what is asked
    */
-  record Update(Hash contract, Blob operation, long ageMs) implements Once {
+  record Update(Hash contract, Blob operation, long ageMs, Ask.Scope scope) implements Once {
     public Update(Hash contract, Blob operation) {
-      this(contract, operation, 0);
+      this(contract, operation, 0, Ask.Scope.USUAL);
+    }
+
+    public Update aged(long ms) {
+      return new Update(contract, operation, ms, scope);
     }
 
     @Override
@@ -64,10 +73,15 @@ public sealed interface Command {
   }
 
   /**
-   * Settles early, at the first end's given gain or else at the contract's present value. Done when
-   * the settled version counts or, for a frozen contract, when its pot has paid.
+   * Settles early, at the first end's given gain. Only a contract whose value rests on no price,
+   * such as a running balance, may leave it out. Done when the settled version counts or, for a
+   * frozen contract, when its pot has paid.
    */
-  record Settle(Hash contract, @Nullable Long gain) implements Once {
+  record Settle(Hash contract, @Nullable Long gain, Ask.Scope scope) implements Once {
+    public Settle(Hash contract, @Nullable Long gain) {
+      this(contract, gain, Ask.Scope.USUAL);
+    }
+
     @Override
     public void write(Out out) {
       out.u8(3).put(contract).flag(gain != null).signed(gain == null ? 0 : gain);
@@ -75,7 +89,11 @@ public sealed interface Command {
   }
 
   /** Moves a contract, also a handed-off one, to other hubs. Done when a version names them. */
-  record Reroute(Hash contract, Route route) implements Once {
+  record Reroute(Hash contract, Route route, Ask.Scope scope) implements Once {
+    public Reroute(Hash contract, Route route) {
+      this(contract, route, Ask.Scope.USUAL);
+    }
+
     @Override
     public void write(Out out) {
       out.u8(4).put(contract).put(route);

@@ -7,7 +7,8 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
 /** What a party does unprompted. A hub's rate and size limits are in its published offer. */
-public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
+public record Policy(
+    Trading trading, Lending lending, Rebalancing rebalancing, TrustLimits trustLimits)
     implements Writable {
   /** Approves nothing that moves money, and lends without a limit of its own. */
   public static final Policy DEFAULT =
@@ -18,9 +19,20 @@ public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
 
   private static final int MAX_ENTRIES = 10_000;
 
+  /** The first byte. Layout 1 starts with a flag instead, and lacks the later fields. */
+  private static final int LAYOUT = 2;
+
+  /** With the default limits on trust. */
+  public Policy(Trading trading, Lending lending, Rebalancing rebalancing) {
+    this(trading, lending, rebalancing, TrustLimits.DEFAULT);
+  }
+
   public static Policy read(In in) {
+    long first = in.upTo(LAYOUT);
+    boolean old = first < LAYOUT;
+    boolean trustAnyone = old ? first == 1 : in.flag();
     return new Policy(
-        new Trading(in.flag(), in.list(MAX_ENTRIES, In::id), in.count(), in.count(), in.flag()),
+        new Trading(trustAnyone, in.list(MAX_ENTRIES, In::id), in.count(), in.count(), in.flag()),
         new Lending(
             in.flag(),
             in.flag(),
@@ -28,15 +40,16 @@ public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
             in.cents(),
             in.list(MAX_ENTRIES, i -> new Cap(i.id(), i.cents())),
             in.id()),
-        new Rebalancing(in.cents(), in.cents()));
+        new Rebalancing(in.cents(), in.cents()),
+        old ? TrustLimits.DEFAULT : TrustLimits.read(in));
   }
 
   /**
    * An endpoint's policy.
    *
-   * @param trustAnyone approve every counterparty's requests; for tests and demonstrations
+   * @param trustAnyone count every account as trusted
    * @param trusted counterparties whose opens, unwinds and settlements need no approval within the
-   *     band
+   *     band and the {@link TrustLimits}
    * @param markBandPpm how far from the published price a price is accepted without approval
    * @param maxRatePpm the highest yearly rate to pay any one hub
    * @param reroute whether to look for another path when a renewal fails
@@ -47,6 +60,34 @@ public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
       long markBandPpm,
       long maxRatePpm,
       boolean reroute) {}
+
+  /**
+   * How far trusted parties' asks are approved with no person to see them.
+   *
+   * @param limit the most cents that such approvals may have at stake or have cost, all together
+   * @param publishers those whose index values a contract opened in this way may settle on
+   * @param days how far off such a contract's maturity may be
+   * @param anyPrice whether to approve prices outside the band too, and collateral that falls. Off
+   *     by default, since any ask can then take all that is left of the limit; it suits load tests
+   */
+  public record TrustLimits(long limit, List<Integer> publishers, int days, boolean anyPrice)
+      implements Writable {
+    public static final TrustLimits DEFAULT = new TrustLimits(100_000_00, List.of(), 400, false);
+
+    /** For made-up money: any ask, on these publishers' values. */
+    public static TrustLimits none(List<Integer> publishers) {
+      return new TrustLimits(In.MAX_CENTS, publishers, Integer.MAX_VALUE, true);
+    }
+
+    static TrustLimits read(In in) {
+      return new TrustLimits(in.cents(), in.list(MAX_ENTRIES, In::id), in.id(), in.flag());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(limit).counts(publishers).count(days).flag(anyPrice);
+    }
+  }
 
   /**
    * A hub's policy.
@@ -95,10 +136,10 @@ public record Policy(Trading trading, Lending lending, Rebalancing rebalancing)
 
   @Override
   public void write(Out out) {
-    out.flag(trading.trustAnyone).counts(trading.trusted).count(trading.markBandPpm);
+    out.u8(LAYOUT).flag(trading.trustAnyone).counts(trading.trusted).count(trading.markBandPpm);
     out.count(trading.maxRatePpm).flag(trading.reroute);
     out.flag(lending.renew).flag(lending.draining).count(lending.budget);
     out.count(lending.neighbourCap).list(lending.caps).count(lending.unarmedCap);
-    out.count(rebalancing.low).count(rebalancing.high);
+    out.count(rebalancing.low).count(rebalancing.high).put(trustLimits);
   }
 }

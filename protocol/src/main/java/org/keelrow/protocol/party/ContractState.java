@@ -110,6 +110,12 @@ final class ContractState extends Stored {
   /** For the first end, from the open on. Records from 0.4.0 have none until they next need it. */
   @Nullable HubPrice price;
 
+  /** The latest version that changed anything but the marks and the path. */
+  long changedIn;
+
+  /** What approvals by trust have put at stake in it, until it ends. */
+  long trustStake;
+
   long payout;
   String reason = "";
 
@@ -203,6 +209,9 @@ final class ContractState extends Stored {
       k.signedAt = in.count();
       k.price = in.maybe(HubPrice::read);
     }
+    // An older record does not say, so whatever was asked on an earlier version is stale.
+    k.changedIn = in.isDone() ? k.versions.held.number() : in.count();
+    k.trustStake = in.isDone() ? 0 : in.cents();
     for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
       signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
     }
@@ -222,13 +231,8 @@ final class ContractState extends Stored {
       out.choice(failure);
     }
     out.count(endedAt).count(since).count(firstVisit()).count(payout).text(reason);
-    boolean bounded = signedAt > 0 || price != null;
-    if (bounded || filesMarks || !overtaken.isEmpty()) {
-      out.flag(filesMarks).list(overtaken.stream().map(Overtaken::proposal).toList());
-    }
-    if (bounded) {
-      out.count(signedAt).maybe(price);
-    }
+    out.flag(filesMarks).list(overtaken.stream().map(Overtaken::proposal).toList());
+    out.count(signedAt).maybe(price).count(changedIn).count(trustStake);
     return out.toBytes();
   }
 

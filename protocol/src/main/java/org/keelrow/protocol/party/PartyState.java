@@ -29,6 +29,9 @@ final class PartyState extends Stored {
   /** The height at which it last set out to lower its price as a hub. */
   long cheaperFrom;
 
+  /** What approvals by trust have cost it in all. */
+  long trustLost;
+
   List<Errand> errands = new ArrayList<>();
 
   private PartyState(Status.Balance balance) {
@@ -50,6 +53,7 @@ final class PartyState extends Stored {
             Integer.MAX_VALUE,
             i -> new Errand(i.i64(), i.list(Integer.MAX_VALUE, Item::read), i.count(), i.count()));
     self.cheaperFrom = in.isDone() ? 0 : in.count();
+    self.trustLost = in.isDone() ? 0 : in.cents();
     return self;
   }
 
@@ -61,6 +65,6 @@ final class PartyState extends Stored {
   @Override
   byte[] encode() {
     Out out = Records.begin(null).put(balance).maybe(policy).count(eventsNoted).list(errands);
-    return (cheaperFrom == 0 ? out : out.count(cheaperFrom)).toBytes();
+    return out.count(cheaperFrom).count(trustLost).toBytes();
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.rules;
 
+import java.util.List;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
@@ -51,6 +52,21 @@ public interface ContractRules {
   /** The same for settling at this gain. An open is judged as settling its first state at 0. */
   default boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
     return gain == value(params, state);
+  }
+
+  /** The accounts whose index values can decide the outcome. */
+  default List<Integer> publishers(Blob params) {
+    return List.of();
+  }
+
+  /** The gain at the latest published prices, whatever the marks say. */
+  default long publishedValue(Blob params, Blob state, Fixings fixings) {
+    return value(params, state);
+  }
+
+  /** Whether {@link #value} rests on no price, so that an end may settle without naming one. */
+  default boolean settlesWithNoPrice() {
+    return false;
   }
 
   /** How an operation is agreed. */

@@ -31,7 +31,9 @@ public enum Refusal {
   /** The other party does not have the grounds for this yet. */
   NOT_READY,
   /** A repeat is too old to tell whether an earlier try was done. */
-  TOO_OLD;
+  TOO_OLD,
+  /** The contract has changed since the version that an ask was made on. */
+  STALE;
 
   private static final Refusal[] VALUES = values();
 
