@@ -169,8 +169,12 @@ public final class WriteFolders {
   }
 
   private static void postFixing(Node node, int date) {
-    var fixing = new Command.PostFixings.Value(Sample.INDEX, date, Sample.FIXING);
-    ask(node, HUBS.getFirst(), "fixing " + date, new Command.PostFixings(List.of(fixing)));
+    var fixing = new Command.PostFixings.Value(Sample.INDEX, date, Sample.FIXING, "day", false);
+    ask(
+        node,
+        HUBS.getFirst(),
+        "fixing " + date,
+        new Command.PostFixings(List.of(fixing), true, date));
   }
 
   private static void trade(Node node) {

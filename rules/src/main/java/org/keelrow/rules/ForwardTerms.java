@@ -2,6 +2,7 @@ package org.keelrow.rules;
 
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -9,6 +10,7 @@ import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -16,8 +18,9 @@ import org.keelrow.protocol.rules.Refusal;
  *
  * @param buyer the end that gains when the index rises
  * @param publisher the account whose index values count
- * @param cutOff values count if they are in a block before this height, which is the maturity
+ * @param cutOff the maturity, unless it waits for the publisher
  * @param step the average is rounded to a multiple of this, half up
+ * @param waits absent under {@code forward.1}, which takes whatever is posted before the cut-off
  */
 public record ForwardTerms(
     Side buyer,
@@ -30,7 +33,8 @@ public record ForwardTerms(
     long price,
     long step,
     long buyerCollateral,
-    long sellerCollateral)
+    long sellerCollateral,
+    @Nullable Waits waits)
     implements Writable {
   public static final int MAX_INDEX_BYTES = 32;
   public static final long MAX_LOTS = 1_000_000;
@@ -48,13 +52,47 @@ public record ForwardTerms(
     Refusal.INVALID.unless(
         step > 0 && step <= LeaseTerms.MAX_TOTAL, "the rounding step is out of range");
     Limits.checkStakes(buyerCollateral, sellerCollateral);
+    if (waits != null) {
+      Refusal.INVALID.unless(!IndexNames.key(index).isEmpty(), "an index name cannot be blank");
+      Refusal.INVALID.unless(
+          waits.longStop() - cutOff >= waits.correction(),
+          "the long-stop must follow the cut-off by at least the time to correct a value");
+    }
+  }
+
+  /** Terms under {@code forward.1}. */
+  public ForwardTerms(
+      Side buyer,
+      String index,
+      int publisher,
+      PricingDates dates,
+      long cutOff,
+      long lots,
+      LotUnit unit,
+      long price,
+      long step,
+      long buyerCollateral,
+      long sellerCollateral) {
+    this(
+        buyer,
+        index,
+        publisher,
+        dates,
+        cutOff,
+        lots,
+        unit,
+        price,
+        step,
+        buyerCollateral,
+        sellerCollateral,
+        null);
   }
 
   public static ForwardTerms of(Blob params) {
     return In.decode(params.bytes(), ForwardTerms::read);
   }
 
-  public static ForwardTerms read(In in) {
+  private static ForwardTerms read(In in) {
     return new ForwardTerms(
         Side.read(in),
         in.text(MAX_INDEX_BYTES),
@@ -66,7 +104,8 @@ public record ForwardTerms(
         in.cents(),
         in.cents(),
         in.cents(),
-        in.cents());
+        in.cents(),
+        in.isDone() ? null : Waits.read(in));
   }
 
   public Blob toBlob() {
@@ -78,25 +117,53 @@ public record ForwardTerms(
     return new ForwardState(lots, buyerCollateral, sellerCollateral, 0, price);
   }
 
-  /** The rounded average of the values published before the cut-off, if there is one. */
+  /** The name of the rules that these terms are for. */
+  public String rules() {
+    return waits == null ? ForwardRules.NAME : ForwardRules.NAME_2;
+  }
+
+  /** The same terms under {@code forward.2}. */
+  public ForwardTerms with(Waits waiting) {
+    return new ForwardTerms(
+        buyer,
+        index,
+        publisher,
+        dates,
+        cutOff,
+        lots,
+        unit,
+        price,
+        step,
+        buyerCollateral,
+        sellerCollateral,
+        waiting);
+  }
+
+  /** The height by which it matures, whatever is posted. */
+  public long longStop() {
+    return waits == null ? cutOff : waits.longStop();
+  }
+
+  public Settlement settlement(Fixings fixings) {
+    return new Pricing(this, fixings).settlement();
+  }
+
+  /** The rounded average of the values that count, if there is one. */
   public OptionalLong settlementPrice(Fixings fixings) {
-    long sum = 0;
-    long count = 0;
-    for (int date : dates.all()) {
-      OptionalLong value = fixings.valueBefore(publisher, index, date, cutOff);
-      if (value.isPresent()) {
-        sum = Math.addExact(sum, value.getAsLong());
-        count++;
-      }
-    }
-    return count == 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(step * Math.floorDiv(2 * sum + count * step, 2 * count * step));
+    return settlement(fixings).average(step);
+  }
+
+  /** The publisher's value for the latest date that has one, even if it may still be corrected. */
+  public OptionalLong newestFixing(Fixings fixings) {
+    return new Pricing(this, fixings).newest();
   }
 
   @Override
   public void write(Out out) {
     out.choice(buyer).text(index).count(publisher).put(dates).count(cutOff).count(lots);
     out.choice(unit).count(price).count(step).count(buyerCollateral).count(sellerCollateral);
+    if (waits != null) {
+      out.put(waits);
+    }
   }
 }

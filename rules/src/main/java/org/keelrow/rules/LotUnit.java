@@ -1,5 +1,7 @@
 package org.keelrow.rules;
 
+import java.util.Locale;
+
 /** What one lot of a freight forward is. Only ever appended to. */
 public enum LotUnit {
   /** One day of a time charter. */
@@ -13,6 +15,11 @@ public enum LotUnit {
 
   LotUnit(int perLot) {
     this.perLot = perLot;
+  }
+
+  /** Its name in a fixing. */
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
   }
 
   /** A desk's quote times this is the price of a lot. */

@@ -91,18 +91,19 @@ class ForwardRulesTest {
 
   @Test
   void marksCannotWalkAwayFromTheAgreedPrice() {
-    Blob params = terms(Side.FIRST, 10, 1000, 5000).toBlob();
+    ContractRules rules = StandardRules.FORWARD_2;
+    Blob params = terms(Side.FIRST, 10, 1000, 5000).with(Waits.usual(CUT_OFF, 120)).toBlob();
     Blob up = new ForwardOperation.Mark(1100).toBlob();
-    Blob marked = RULES.apply(params, RULES.start(params), Side.FIRST, up);
-    Blob further = new ForwardOperation.Mark(1200).toBlob();
-    assertThat(RULES.isAcceptable(params, marked, further, fixings, 100_000)).isFalse();
+    Blob marked = rules.apply(params, rules.start(params), Side.FIRST, up);
+    assertThat(rules.isAcceptable(params, marked, up, fixings, 100_000)).isTrue();
+    Blob further = new ForwardOperation.Mark(1101).toBlob();
+    assertThat(rules.isAcceptable(params, marked, further, fixings, 100_000)).isFalse();
   }
 
   @Test
-  void aMarkIsAcceptableWithinTheBandAroundTheLatestValueOrElseTheAgreedPrice() {
+  void aMarkIsAcceptableWithinTheBandAroundTheLatestValueAndNotBeforeThereIsOne() {
     ForwardTerms terms = terms(Side.FIRST, 10, 1000, 5000);
-    assertThat(accepts(terms, new ForwardOperation.Mark(1100))).isTrue();
-    assertThat(accepts(terms, new ForwardOperation.Mark(1101))).isFalse();
+    assertThat(accepts(terms, new ForwardOperation.Mark(1001))).isFalse();
     post(3, 1, 2000, 1);
     assertThat(accepts(terms, new ForwardOperation.Mark(1800))).isTrue();
     assertThat(accepts(terms, new ForwardOperation.Mark(1799))).isFalse();

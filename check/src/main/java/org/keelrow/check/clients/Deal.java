@@ -82,6 +82,8 @@ final class Deal {
                 .setPublisher(floor.publisher().name())
                 .addAllDates(Floor.pricingDates())
                 .setCutOff(maturity)
+                .setCorrectionBlocks(2 + maturity % 10)
+                .setLongStop(maturity + 40)
                 .setLots(random.nextInt(500, 20_000))
                 .setPrice(price(random))
                 .setStep(random.nextInt(1, 100))

@@ -8,6 +8,7 @@ import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.DecideAsk;
 import org.keelrow.api.v1.EventPage;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeaseQuery;
@@ -163,9 +164,12 @@ final class Office {
             IndexValue.newBuilder()
                 .setIndex(Floor.INDEX)
                 .setDate(date)
+                .setUnit(Forward.Unit.DAY)
                 .setValue(Deal.price(random));
         party.run(
-            Request.newBuilder().setPostFixings(PostFixings.newBuilder().addValues(value)), random);
+            Request.newBuilder()
+                .setPostFixings(PostFixings.newBuilder().addValues(value).setConfirm(true)),
+            random);
       }
     }
   }

@@ -81,6 +81,7 @@ final class Events {
             CONTRACT_SETTLED,
             CONTRACT_ENDED,
             CONTRACT_FAILED,
+            MATURITY_DELAYED,
             POT_PAID,
             CHANNEL_CLOSED,
             LOCKED,

@@ -77,15 +77,17 @@ record Model(Terms terms, String firstEnd) {
     }
     Forward forward = terms.getForward();
     ForwardPosition held = state.getForward();
+    // Each date is posted once and is waited for, so only the long-stop leaves one out.
     var values =
         fixings.stream()
-            .filter(value -> value.getHeight() < forward.getCutOff())
+            .filter(
+                value -> value.getHeight() + forward.getCorrectionBlocks() <= forward.getLongStop())
             .mapToLong(IndexValue::getValue)
             .summaryStatistics();
     long steps = values.getCount() * forward.getStep();
     long price =
         steps == 0
-            ? held.getMark()
+            ? forward.getPrice()
             : forward.getStep() * Math.floorDiv(2 * values.getSum() + steps, 2 * steps);
     long gain =
         held.getRealised()

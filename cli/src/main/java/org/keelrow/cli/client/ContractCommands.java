@@ -42,6 +42,10 @@ public final class ContractCommands {
               defaultValue = "",
               description = "A label that both ends see, such as a trade id")
           String reference,
+      @Option(
+              names = "--confirm",
+              description = "Even if the publisher does not post this index in this unit")
+          boolean confirm,
       @Mixin RouteOptions route,
       @Mixin Order order) {
     Terms terms = forward.terms(order.session().times());
@@ -53,6 +57,7 @@ public final class ContractCommands {
             .setPeer(forward.peer())
             .setTerms(terms)
             .setReference(reference)
+            .setConfirm(confirm)
             .setRoute(route.choice());
     order.send(
         Request.newBuilder().setOpen(open),

@@ -25,7 +25,8 @@ public final class FixingCommands {
   void post(
       @Parameters(
               paramLabel = "FILE",
-              description = "With the columns index, date, value (dollars) and perhaps unit")
+              description =
+                  "With the columns index, date, value (dollars, or holiday) and perhaps unit")
           Path file,
       @Option(
               names = "--unit",
@@ -34,13 +35,18 @@ public final class FixingCommands {
           Optional<Forward.Unit> unit,
       @Option(names = "--dry-run", description = "Show how the file reads, and post nothing")
           boolean dryRun,
+      @Option(
+              names = "--confirm",
+              description =
+                  "Even a value that doubles or halves, a future date, or a new spelling or unit")
+          boolean confirm,
       @Mixin Order order) {
     List<IndexValue> values = FixingsFile.read(file, unit);
     Session session = order.session();
     if (dryRun) {
-      Table table = Table.of("index", "date", ">value of a lot");
+      Table table = Table.of("index", "date", "unit", ">value of a lot");
       values.forEach(
-          value -> table.row(value.getIndex(), value.getDate(), Dollars.of(value.getValue())));
+          value -> table.row(value.getIndex(), value.getDate(), unitOf(value), lotOf(value)));
       session.print(
           FixingPage.newBuilder().addAllFixings(values),
           screen -> screen.show(table, "The file has no values."));
@@ -49,7 +55,7 @@ public final class FixingCommands {
     List<List<IndexValue>> parts = Lists.partition(values, PostFixings.MAX_VALUES);
     for (int part = 0; part < parts.size(); part++) {
       var request = Request.newBuilder();
-      request.getPostFixingsBuilder().addAllValues(parts.get(part));
+      request.getPostFixingsBuilder().addAllValues(parts.get(part)).setConfirm(confirm);
       order.execute(request, "/" + part);
     }
     if (!session.json()) {
@@ -93,15 +99,24 @@ public final class FixingCommands {
             .setTo(to)
             .build();
     FixingPage page = pages.fetch(query, session.ofAnyNode().calls()::listFixings);
-    Table table = Table.of("publisher", "index", "date", ">value of a lot", "posted");
+    Table table = Table.of("publisher", "index", "date", "unit", ">value of a lot", "posted");
     for (IndexValue value : page.getFixingsList()) {
       table.row(
           value.getPublisher().getName(),
           value.getIndex(),
           value.getDate(),
-          Dollars.of(value.getValue()),
+          unitOf(value),
+          lotOf(value),
           session.times().when(value.getHeight()));
     }
     session.print(page, screen -> screen.show(table, "No values."));
+  }
+
+  private static String unitOf(IndexValue value) {
+    return value.hasUnit() ? Words.of(value.getUnit()) : "";
+  }
+
+  private static String lotOf(IndexValue value) {
+    return value.getHoliday() ? "holiday" : Dollars.of(value.getValue());
   }
 }

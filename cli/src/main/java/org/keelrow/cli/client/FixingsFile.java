@@ -20,6 +20,7 @@ import org.keelrow.api.v1.IndexValue;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Words;
+import org.keelrow.protocol.rules.IndexNames;
 
 /** A publisher's CSV of index values: the columns index, date, value and perhaps unit. */
 final class FixingsFile {
@@ -34,7 +35,8 @@ final class FixingsFile {
     for (Row row : rows(file)) {
       try {
         IndexValue value = value(row, usualUnit);
-        IndexValue earlier = values.putIfAbsent(List.of(value.getIndex(), value.getDate()), value);
+        IndexValue earlier =
+            values.putIfAbsent(List.of(IndexNames.key(value.getIndex()), value.getDate()), value);
         if (earlier != null && !earlier.equals(value)) {
           problems.add(
               "line %d: a second, different value of %s for %s"
@@ -70,6 +72,11 @@ final class FixingsFile {
   }
 
   private static IndexValue value(Row row, Optional<Forward.Unit> usualUnit) {
+    IndexValue.Builder value =
+        IndexValue.newBuilder().setIndex(row.text("index")).setDate(row.date("date").toString());
+    if (row.text("value").equalsIgnoreCase("holiday")) {
+      return value.setHoliday(true).build();
+    }
     // A tonne's price posted as a lot's would be out by a thousand, so no unit is assumed.
     if (row.optional("unit").isEmpty() && usualUnit.isEmpty()) {
       throw Failure.usage(
@@ -79,10 +86,6 @@ final class FixingsFile {
     }
     Forward.Unit unit =
         row.optional("unit").isEmpty() ? usualUnit.orElseThrow() : row.read("unit", Units::read);
-    return IndexValue.newBuilder()
-        .setIndex(row.text("index"))
-        .setDate(row.date("date").toString())
-        .setValue(row.cents("value", Dollars.unitsPerLot(unit)))
-        .build();
+    return value.setUnit(unit).setValue(row.cents("value", Dollars.unitsPerLot(unit))).build();
   }
 }

@@ -87,8 +87,20 @@ final class ForwardOptions {
   @Option(
       names = "--cut-off",
       paramLabel = "BLOCK",
-      description = "The maturity as a height; it overrides --matures-in")
+      description = "The earliest maturity as a height; it overrides --matures-in")
   private long cutOff;
+
+  @Option(
+      names = "--long-stop",
+      paramLabel = "TIME",
+      description = "How long after the cut-off it may wait for late values. Default: three terms")
+  private Duration longStop = Duration.ZERO;
+
+  @Option(
+      names = "--correction",
+      paramLabel = "TIME",
+      description = "How long a value must stand before it counts. Default: a twelfth of a term")
+  private Duration correction = Duration.ZERO;
 
   String peer() {
     return peer;
@@ -101,19 +113,26 @@ final class ForwardOptions {
   Terms terms(Times times) {
     long others = (theirs == null ? own : theirs).cents();
     boolean buying = side == Side.BUY;
+    long cutOffHeight = hasCutOff() ? cutOff : times.heightAt(maturity(times.now()));
     var forward =
         Forward.newBuilder()
             .setBuyer(buying ? End.FIRST : End.SECOND)
             .setIndex(index)
             .setPublisher(publisher)
             .setMonth(month.toString())
-            .setCutOff(hasCutOff() ? cutOff : times.heightAt(maturity(times.now())))
+            .setCutOff(cutOffHeight)
+            .setLongStop(longStop.isZero() ? 0 : cutOffHeight + blocks(longStop, times))
+            .setCorrectionBlocks(blocks(correction, times))
             .setLots(lots)
             .setUnit(unit)
             .setPrice(price.perLot(unit))
             .setBuyerCollateral(buying ? own.cents() : others)
             .setSellerCollateral(buying ? others : own.cents());
     return Terms.newBuilder().setForward(forward).build();
+  }
+
+  private static long blocks(Duration span, Times times) {
+    return Math.ceilDiv(span.toMillis(), times.blockMs());
   }
 
   private Instant maturity(Instant now) {

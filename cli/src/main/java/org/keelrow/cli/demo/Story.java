@@ -234,13 +234,15 @@ final class Story {
   }
 
   private void settle() {
-    var fixings = PostFixings.newBuilder();
+    // The story's month has not happened yet.
+    var fixings = PostFixings.newBuilder().setConfirm(true);
     for (int date : PricingDates.weekdaysOf(month).all()) {
       long value = PRICE + 500_00 + 35_00L * fixings.getValuesCount();
       fixings
           .addValuesBuilder()
           .setIndex(INDEX)
           .setDate(LocalDate.ofEpochDay(date).toString())
+          .setUnit(Forward.Unit.DAY)
           .setValue(value);
     }
     publisher.run(Request.newBuilder().setPostFixings(fixings));

@@ -58,6 +58,7 @@ final class Traffic {
           .addValuesBuilder()
           .setIndex(product.index)
           .setDate(LocalDate.now(ZoneOffset.UTC).toString())
+          .setUnit(product.unit)
           .setValue(product.price);
     }
     publisher.run(Request.newBuilder().setPostFixings(fixings));

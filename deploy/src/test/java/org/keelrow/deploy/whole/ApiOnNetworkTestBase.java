@@ -59,7 +59,7 @@ abstract class ApiOnNetworkTestBase {
   }
 
   static String open(String index) throws Exception {
-    return done("alice", "open { peer: 'bob' %s }", FORWARD.formatted(index)).getId();
+    return done("alice", "open { peer: 'bob' confirm: true %s }", FORWARD.formatted(index)).getId();
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

@@ -80,11 +80,14 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
 
   @Test
   void aContractThatIsSettledAloneIsWorthWhatTheIndexPaidAndNotItsMark() throws Exception {
-    String soon = "cut_off: " + (summary("alice").getHeight() + 150);
+    long cutOff = summary("alice").getHeight() + 150;
+    String soon = "dates: '2027-03-01' correction_blocks: 10 cut_off: " + cutOff;
     String terms = FORWARD.formatted("ALONE").replace("cut_off: 500000", soon);
-    String id = done("alice", "open { peer: 'bob' %s }", terms).getId();
+    String id = done("alice", "open { peer: 'bob' confirm: true %s }", terms).getId();
     done("alice", "update { contract: '%s' operation { mark: 1400000 } }", id);
-    done("far", "post_fixings { values { index: 'ALONE' date: '2027-03-01' value: 1600000 } }");
+    done(
+        "far",
+        "post_fixings { values { index: 'ALONE' date: '2027-03-01' value: 1600000 unit: DAY } confirm: true }");
     done("alice", "freeze { contract: '%s' }", id);
     ObjectQuery query = ObjectQuery.newBuilder().setId(id).build();
     for (String end : List.of("alice", "bob")) {
@@ -165,8 +168,12 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
     done("far", "publish { offer { least: 5 } }");
     assertThat(summary("far").getOffer().getLeast()).isEqualTo(5);
     assertThat(summary("far").getOffer().getRatePpm()).isEqualTo(80_000);
-    done("far", "post_fixings { values { index: 'FIX' date: '2027-03-01' value: 7 } }");
-    done("far", "post_fixings { values { index: 'FIX' date: '2027-03-01' value: 8 } }");
+    done(
+        "far",
+        "post_fixings { values { index: 'FIX' date: '2027-03-01' value: 7 unit: DAY } confirm: true }");
+    done(
+        "far",
+        "post_fixings { values { index: 'FIX' date: '2027-03-01' value: 8 } confirm: true }");
     assertThat(
             calls("far")
                 .listFixings(FixingQuery.newBuilder().setIndex("FIX").build())

@@ -2,6 +2,7 @@ package org.keelrow.drill.audit;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.keelrow.drill.market.Indexes;
 import org.keelrow.drill.market.Market;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.crypto.Hash;
@@ -34,13 +35,15 @@ record Evidence(
     }
     List<Long> prices = List.of();
     if (isMature(promise)) {
+      Indexes indexes = market.indexes();
+      // A forward waits for every date, and none is revised, so only the long-stop leaves one out.
       List<Long> values =
           ledger.values(
               market.roster().publisher(),
-              market.indexes().name(promise.deal.index()),
-              market.indexes().pricingDates(promise.cutOff),
-              promise.cutOff);
-      prices = values.isEmpty() ? promise.possibleMarks() : List.of(Arithmetic.mean(values));
+              indexes.name(promise.deal.index()),
+              indexes.pricingDates(promise.cutOff),
+              indexes.longStop(promise.cutOff) - indexes.correction() + 1);
+      prices = List.of(values.isEmpty() ? promise.deal.price() : Arithmetic.mean(values));
     }
     return Stream.concat(
             prices.stream().map(price -> Arithmetic.gain(promise.deal, price)),

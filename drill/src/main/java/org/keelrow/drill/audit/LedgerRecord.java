@@ -107,13 +107,13 @@ public final class LedgerRecord implements Observer {
         + channels().stream().mapToLong(Status.Channel::holds).sum();
   }
 
-  /** Of each date that has one, the last value in a block before the cut-off. */
-  List<Long> values(int publisher, String index, List<Integer> dates, long cutOff) {
+  /** Of each date that has one, the last value in a block before the height. */
+  List<Long> values(int publisher, String index, List<Integer> dates, long height) {
     return dates.stream()
         .flatMap(
             date ->
                 fixings.getOrDefault(new Day(publisher, index, date), List.of()).stream()
-                    .filter(fixing -> fixing.height() < cutOff)
+                    .filter(fixing -> fixing.height() < height)
                     .max(Comparator.comparingLong(Status.Fixing::revision))
                     .stream())
         .map(Status.Fixing::value)

@@ -5,7 +5,10 @@ import org.keelrow.drill.run.Driver;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
 
-/** Posts every index's value as each date begins, until it is stopped. */
+/**
+ * Posts every index's value as each date begins, and at first those that are past, until it is
+ * stopped.
+ */
 public final class Publisher implements Driver.Source {
   private final Run run;
   private final Complaints complaints;
@@ -28,13 +31,16 @@ public final class Publisher implements Driver.Source {
       return false;
     }
     Indexes indexes = run.market().indexes();
-    int today = indexes.dateAt(run.chain().height());
-    if (today > posted) {
-      posted = today;
+    long height = run.chain().height();
+    if (posted == 0) {
+      posted = indexes.pricingDates(height).getFirst() - 1;
+    }
+    while (posted < indexes.dateAt(height)) {
+      posted++;
       run.driver()
           .send(
               run.market().roster().publisher(),
-              Requests.postFixings(indexes, today),
+              Requests.postFixings(indexes, posted),
               null,
               (result, _) -> complaints.note("a fixing", result));
     }

@@ -20,11 +20,13 @@ public final class Indexes {
   private final Scenario scenario;
   private final long[] levels;
   private final long dayBlocks;
+  private final int window;
 
   Indexes(Scenario scenario) {
     this.scenario = scenario;
     this.levels =
         scenario.random("indexes").longs(scenario.book().indexes(), 500_000, 2_500_000).toArray();
+    this.window = scenario.ledger().window();
     this.dayBlocks =
         Math.max(
             2L * scenario.ledger().window(),
@@ -47,7 +49,7 @@ public final class Indexes {
 
   /** The date on which the block at this height falls. */
   public int dateAt(long height) {
-    return FIRST_DATE + (int) (height / dayBlocks);
+    return FIRST_DATE + (int) Math.floorDiv(height, dayBlocks);
   }
 
   /** The value that the publisher posts for a date. */
@@ -55,11 +57,19 @@ public final class Indexes {
     return price(index, scenario.random("fixing " + index + " " + date));
   }
 
-  /** The last days up to the one that holds the cut-off. */
+  /** The last days to begin a window before the cut-off, so that a prompt value delays nothing. */
   public List<Integer> pricingDates(long cutOff) {
-    return IntStream.rangeClosed(dateAt(cutOff) - PRICING_DAYS + 1, dateAt(cutOff))
-        .boxed()
-        .toList();
+    int last = dateAt(cutOff - window);
+    return IntStream.rangeClosed(last - PRICING_DAYS + 1, last).boxed().toList();
+  }
+
+  /** The blocks for which a value must stand. Like the days, it is much shorter than a real one. */
+  public long correction() {
+    return window / 2;
+  }
+
+  public long longStop(long cutOff) {
+    return cutOff + 2L * window;
   }
 
   /**

@@ -46,6 +46,8 @@ public final class Requests {
             .addAllDates(
                 market.indexes().pricingDates(cutOff).stream().map(Requests::date).toList())
             .setCutOff(cutOff)
+            .setCorrectionBlocks(market.indexes().correction())
+            .setLongStop(market.indexes().longStop(cutOff))
             .setLots(deal.lots())
             .setPrice(deal.price())
             .setBuyerCollateral(deal.buyer().pick(deal.firstStake(), deal.secondStake()))
@@ -54,6 +56,8 @@ public final class Requests {
         .setOpen(
             OpenContract.newBuilder()
                 .setPeer(Integer.toString(deal.second()))
+                // The first values of many indexes take several blocks.
+                .setConfirm(true)
                 .setTerms(Terms.newBuilder().setForward(forward))
                 .setRoute(route));
   }
@@ -92,12 +96,14 @@ public final class Requests {
 
   /** Every index's value for one date. */
   public static Request.Builder postFixings(Indexes indexes, int date) {
-    PostFixings.Builder values = PostFixings.newBuilder();
+    // The made-up dates overtake the calendar in a long run.
+    PostFixings.Builder values = PostFixings.newBuilder().setConfirm(true);
     for (int index = 0; index < indexes.count(); index++) {
       values.addValues(
           IndexValue.newBuilder()
               .setIndex(indexes.name(index))
               .setDate(date(date))
+              .setUnit(Forward.Unit.DAY)
               .setValue(indexes.fixing(index, date)));
     }
     return Request.newBuilder().setPostFixings(values);

@@ -240,10 +240,10 @@ final class Blotter {
   private TradeNote offer(TradeNote note, TradeMatching matching) {
     Trade trade = note.trade();
     long height = matching.clock().height();
-    Blob terms = trade.terms(matching.cutOff(trade)).toBlob();
+    Blob terms = matching.terms(trade).toBlob();
     var open =
         new Command.Open(
-            trade.peer(), ForwardRules.NAME, terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
+            trade.peer(), ForwardRules.NAME_2, terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
     String requestId = "blotter/" + height + "/" + note.id();
     host.submit(account, requestId, open, _ -> {});
 
@@ -259,7 +259,7 @@ final class Blotter {
   }
 
   private TradeMatching matching() {
-    return new TradeMatching(BlockClock.of(host), names::nameOf);
+    return new TradeMatching(BlockClock.of(host), host.network().params().lease(), names::nameOf);
   }
 
   private @Nullable TradeNote saved(String id) {

@@ -3,6 +3,8 @@ package org.keelrow.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.TextFormat;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.keelrow.api.v1.RouteChoice;
 import org.keelrow.api.v1.SettleContract;
 import org.keelrow.api.v1.SponsorParty;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -26,10 +29,14 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardTerms;
 
 /** Turns a request into a party's command, and refuses whatever is out of range. */
 final class CommandMapping {
+  /** Where each date begins first. */
+  private static final ZoneOffset EARLIEST_ZONE = ZoneOffset.ofHours(14);
+
   private CommandMapping() {}
 
   static Role roleFor(Request.CommandCase command) {
@@ -44,9 +51,9 @@ final class CommandMapping {
   }
 
   /** For a change of policy, gives the command that fetches the policy to be changed. */
-  static Command read(Request request, int account, Names names) {
+  static Command read(Request request, int account, Names names, Params params) {
     return switch (request.getCommandCase()) {
-      case OPEN -> open(request.getOpen(), scope(request), account, names);
+      case OPEN -> open(request.getOpen(), scope(request), account, names, params);
       case UPDATE ->
           new Command.Update(
               contract(request.getUpdate().getContract()),
@@ -137,13 +144,15 @@ final class CommandMapping {
         route.getStay());
   }
 
-  static Command.Open open(OpenContract open, Ask.Scope scope, int account, Names names) {
+  static Command.Open open(
+      OpenContract open, Ask.Scope scope, int account, Names names, Params params) {
     int peer = other("peer", open.getPeer(), account, names);
-    TermsMapping.Checked terms = TermsMapping.read(open.getTerms(), names);
+    TermsMapping.Checked terms = TermsMapping.read(open.getTerms(), names, params);
     Route route = route(open.getRoute(), account, names);
     Inputs.require(!route.via().contains(peer), "via: list only the hubs, not the peer");
     String reference = Inputs.text("reference", open.getReference(), Command.Open.MAX_REFERENCE);
-    return new Command.Open(peer, terms.rules().name(), terms.params(), reference, route, scope);
+    return new Command.Open(
+        peer, terms.rules().name(), terms.params(), reference, route, scope, open.getConfirm());
   }
 
   private static Ask.Scope scope(Request request) {
@@ -174,13 +183,18 @@ final class CommandMapping {
     for (IndexValue value : post.getValuesList()) {
       String index = Inputs.text("index", value.getIndex(), ForwardTerms.MAX_INDEX_BYTES);
       int date = Inputs.date("date", value.getDate());
-      Inputs.require(!index.isEmpty(), "index is required");
+      String key = IndexNames.key(index);
+      Inputs.require(!key.isEmpty(), "index is required");
       Inputs.require(
-          seen.add(Map.entry(index, date)), index + " has two values for " + value.getDate());
-      values.add(
-          new Command.PostFixings.Value(index, date, Inputs.cents("value", value.getValue())));
+          seen.add(Map.entry(key, date)), index + " has two values for " + value.getDate());
+      long cents = Inputs.cents("value", value.getValue());
+      Inputs.require(!value.getHoliday() || cents == 0, "a holiday has no value");
+      String unit =
+          value.hasUnit() && !value.getHoliday() ? TermsMapping.unit(value.getUnit()).word() : "";
+      values.add(new Command.PostFixings.Value(index, date, cents, unit, value.getHoliday()));
     }
-    return new Command.PostFixings(values);
+    int today = (int) LocalDate.now(EARLIEST_ZONE).toEpochDay();
+    return new Command.PostFixings(values, post.getConfirm(), today);
   }
 
   private static int other(String field, String party, int account, Names names) {

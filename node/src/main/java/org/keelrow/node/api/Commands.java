@@ -76,7 +76,7 @@ final class Commands {
   /** A refusal that depends on the directory goes to the party, which makes it final. */
   private Command read(Request request, int account) {
     try {
-      return CommandMapping.read(request, account, names);
+      return CommandMapping.read(request, account, names, host.network().params());
     } catch (ApiError | Malformed refused) {
       if (request.hasPublish() || ApiError.of(refused).code() == ErrorCode.NOT_FOUND) {
         return refuse(request, refused);

@@ -9,6 +9,7 @@ import org.keelrow.api.v1.DirectoryPage;
 import org.keelrow.api.v1.DirectoryQuery;
 import org.keelrow.api.v1.FixingPage;
 import org.keelrow.api.v1.FixingQuery;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.LedgerParams;
 import org.keelrow.api.v1.LedgerStatus;
@@ -21,6 +22,8 @@ import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.rules.LotUnit;
 
 /** What anyone may know: the directory, the fixings and how busy the ledger is. */
 record LedgerReport(Host host, Names names, ViewMapping mapping) {
@@ -54,12 +57,12 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
     List<Status.Fixing> latest =
         book.all().stream()
             .filter(one -> publisher == null || publisher == one.publisher())
-            .filter(one -> query.getIndex().isEmpty() || query.getIndex().equals(one.index()))
-            .filter(one -> one.date() >= from && one.date() <= to)
             .filter(
                 one ->
-                    one.equals(
-                        book.before(one.publisher(), one.index(), one.date(), Long.MAX_VALUE)))
+                    query.getIndex().isEmpty() || IndexNames.match(query.getIndex(), one.index()))
+            .filter(one -> one.date() >= from && one.date() <= to)
+            .filter(
+                one -> one.revision() == book.revision(one.publisher(), one.index(), one.date()))
             .toList();
     // Fixings are never removed, so a new one can repeat an entry on the next page but not hide
     // one.
@@ -126,7 +129,13 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
   }
 
   private IndexValue show(Status.Fixing fixing) {
-    return IndexValue.newBuilder()
+    IndexValue.Builder shown = IndexValue.newBuilder().setHoliday(fixing.holiday());
+    for (LotUnit unit : LotUnit.values()) {
+      if (unit.word().equals(fixing.unit())) {
+        shown.setUnit(Forward.Unit.valueOf(unit.name()));
+      }
+    }
+    return shown
         .setIndex(fixing.index())
         .setDate(LocalDate.ofEpochDay(fixing.date()).toString())
         .setValue(fixing.value())

@@ -23,6 +23,7 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardTerms;
 
 /** A party's channels, leases and contracts, one at a time or in pages. */
@@ -126,7 +127,7 @@ record Listings(Host host, Names names, ViewMapping mapping) {
     return view -> {
       ForwardTerms forward = TermsMapping.forwardOf(view.terms());
       return forward != null
-          && (index.isEmpty() || index.equals(forward.index()))
+          && (index.isEmpty() || IndexNames.match(index, forward.index()))
           && (month == null || month.equals(TermsMapping.monthOf(forward)));
     };
   }

@@ -15,6 +15,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
@@ -52,8 +53,13 @@ final class PositionBook {
     ContractVersion version = view.version();
     if (terms != null && OPEN.contains(view.phase()) && view.isOpened() && !version.settled()) {
       Key key =
-          new Key(terms.index(), TermsMapping.monthOf(terms), terms.publisher(), terms.unit());
-      sums.computeIfAbsent(key, _ -> new Sum()).add(view, terms, ForwardState.of(version.state()));
+          new Key(
+              IndexNames.key(terms.index()),
+              TermsMapping.monthOf(terms),
+              terms.publisher(),
+              terms.unit());
+      sums.computeIfAbsent(key, _ -> new Sum(terms))
+          .add(view, terms, ForwardState.of(version.state()));
     }
     return true;
   }
@@ -62,6 +68,13 @@ final class PositionBook {
     private final Position.Builder position = Position.newBuilder().setNearestCapPpm(-1);
     private BigInteger priced = BigInteger.ZERO;
     private BigInteger marked = BigInteger.ZERO;
+
+    /** The first of its contracts, which gives the index's spelling. */
+    private final ForwardTerms first;
+
+    Sum(ForwardTerms first) {
+      this.first = first;
+    }
 
     void add(ContractView view, ForwardTerms terms, ForwardState state) {
       // The side that the desk is on, where FIRST stands for the buyer.
@@ -94,13 +107,9 @@ final class PositionBook {
 
     Position show(Key key, Names names) {
       BigInteger lots = BigInteger.valueOf(position.getLotsBought() + position.getLotsSold());
-      names
-          .directory()
-          .fixings()
-          .latest(key.publisher(), key.index())
-          .ifPresent(position::setLatestFixing);
+      first.newestFixing(names.directory().fixings()).ifPresent(position::setLatestFixing);
       return position
-          .setIndex(key.index())
+          .setIndex(first.index())
           .setMonth(key.month().toString())
           .setPublisher(names.ref(key.publisher()))
           .setUnit(Forward.Unit.valueOf(key.unit().name()))

@@ -34,7 +34,8 @@ record Quotes(Host host, Names names) {
                 .build(),
             Ask.Scope.USUAL,
             account,
-            names);
+            names,
+            host.network().params());
     ContractRules rules = StandardRules.BOOK.named(open.rules());
     Amounts stakes = rules.stakes(open.params(), rules.start(open.params()));
     Params params = host.network().params();
@@ -46,6 +47,7 @@ record Quotes(Host host, Names names) {
         Quote.newBuilder()
             .setStakes(TermsMapping.split(stakes))
             .setMaturity(maturity)
+            .setLatestMaturity(rules.latestMaturity(open.params()))
             .setTermBlocks(term)
             .setTerms(Math.ceilDiv(life, term))
             .setHandOffFees(HAND_OFF_TRANSACTIONS * params.fee())
@@ -63,8 +65,9 @@ record Quotes(Host host, Names names) {
       quote.setInterestPerTerm(quote.getInterestPerTerm() + line.getInterestPerTerm());
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
-    if (open.rules().equals(ForwardRules.NAME)) {
+    if (ForwardRules.isForward(open.rules())) {
       ForwardTerms forward = ForwardTerms.of(open.params());
+      quote.setWarning(new ForwardReport(forward, host.directory().fixings()).warning());
       quote.setBuyerRunsOutAt(forward.opening().buyerRunsOutAt(forward));
       quote.setSellerRunsOutAt(forward.opening().sellerRunsOutAt(forward));
     }

@@ -57,7 +57,7 @@ record Release(String waitingFor, long backBy) {
 
   private static long maturity(ContractView contract) {
     ContractTerms terms = contract.terms();
-    return StandardRules.BOOK.named(terms.rules()).maturity(terms.params());
+    return StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params());
   }
 
   /** Alone, an end needs a hand-off's window and then a claim's. */

@@ -12,6 +12,7 @@ import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.RunningBalance;
 import org.keelrow.api.v1.Split;
 import org.keelrow.api.v1.Terms;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.ContractView;
@@ -34,6 +35,7 @@ import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.Waits;
 
 /** Terms, operations and states, between the schema's typed forms and the rules' encodings. */
 final class TermsMapping {
@@ -46,11 +48,12 @@ final class TermsMapping {
     }
   }
 
-  static Checked read(Terms terms, Names names) {
+  static Checked read(Terms terms, Names names, Params params) {
     Checked checked =
         switch (terms.getKindCase()) {
           case FORWARD ->
-              new Checked(StandardRules.FORWARD, forward(terms.getForward(), names).toBlob());
+              new Checked(
+                  StandardRules.FORWARD_2, forward(terms.getForward(), names, params).toBlob());
           case BALANCE -> new Checked(StandardRules.BALANCE, balance(terms.getBalance()).toBlob());
           case RAW ->
               new Checked(
@@ -84,7 +87,7 @@ final class TermsMapping {
   /** The rules that a typed operation belongs to; empty for a raw one. */
   static String rulesOf(Operation operation) {
     return switch (operation.getKindCase()) {
-      case MARK, UNWIND, COLLATERAL -> ForwardRules.NAME;
+      case MARK, UNWIND, COLLATERAL -> ForwardRules.NAME_2;
       case PAY -> BalanceRules.NAME;
       case RAW, KIND_NOT_SET -> "";
     };
@@ -93,7 +96,8 @@ final class TermsMapping {
   static Terms show(ContractTerms terms, Names names) {
     Terms.Builder shown = Terms.newBuilder();
     switch (terms.rules()) {
-      case ForwardRules.NAME -> shown.setForward(show(ForwardTerms.of(terms.params()), names));
+      case ForwardRules.NAME, ForwardRules.NAME_2 ->
+          shown.setForward(show(ForwardTerms.of(terms.params()), names));
       case BalanceRules.NAME -> {
         BalanceTerms balance = BalanceTerms.of(terms.params());
         shown
@@ -117,7 +121,8 @@ final class TermsMapping {
       return shown;
     }
     return switch (rules) {
-      case ForwardRules.NAME -> shown.setForward(show(ForwardState.of(version.state())));
+      case ForwardRules.NAME, ForwardRules.NAME_2 ->
+          shown.setForward(show(ForwardState.of(version.state())));
       case BalanceRules.NAME -> shown.setBalance(BalanceState.of(version.state()).gain());
       default -> shown.setRaw(bytes(version.state()));
     };
@@ -129,7 +134,7 @@ final class TermsMapping {
     try {
       if (rules.equals(BalanceRules.NAME)) {
         shown.setPay(BalancePayment.of(operation).cents());
-      } else if (rules.equals(ForwardRules.NAME)) {
+      } else if (ForwardRules.isForward(rules)) {
         switch (ForwardOperation.of(operation)) {
           case ForwardOperation.Mark(long price) -> shown.setMark(price);
           case ForwardOperation.Unwind(long lots, long price) ->
@@ -152,7 +157,7 @@ final class TermsMapping {
   }
 
   static @Nullable ForwardTerms forwardOf(ContractTerms terms) {
-    return terms.rules().equals(ForwardRules.NAME) ? ForwardTerms.of(terms.params()) : null;
+    return ForwardRules.isForward(terms.rules()) ? ForwardTerms.of(terms.params()) : null;
   }
 
   /** The month of a forward's first pricing date. */
@@ -172,30 +177,39 @@ final class TermsMapping {
     return hash.isZero() ? "" : hash.toString();
   }
 
-  private static ForwardTerms forward(Forward forward, Names names) {
+  private static ForwardTerms forward(Forward forward, Names names, Params params) {
     Inputs.require(
         forward.getBuyer() == End.FIRST || forward.getBuyer() == End.SECOND,
         "buyer must be FIRST or SECOND");
-    Inputs.require(
-        forward.getUnit() != Forward.Unit.UNRECOGNIZED, "unit must be DAY, TONNE or CONTAINER");
+    LotUnit unit = unit(forward.getUnit());
     Inputs.range("the number of dates", forward.getDatesCount(), 0, PricingDates.MAX_SPAN);
     PricingDates dates =
         forward.getDatesCount() == 0
             ? PricingDates.weekdaysOf(Inputs.month(forward.getMonth()))
             : PricingDates.of(
                 forward.getDatesList().stream().map(date -> Inputs.date("dates", date)).toList());
+    long cutOff = Inputs.positive("cut_off", forward.getCutOff());
+    Waits usual = Waits.usual(cutOff, params.lease());
     return new ForwardTerms(
         forward.getBuyer() == End.FIRST ? Side.FIRST : Side.SECOND,
         Inputs.text("index", forward.getIndex(), ForwardTerms.MAX_INDEX_BYTES),
         names.account("publisher", forward.getPublisher()),
         dates,
-        Inputs.positive("cut_off", forward.getCutOff()),
+        cutOff,
         forward.getLots(),
-        LotUnit.valueOf(forward.getUnit().name()),
+        unit,
         forward.getPrice(),
         forward.getStep() == 0 ? 1 : forward.getStep(),
         Inputs.cents("buyer_collateral", forward.getBuyerCollateral()),
-        Inputs.cents("seller_collateral", forward.getSellerCollateral()));
+        Inputs.cents("seller_collateral", forward.getSellerCollateral()),
+        new Waits(
+            forward.getCorrectionBlocks() == 0 ? usual.correction() : forward.getCorrectionBlocks(),
+            forward.getLongStop() == 0 ? usual.longStop() : forward.getLongStop()));
+  }
+
+  static LotUnit unit(Forward.Unit unit) {
+    Inputs.require(unit != Forward.Unit.UNRECOGNIZED, "unit must be DAY, TONNE or CONTAINER");
+    return LotUnit.valueOf(unit.name());
   }
 
   private static BalanceTerms balance(RunningBalance balance) {
@@ -207,7 +221,11 @@ final class TermsMapping {
   }
 
   private static Forward show(ForwardTerms terms, Names names) {
+    Waits waits = terms.waits();
     return Forward.newBuilder()
+        .setRules(terms.rules())
+        .setCorrectionBlocks(waits == null ? 0 : waits.correction())
+        .setLongStop(waits == null ? 0 : waits.longStop())
         .setBuyer(end(terms.buyer()))
         .setIndex(terms.index())
         .setPublisher(names.nameOf(terms.publisher()))

@@ -13,6 +13,7 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
@@ -83,13 +84,13 @@ record Trade(
         peer, !buying, index, publisher, month, lots, unit, price, theirCollateral, ownCollateral);
   }
 
-  /** Empty exactly when the two are equal. Both are from this desk's side. */
+  /** Empty exactly when the two are the same trade. Both are from this desk's side. */
   List<String> differences(Trade offered, IntFunction<String> nameOf) {
     List<String> found = new ArrayList<>();
     for (Column column : columns(nameOf)) {
       String own = column.show.apply(this);
       String other = column.show.apply(offered);
-      if (!own.equals(other)) {
+      if (!(column.name.equals("index") ? IndexNames.match(own, other) : own.equals(other))) {
         found.add(column.name + " " + other + ", not " + own);
       }
     }

@@ -16,15 +16,17 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.ContractView.Phase;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.Waits;
 
 /**
  * Decides what a blotter's row does next. The buyer offers, and the seller approves an offer that
  * equals its own row and rejects any other, saying what differs. A row has at most one contract
  * under way, so it cannot open twice, and an offer must be dead before an amended one follows it.
  */
-record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
+record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nameOf) {
   /** Each side works out the cut-off from its own clock, and perhaps a day apart. */
   static final Duration CUT_OFF_TOLERANCE = Duration.ofHours(12);
 
@@ -153,6 +155,12 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
     return new Move(next, decisions, free && !matched && note.trade().buying());
   }
 
+  /** What this desk offers for a row. */
+  ForwardTerms terms(Trade trade) {
+    long cutOff = cutOff(trade);
+    return trade.terms(cutOff).with(Waits.usual(cutOff, leaseBlocks));
+  }
+
   /** What differs, worded for the side that made the offer. */
   private String objection(Trade trade, ContractView offer) {
     ForwardTerms terms = TermsMapping.forwardOf(offer.terms());
@@ -212,6 +220,9 @@ record TradeMatching(BlockClock clock, IntFunction<String> nameOf) {
     if (Math.abs(terms.cutOff() - cutOff(offered)) > tolerance) {
       found.add(
           "a maturity at " + clock.timeOf(terms.cutOff()) + ", not three days after the month");
+    }
+    if (!Waits.usual(terms.cutOff(), leaseBlocks).equals(terms.waits())) {
+      found.add("rules for late values that are not the usual ones of " + ForwardRules.NAME_2);
     }
     if (contract.asks().stream().anyMatch(ask -> ask.step().operation().size() > 0)) {
       found.add("an update that comes with the open");

@@ -21,11 +21,11 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.rules.ForwardOperation;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.Waits;
 
 class TradeMatchingTest {
   private static final int BUYER = 0;
@@ -38,7 +38,7 @@ class TradeMatchingTest {
   private final TradeNote buy = row(true, 100);
   private final TradeNote sell = row(false, 100);
   private final long cutOff = matching.cutOff(buy.trade());
-  private final ForwardTerms agreed = buy.trade().terms(cutOff);
+  private final ForwardTerms agreed = usual(buy.trade(), cutOff);
   private int made;
 
   @Test
@@ -79,16 +79,18 @@ class TradeMatchingTest {
 
   @Test
   void aCutOffFromAnotherClockIsNearEnough() {
-    ContractView offer = invitation(buy.trade().terms(cutOff + 11 * BLOCKS_AN_HOUR));
+    ContractView offer = invitation(usual(buy.trade(), cutOff + 11 * BLOCKS_AN_HOUR));
     assertThat(matching.next(sell, List.of(offer)).note().state()).isEqualTo(State.OPENING);
   }
 
   @Test
   void anOfferThatDiffersInAnyTermIsRejectedWithTheDifference() {
     PricingDates month = agreed.dates();
-    assertRejected(invitation(row(true, 101).trade().terms(cutOff)), "price $1.01, not $1.00");
-    assertRejected(invitation(buy.trade().terms(cutOff - 13 * BLOCKS_AN_HOUR)), "a maturity at");
+    assertRejected(invitation(usual(row(true, 101).trade(), cutOff)), "price $1.01, not $1.00");
+    assertRejected(invitation(usual(buy.trade(), cutOff - 13 * BLOCKS_AN_HOUR)), "a maturity at");
     assertRejected(invitation(terms(Side.FIRST, month, 500)), "a rounding step");
+    assertRejected(invitation(buy.trade().terms(cutOff)), "rules for late values");
+    assertRejected(invitation(agreed.with(new Waits(2, cutOff + 2))), "rules for late values");
     assertRejected(invitation(terms(Side.SECOND, month, 1)), "you as the buyer, not the seller");
     assertRejected(
         invitation(terms(Side.FIRST, PricingDates.of(List.of(month.first())), 1)), "pricing dates");
@@ -99,7 +101,7 @@ class TradeMatchingTest {
   @Test
   void aRejectionWordsTheDifferencesForTheBuyer() {
     var offered = new Trade(SELLER, true, "C5", 2, MONTH, 5, LotUnit.DAY, 101, 31, 30);
-    assertThat(matching.next(sell, List.of(invitation(offered.terms(cutOff)))).decisions())
+    assertThat(matching.next(sell, List.of(invitation(usual(offered, cutOff)))).decisions())
         .map(decision -> ((Command.Decide) decision).reason())
         .containsExactly(
             "its blotter has price $1.00, not $1.01; own_collateral $0.30, not $0.31;"
@@ -150,7 +152,8 @@ class TradeMatchingTest {
   }
 
   private static TradeMatching at(String time) {
-    return new TradeMatching(new BlockClock(50, Instant.parse(time), 2000), id -> "party-" + id);
+    return new TradeMatching(
+        new BlockClock(50, Instant.parse(time), 2000), 86_400, id -> "party-" + id);
   }
 
   private static TradeNote row(boolean buying, long price) {
@@ -160,8 +163,24 @@ class TradeMatchingTest {
     return new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "");
   }
 
+  private static ForwardTerms usual(Trade trade, long cutOff) {
+    return trade.terms(cutOff).with(Waits.usual(cutOff, 86_400));
+  }
+
   private ForwardTerms terms(Side buyer, PricingDates dates, long step) {
-    return new ForwardTerms(buyer, "C5", 2, dates, cutOff, 5, LotUnit.DAY, 100, step, 30, 40);
+    return new ForwardTerms(
+        buyer,
+        "C5",
+        2,
+        dates,
+        cutOff,
+        5,
+        LotUnit.DAY,
+        100,
+        step,
+        30,
+        40,
+        Waits.usual(cutOff, 86_400));
   }
 
   private ContractView invitation(ForwardTerms forward) {
@@ -174,7 +193,7 @@ class TradeMatchingTest {
 
   private ContractView contract(Side side, Phase phase, ForwardTerms forward, Blob operation) {
     Hash nonce = Hash.of(new byte[++made]);
-    var terms = new ContractTerms(BUYER, SELLER, ForwardRules.NAME, forward.toBlob(), nonce);
+    var terms = new ContractTerms(BUYER, SELLER, forward.rules(), forward.toBlob(), nonce);
     // Version 3 with no lease is what is left of an open that was signed and refused.
     Hash lease = phase == Phase.LIVE ? nonce : Hash.ZERO;
     var version = new ContractVersion(terms.address(), 3, 0, lease, false, 0, Blob.EMPTY);

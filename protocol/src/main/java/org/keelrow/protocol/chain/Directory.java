@@ -74,6 +74,7 @@ public final class Directory implements Keyring {
         times.add(time);
       }
     }
+    fixings.reach(block.height());
   }
 
   @Override

@@ -44,6 +44,15 @@ public sealed interface Item extends Writable {
       case 12 -> new PayProxy(in.id(), Proven.read(in));
       case 13 -> new ReleasePot(Cosigned.read(in, Release::read));
       case 14 -> new CollectPot(Hash.read(in));
+      case PostFixing.TAG ->
+          new PostFixing(
+                  in.text(40),
+                  in.id(),
+                  in.count(),
+                  in.cents(),
+                  in.text(PostFixing.MAX_UNIT),
+                  in.flag())
+              .notBare();
       case HandOff.BRIEF_TAG -> HandOff.readBrief(in);
       case HandOff.MERGED_TAG -> HandOff.readMerged(in);
       default -> throw new Malformed("unknown item");
@@ -118,11 +127,46 @@ public sealed interface Item extends Writable {
     }
   }
 
-  /** Posts the sender's value for a date, if the revision is higher than any posted for it. */
-  record PostFixing(String index, int date, long revision, long value) implements Item {
+  /**
+   * Posts the sender's value for a date, if the revision is higher than any posted for it.
+   *
+   * @param unit empty for a holiday, and in the <i>bare</i> form, which only {@code forward.1}
+   *     reads
+   * @param holiday whether it says that the date has no value
+   */
+  record PostFixing(String index, int date, long revision, long value, String unit, boolean holiday)
+      implements Item {
+    public static final int MAX_UNIT = 16;
+    static final int TAG = 20;
+
+    public PostFixing {
+      Malformed.unless(!holiday || (value == 0 && unit.isEmpty()), "a holiday has no value");
+    }
+
+    public PostFixing(String index, int date, long revision, long value) {
+      this(index, date, revision, value, "", false);
+    }
+
+    public boolean isBare() {
+      return unit.isEmpty() && !holiday;
+    }
+
+    /** What the ledger shows once this is in the block at a height. */
+    public Status.Fixing postedBy(int publisher, long height) {
+      return new Status.Fixing(publisher, index, date, revision, value, height, unit, holiday);
+    }
+
+    private PostFixing notBare() {
+      Malformed.unless(!isBare(), "a bare fixing has a layout of its own");
+      return this;
+    }
+
     @Override
     public void write(Out out) {
-      out.u8(7).text(index).count(date).count(revision).count(value);
+      out.u8(isBare() ? 7 : TAG).text(index).count(date).count(revision).count(value);
+      if (!isBare()) {
+        out.text(unit).flag(holiday);
+      }
     }
   }
 

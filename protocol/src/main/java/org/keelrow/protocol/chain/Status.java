@@ -35,6 +35,7 @@ public sealed interface Status extends Writable {
       case 6 -> new Fixing(in.id(), in.text(40), in.id(), in.count(), in.cents(), in.count());
       case 7 -> new Rules(Edition.read(in), in.count());
       case 8 -> new Time(in.count(), in.count());
+      case Fixing.TAG -> Fixing.read(in);
       default -> throw new Malformed("unknown status");
     };
   }
@@ -267,9 +268,42 @@ public sealed interface Status extends Writable {
     }
   }
 
-  /** One revision of an index value, posted at a height. Every revision is kept. */
-  record Fixing(int publisher, String index, int date, long revision, long value, long height)
+  /** One revision of an {@link Item.PostFixing}, posted at a height. Every revision is kept. */
+  record Fixing(
+      int publisher,
+      String index,
+      int date,
+      long revision,
+      long value,
+      long height,
+      String unit,
+      boolean holiday)
       implements Status {
+    static final int TAG = 20;
+
+    public Fixing(int publisher, String index, int date, long revision, long value, long height) {
+      this(publisher, index, date, revision, value, height, "", false);
+    }
+
+    static Fixing read(In in) {
+      Fixing fixing =
+          new Fixing(
+              in.id(),
+              in.text(40),
+              in.id(),
+              in.count(),
+              in.cents(),
+              in.count(),
+              in.text(Item.PostFixing.MAX_UNIT),
+              in.flag());
+      Malformed.unless(!fixing.isBare(), "a bare fixing has a layout of its own");
+      return fixing;
+    }
+
+    public boolean isBare() {
+      return unit.isEmpty() && !holiday;
+    }
+
     @Override
     public List<Integer> accounts() {
       return List.of(publisher);
@@ -277,7 +311,11 @@ public sealed interface Status extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(6).count(publisher).text(index).count(date).count(revision).count(value).count(height);
+      out.u8(isBare() ? 6 : TAG).count(publisher).text(index).count(date).count(revision);
+      out.count(value).count(height);
+      if (!isBare()) {
+        out.text(unit).flag(holiday);
+      }
     }
   }
 }

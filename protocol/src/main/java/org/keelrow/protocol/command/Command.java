@@ -31,13 +31,26 @@ public sealed interface Command {
    * Opens a contract as its first end. Done when version 1 counts.
    *
    * @param reference a label that both ends see, such as a trade id
+   * @param confirmed whether to open terms that look like a slip, which is no part of what is asked
    */
-  record Open(int peer, String rules, Blob params, String reference, Route route, Ask.Scope scope)
+  record Open(
+      int peer,
+      String rules,
+      Blob params,
+      String reference,
+      Route route,
+      Ask.Scope scope,
+      boolean confirmed)
       implements Once {
     public static final int MAX_REFERENCE = 120;
 
     public Open(int peer, String rules, Blob params, String reference, Route route) {
       this(peer, rules, params, reference, route, Ask.Scope.USUAL);
+    }
+
+    public Open(
+        int peer, String rules, Blob params, String reference, Route route, Ask.Scope scope) {
+      this(peer, rules, params, reference, route, scope, false);
     }
 
     /** The terms that this has under a request id, known before it is done. */
@@ -222,12 +235,23 @@ public sealed interface Command {
     }
   }
 
-  /** Posts index values as this party. Done when all are in blocks. */
-  record PostFixings(List<Value> values) implements Once {
+  /**
+   * Posts index values as this party. Done when all are in blocks. Only the values are part of what
+   * is asked.
+   *
+   * @param confirmed whether to post values that look like slips
+   * @param today the latest date that has begun anywhere
+   */
+  record PostFixings(List<Value> values, boolean confirmed, int today) implements Once {
     public static final int MAX_VALUES = 5000;
 
-    /** An index's value, in cents, on a day counted from 1970. */
-    public record Value(String index, int date, long value) implements Writable {
+    /**
+     * An index's value, in cents a lot, on a day counted from 1970.
+     *
+     * @param unit empty for the one in which the index is posted, and for a holiday
+     */
+    public record Value(String index, int date, long value, String unit, boolean holiday)
+        implements Writable {
       @Override
       public void write(Out out) {
         out.text(index).count(date).count(value);
@@ -237,6 +261,9 @@ public sealed interface Command {
     @Override
     public void write(Out out) {
       out.u8(9).list(values);
+      if (values.stream().anyMatch(value -> value.holiday || !value.unit.isEmpty())) {
+        values.forEach(value -> out.text(value.unit).flag(value.holiday));
+      }
     }
   }
 

@@ -75,7 +75,9 @@ public record Event(
     CONTRACT_ENDED,
     CONTRACT_FAILED,
     /** The hubs ask more than was accepted. The amount is their rates added up, in ppm a year. */
-    RATE_CONSENT_NEEDED
+    RATE_CONSENT_NEEDED,
+    /** It waits for its publisher, as the text says. The amount is its latest maturity. */
+    MATURITY_DELAYED
   }
 
   private static final Kind[] KINDS = Kind.values();

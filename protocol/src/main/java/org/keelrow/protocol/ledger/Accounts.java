@@ -106,12 +106,13 @@ final class Accounts {
   }
 
   Plan postFixing(int sender, Item.PostFixing item, long height) {
-    Status.Fixing last =
-        directory.fixings().before(sender, item.index(), item.date(), Long.MAX_VALUE);
+    Refusal.INVALID.unless(
+        item.isBare() || !directory.edition().isFirst(),
+        "the ledger takes no unit or holiday until its operator upgrades it");
     Refusal.ALREADY_DONE.unless(
-        last == null || item.revision() > last.revision(), "not a higher revision");
-    Status.Fixing fixing =
-        new Status.Fixing(sender, item.index(), item.date(), item.revision(), item.value(), height);
+        item.revision() > directory.fixings().revision(sender, item.index(), item.date()),
+        "not a higher revision");
+    Status.Fixing fixing = item.postedBy(sender, height);
     return Plan.of(() -> announce(fixing, fixing));
   }
 

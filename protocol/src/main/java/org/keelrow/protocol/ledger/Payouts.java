@@ -14,6 +14,7 @@ import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.rules.RuleBook;
@@ -89,8 +90,9 @@ final class Payouts {
     try {
       ContractRules kind = rules.inForce(contract.terms().rules(), accounts.directory().edition());
       Blob params = contract.terms().params();
-      if (height >= kind.maturity(params)) {
-        long outcome = kind.outcome(params, version.state(), accounts.directory().fixings());
+      Fixings fixings = accounts.directory().fixings();
+      if (height >= kind.maturity(params, fixings, height)) {
+        long outcome = kind.outcome(params, version.state(), fixings);
         return Math.clamp(outcome, -LeaseTerms.MAX_TOTAL, LeaseTerms.MAX_TOTAL);
       }
     } catch (Refused | Malformed | ArithmeticException meaningless) {

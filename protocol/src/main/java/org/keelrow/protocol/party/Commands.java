@@ -82,8 +82,7 @@ final class Commands {
               id,
               transfer,
               () -> Errands.transfer(c, id, transfer.to(), positive(transfer.amount())));
-      case Command.PostFixings post ->
-          errand(c, id, post, () -> Errands.postFixings(c, id, post.values()));
+      case Command.PostFixings post -> errand(c, id, post, () -> Errands.postFixings(c, id, post));
       case Command.Sponsor sponsor ->
           errand(c, id, sponsor, () -> Errands.sponsor(c, id, sponsor.registration()));
       case Command.Publish publish ->

@@ -78,6 +78,9 @@ final class ContractState extends Stored {
 
   List<Overtaken> overtaken = List.of();
 
+  /** Whether its owner has been told that its maturity waits. */
+  boolean toldOfDelay;
+
   /**
    * For the first end: the lease that it is opening for a move, and the hubs that have declined.
    */
@@ -208,6 +211,7 @@ final class ContractState extends Stored {
     if (!in.isDone()) {
       k.signedAt = in.count();
       k.price = in.maybe(HubPrice::read);
+      k.toldOfDelay = in.flag();
     }
     // An older record does not say, so whatever was asked on an earlier version is stale.
     k.changedIn = in.isDone() ? k.versions.held.number() : in.count();
@@ -232,7 +236,7 @@ final class ContractState extends Stored {
     }
     out.count(endedAt).count(since).count(firstVisit()).count(payout).text(reason);
     out.flag(filesMarks).list(overtaken.stream().map(Overtaken::proposal).toList());
-    out.count(signedAt).maybe(price).count(changedIn).count(trustStake);
+    out.count(signedAt).maybe(price).flag(toldOfDelay).count(changedIn).count(trustStake);
     return out.toBytes();
   }
 

@@ -37,7 +37,7 @@ final class ContractSteps {
   }
 
   static boolean isMature(Context c, ContractState contract) {
-    return c.height >= c.rulesOf(contract).maturity(contract.terms.params());
+    return c.height >= Maturities.of(c, contract);
   }
 
   /** Applies a step, or refuses it and stays as it was. */

@@ -55,7 +55,8 @@ final class Contracts {
       ContractAsks.advance(c, contract, repeat);
       ContractMoves.advance(c, contract);
     }
-    long maturity = c.rulesOf(contract).maturity(contract.terms.params());
+    long maturity = Maturities.of(c, contract);
+    Maturities.tellOfDelay(c, contract, maturity);
     if (contract.phase() == ContractView.Phase.LIVE) {
       settleAtMaturity(c, contract, maturity, repeat);
     } else if (!contract.versions.pending.isEmpty() && !contract.isDisputed()) {
@@ -68,7 +69,7 @@ final class Contracts {
       tellLeases(c, contract, maturity);
     }
     if (contract.leases.isEmpty()) {
-      end(c, contract, maturity);
+      end(c, contract);
     }
     c.schedule(
         c.contractAgenda,
@@ -137,7 +138,7 @@ final class Contracts {
     }
   }
 
-  private static void end(Context c, ContractState contract, long maturity) {
+  private static void end(Context c, ContractState contract) {
     if (contract.endedAt == 0) {
       if (contract.failure == null
           && !contract.isOpened()
@@ -155,6 +156,7 @@ final class Contracts {
       }
     }
     // Until maturity the same terms could be opened again, and old versions shown against them.
+    long maturity = c.rulesOf(contract).maturity(contract.terms.params());
     long forget =
         Math.max(
             contract.endedAt + c.margins.retention(),

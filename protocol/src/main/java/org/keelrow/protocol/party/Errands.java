@@ -109,10 +109,11 @@ final class Errands {
     }
   }
 
-  static void postFixings(Context c, long id, List<Command.PostFixings.Value> values) {
+  static void postFixings(Context c, long id, Command.PostFixings post) {
     Refusal.INVALID.unless(
-        !values.isEmpty() && values.size() <= Command.PostFixings.MAX_VALUES,
+        !post.values().isEmpty() && post.values().size() <= Command.PostFixings.MAX_VALUES,
         "post 1 to 5,000 values");
+    List<Command.PostFixings.Value> values = FixingPosts.checked(c.directory, c.account, post);
     // Above every revision that is posted or on its way.
     long revision = 0;
     for (PartyState.Errand errand : c.self.errands) {
@@ -125,7 +126,14 @@ final class Errands {
     }
     List<Item> items = new ArrayList<>();
     for (Command.PostFixings.Value value : values) {
-      items.add(new Item.PostFixing(value.index(), value.date(), ++revision, value.value()));
+      items.add(
+          new Item.PostFixing(
+              value.index(),
+              value.date(),
+              ++revision,
+              value.value(),
+              value.unit(),
+              value.holiday()));
     }
     afford(c, 0, price(c, items));
     start(c, id, items);
@@ -257,8 +265,7 @@ final class Errands {
   }
 
   private static long revisionOf(Context c, String index, int date) {
-    Status.Fixing posted = c.directory.fixings().before(c.account, index, date, Long.MAX_VALUE);
-    return posted == null ? 0 : posted.revision();
+    return c.directory.fixings().revision(c.account, index, date);
   }
 
   private static boolean any(Context c, Predicate<Item> test) {

@@ -25,7 +25,8 @@ final class Trust {
     Fixings fixings = c.directory.fixings();
     if (contract.standing().lease().isZero()) {
       // An open is fair if it would be fair to settle it at once for nothing.
-      return rules.isFairGain(params, rules.start(params), 0, fixings, bandPpm);
+      return rules.mayOpenUnseen(params, fixings, c.params.lease())
+          && rules.isFairGain(params, rules.start(params), 0, fixings, bandPpm);
     }
     if (step.kind() == Step.Kind.SETTLE) {
       return rules.isFairGain(params, state, step.gain(), fixings, bandPpm);

@@ -29,8 +29,37 @@ public interface ContractRules {
   /** The gain if both ends settled now on what they have signed. */
   long value(Blob params, Blob state);
 
-  /** The height from which {@link #outcome} is known. */
+  /** The earliest height at which {@link #outcome} can be known. Nothing opens from then on. */
   long maturity(Blob params);
+
+  /**
+   * The maturity if it has come by this height, and otherwise a later height before which it cannot
+   * come, whatever is posted. Whether it has come by a height, and the outcome from then on, must
+   * depend only on the fixings in blocks before it.
+   */
+  default long maturity(Blob params, Fixings fixings, long height) {
+    return maturity(params);
+  }
+
+  /** The height by which it matures, whatever is posted. */
+  default long latestMaturity(Blob params) {
+    return maturity(params);
+  }
+
+  /** What a delayed maturity waits for, in at most 500 bytes of words for its ends. */
+  default String awaited(Blob params, Fixings fixings) {
+    return "";
+  }
+
+  /** Why these terms look like a slip, so that opening them must be confirmed. Empty if not. */
+  default String doubt(Blob params, Fixings fixings) {
+    return "";
+  }
+
+  /** Whether trust may accept these terms with no person, on a network with such leases. */
+  default boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
+    return doubt(params, fixings).isEmpty();
+  }
 
   /** The gain at maturity, which needs no signature. */
   long outcome(Blob params, Blob state, Fixings fixings);

@@ -1,12 +1,40 @@
 package org.keelrow.protocol.rules;
 
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Index values that publishers have posted on the ledger. Dates are days since 1970. */
 public interface Fixings {
-  /** The latest revision for a date that is in a block before the given height. */
+  /** One revision for a date, in the block at a height. A holiday has no value. */
+  record Posting(long height, OptionalLong value) {}
+
+  /** An index that a publisher has posted in a unit, as it first spelt the name. */
+  record Series(String index, String unit) {}
+
+  /**
+   * A date's revisions in this unit and its holidays, oldest first. Names match as {@link
+   * IndexNames} says.
+   */
+  List<Posting> postings(int publisher, String index, String unit, int date);
+
+  /** The dates that have postings in any unit, the latest first. */
+  Iterable<Integer> dates(int publisher, String index);
+
+  /** All that the publisher has posted with a unit, ordered by name. */
+  List<Series> series(int publisher);
+
+  /**
+   * The latest block that this process has seen. Processes differ in it, so it may guide a party's
+   * policy and never an outcome.
+   */
+  long height();
+
+  /**
+   * The latest value for a date that is in a block before the given height, under exactly this name
+   * and in whatever unit.
+   */
   OptionalLong valueBefore(int publisher, String index, int date, long height);
 
-  /** The latest revision for the latest date that has one. */
+  /** The same for the latest date that has a value, at any height. */
   OptionalLong latest(int publisher, String index);
 }

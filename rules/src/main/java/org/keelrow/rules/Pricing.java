@@ -1,0 +1,111 @@
+package org.keelrow.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Fixings.Posting;
+
+/**
+ * Which of a publisher's values count for a forward, and when. Whether it matures at a height, and
+ * on what, depends only on blocks before that height, so both ends and the ledger always agree.
+ */
+record Pricing(ForwardTerms terms, Fixings fixings) {
+  Settlement settlement() {
+    Waits waits = terms.waits();
+    return waits == null ? atCutOff() : afterWaiting(waits);
+  }
+
+  /** The value for the latest date that has one which counts by now. */
+  OptionalLong latest() {
+    Waits waits = terms.waits();
+    if (waits == null) {
+      return fixings.latest(terms.publisher(), terms.index());
+    }
+    for (int date : fixings.dates(terms.publisher(), terms.index())) {
+      Posting counted = counted(postings(date), waits, fixings.height());
+      if (counted != null && counted.value().isPresent()) {
+        return counted.value();
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** The same, but it may still be corrected. */
+  OptionalLong newest() {
+    if (terms.waits() != null) {
+      for (int date : fixings.dates(terms.publisher(), terms.index())) {
+        List<Posting> postings = postings(date);
+        if (!postings.isEmpty() && postings.getLast().value().isPresent()) {
+          return postings.getLast().value();
+        }
+      }
+    }
+    return latest();
+  }
+
+  private Settlement atCutOff() {
+    SortedMap<Integer, Long> values = new TreeMap<>();
+    List<Integer> missing = new ArrayList<>();
+    for (int date : terms.dates().all()) {
+      fixings
+          .valueBefore(terms.publisher(), terms.index(), date, terms.cutOff())
+          .ifPresentOrElse(value -> values.put(date, value), () -> missing.add(date));
+    }
+    return new Settlement(terms.cutOff(), values, missing);
+  }
+
+  private Settlement afterWaiting(Waits waits) {
+    List<Integer> dates = terms.dates().all();
+    List<List<Posting>> postings = dates.stream().map(this::postings).toList();
+    long maturity = maturity(postings, waits);
+    SortedMap<Integer, Long> values = new TreeMap<>();
+    List<Integer> missing = new ArrayList<>();
+    for (int i = 0; i < dates.size(); i++) {
+      Posting counted = counted(postings.get(i), waits, maturity);
+      if (counted == null) {
+        missing.add(dates.get(i));
+      } else if (counted.value().isPresent()) {
+        values.put(dates.get(i), counted.value().getAsLong());
+      }
+    }
+    return new Settlement(maturity, values, missing);
+  }
+
+  /** The first height from the cut-off at which every date is posted and nothing is fresh. */
+  private long maturity(List<List<Posting>> byDate, Waits waits) {
+    long at = terms.cutOff();
+    for (List<Posting> postings : byDate) {
+      if (postings.isEmpty()) {
+        return waits.longStop();
+      }
+      at = Math.max(at, postings.getFirst().height() + waits.correction());
+    }
+    for (long height :
+        byDate.stream().flatMap(List::stream).mapToLong(Posting::height).sorted().toArray()) {
+      if (height < at) {
+        at = Math.max(at, height + waits.correction());
+      }
+    }
+    return Math.min(at, waits.longStop());
+  }
+
+  /** The latest posting that has stood unrevised for the whole time to correct it. */
+  private static @Nullable Posting counted(List<Posting> postings, Waits waits, long height) {
+    long until = height;
+    for (Posting posting : postings.reversed()) {
+      if (posting.height() + waits.correction() <= until) {
+        return posting;
+      }
+      until = Math.min(until, posting.height());
+    }
+    return null;
+  }
+
+  private List<Posting> postings(int date) {
+    return fixings.postings(terms.publisher(), terms.index(), terms.unit().word(), date);
+  }
+}
