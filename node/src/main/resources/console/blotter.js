@@ -65,7 +65,7 @@ async function importFile(party) {
       skip_bad_rows: read('skip'),
       dry_run,
     });
-    const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${count(receipt.bad)} bad.`;
+    const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
     if (receipt.saved && receipt.bad === 0) {
       notice('good', `Entered: ${counts}`);
       return false;

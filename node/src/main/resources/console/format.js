@@ -29,7 +29,7 @@ export const price = (cents, unit) => money(BigInt(cents), 100n * UNITS_PER_LOT[
 export const limit = (cents) => (BigInt(cents) >= NO_LIMIT ? '' : dollars(cents));
 
 function scaled(text, scale) {
-  const match = /^\$?(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?%?$/.exec(text);
+  const match = /^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?$/.exec(text);
   if (!match) throw new Error('is not a number such as 1,250.50');
   const fraction = match[2] ?? '';
   const value = BigInt(match[1].replaceAll(',', '') + fraction) * scale;
@@ -39,9 +39,26 @@ function scaled(text, scale) {
 }
 
 export const readCount = (text) => scaled(text, 1n);
-export const readDollars = (text) => scaled(text, 100n);
-export const readPercent = (text) => scaled(text, 10_000n);
-export const readPrice = (unit) => (text) => scaled(text, 100n * UNITS_PER_LOT[unit]);
+export const readPrice = (unit) => (text) => scaled(text.replace(/^\$/, ''), 100n * UNITS_PER_LOT[unit]);
+export const readDollars = readPrice('DAY');
+
+/** The sign must be typed, since 0.08 could mean either 8% or 0.08%. */
+export function readPercent(text) {
+  if (!text.endsWith('%')) throw new Error('is not a percentage with its sign, such as 8.25%');
+  const ppm = scaled(text.slice(0, -1).trim(), 10_000n);
+  if (ppm > 1_000_000n) throw new Error('is over 100%; check its point');
+  return ppm;
+}
+
+/** A hub's yearly rate. One that is more likely a slip than meant must be allowed first. */
+export const readRate = (unusual) => (text) => {
+  const ppm = readPercent(text);
+  if (!unusual && ((ppm > 0n && ppm < 5000n) || ppm > 250_000n)) {
+    throw new Error('is unusual; if you mean it, tick the box below it');
+  }
+  return ppm;
+};
+
 export const readLimit = (text) => (text ? readDollars(text) : NO_LIMIT);
 export const readNames = (text) => text.split(/[\s,]+/).filter(Boolean);
 

@@ -3,7 +3,7 @@
 import { call, shared } from './api.js';
 import { bars } from './charts.js';
 import { html } from './dom.js';
-import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readPercent, shortId } from './format.js';
+import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readRate, shortId } from './format.js';
 import { action, ask } from './forms.js';
 import { channelsPanel, feeWarning } from './money.js';
 import { panel } from './panels.js';
@@ -125,13 +125,14 @@ const offerForm = (offer) => ({
   verb: 'Publish',
   about: 'It is published on the ledger, and applies to new leases and to renewals.',
   fields: [
-    { name: 'rate', label: 'Rate a year', hint: '%', value: offer && percent(offer.rate_ppm) },
+    { name: 'rate', label: 'Rate a year', hint: '8.25%', value: offer && percent(offer.rate_ppm) },
+    { name: 'unusual', label: 'Allow a rate under 0.5% or over 25%', type: 'checkbox' },
     { name: 'least', label: 'Smallest lease', value: dollars(offer?.least ?? 0) },
     { name: 'most', label: 'Largest lease', value: offer && dollars(offer.most) },
   ],
   command: (read) => ({
     publish: {
-      offer: { rate_ppm: read('rate', readPercent), least: read('least', readDollars), most: read('most', readDollars) },
+      offer: { rate_ppm: read('rate', readRate(read('unusual'))), least: read('least', readDollars), most: read('most', readDollars) },
     },
   }),
 });

@@ -11,6 +11,8 @@ import java.time.Year;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -99,6 +101,13 @@ class OnANetworkTest {
 
     await("blotter unmatched --as miller", "tanker-pool has price $301.00, not $300.00");
 
+    // A rejected offer is not made again until something changes.
+    long height = heightOf("miller");
+    Background.await(() -> heightOf("miller") > height + 15, Duration.ofMinutes(2), "no blocks");
+    assertThat(as("miller", "contract list --phase failed").done().lines())
+        .filteredOn(line -> line.contains(" B3 "))
+        .hasSizeLessThan(3);
+
     // The seller corrects one, and the buyer the other.
     assertThat(enter("tanker-pool", "B3 sell 300")).contains("1 amended");
     assertThat(enter("miller", "B1 buy 100", "B4 buy 401")).contains("1 amended, 1 unchanged");
@@ -112,6 +121,13 @@ class OnANetworkTest {
         .contains("line 2: 'B1' is already agreed");
     assertThat(as("miller", "blotter unmatched").done()).contains("B5").doesNotContain("B4");
     as("miller", "blotter cancel B5").done();
+
+    // Trust does not open what the seller's own blotter disputes.
+    as("tanker-pool", "policy --trust miller").done();
+    enter("miller", "B6 buy 601");
+    await("blotter unmatched --as miller", "tanker-pool has price $600.00, not $601.00");
+    as("miller", "blotter cancel B6").done();
+    as("tanker-pool", "policy --distrust miller").done();
 
     // An offer that the seller has no row for is taken back with the buyer's row.
     enter("miller", "B7 buy 700");
@@ -229,6 +245,13 @@ class OnANetworkTest {
     keelrow("restart ledger-0").done();
     as("acme", "channel withdraw athens 500").done();
     assertThat(as("acme", "channel list").done()).containsPattern("athens +\\$1,500.00");
+  }
+
+  private static long heightOf(String party) {
+    Matcher height =
+        Pattern.compile("\"height\": *\"(\\d+)\"").matcher(as(party, "hub capital --json").done());
+    assertThat(height.find()).isTrue();
+    return Long.parseLong(height.group(1));
   }
 
   private static String enter(String desk, String... trades) throws IOException {

@@ -27,6 +27,10 @@ class WithoutANetworkTest {
   void wrongValuesAreNamed() {
     assertThat(Outcome.of("transfer miller 12,50").failed(2)).contains("'12,50' is not a number");
     assertThat(Outcome.of("hub offer --rate 0.08").failed(2)).contains("not a percentage");
+    assertThat(Outcome.of("hub offer --rate 0.08%").failed(2)).contains("--unusual-rate");
+    assertThat(Outcome.of("hub offer --rate 82.5%").failed(2)).contains("--unusual-rate");
+    assertThat(Outcome.of("hub offer --rate 825%").failed(2)).contains("over 100%");
+    assertThat(Outcome.of("policy --max-rate 825%").failed(2)).contains("over 100%");
     assertThat(Outcome.of("lease list --due-in 5").failed(2)).contains("not a time");
     assertThat(Outcome.of("contract setle").failed(2)).contains("Did you mean", "settle");
     assertThat(Outcome.of("money --dir " + folder).failed(1)).contains("keelrow up");

@@ -3,7 +3,6 @@ package org.keelrow.api.sheet;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 
 /** One line of a {@link Sheet}. A cell that cannot be read throws a {@link SheetException}. */
@@ -12,13 +11,13 @@ public final class Row {
 
   private final long line;
   private final List<String> cells;
-  private final Map<String, Integer> columns;
+  private final Header header;
   private final Habits habits;
 
-  Row(long line, List<String> cells, Map<String, Integer> columns, Habits habits) {
+  Row(long line, List<String> cells, Header header, Habits habits) {
     this.line = line;
     this.cells = cells;
-    this.columns = columns;
+    this.header = header;
     this.habits = habits;
   }
 
@@ -27,9 +26,14 @@ public final class Row {
     return line;
   }
 
+  /** The names of the file's columns, in lower case and with underscores for spaces. */
+  public List<String> columns() {
+    return List.copyOf(header.columns().keySet());
+  }
+
   /** Empty if the cell is, or if the file has no such column. */
   public String optional(String column) {
-    Integer index = columns.get(column);
+    Integer index = header.columns().get(column);
     return index == null || index >= cells.size() ? "" : cells.get(index);
   }
 
@@ -65,10 +69,13 @@ public final class Row {
 
   /** Reads a cell that must not be empty. The reader's complaint goes on from the quoted cell. */
   public <T> T read(String column, Function<String, T> reader) {
-    // An unquoted 1,250 is two cells, and shifts all that follow it.
-    int width = columns.values().stream().mapToInt(index -> index + 1).max().orElse(0);
-    if (cells.stream().skip(width).anyMatch(cell -> !cell.isEmpty())) {
-      throw new SheetException("line " + line + " has more cells than the header");
+    // An unquoted 1,250 is two cells. That, or a cell left out, shifts all that follow it.
+    if (cells.size() < header.named()
+        || cells.size() > header.width()
+        || cells.stream().skip(header.named()).anyMatch(cell -> !cell.isEmpty())) {
+      throw new SheetException(
+          "line %d has %d cells, and the header names %d"
+              .formatted(line, cells.size(), header.named()));
     }
     String text = optional(column);
     if (text.isEmpty()) {

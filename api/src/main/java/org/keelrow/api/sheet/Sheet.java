@@ -13,7 +13,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +33,10 @@ public final class Sheet {
   private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
 
   private static final int MOST_TITLE_LINES = 20;
+  private static final int MOST_ROWS = 150_000;
+  private static final int MOST_CELLS = 1_500_000;
+
+  private record Line(long number, List<String> cells) {}
 
   private Sheet() {}
 
@@ -46,21 +50,22 @@ public final class Sheet {
     if (file.length > MAX_BYTES) {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
-    List<CsvRecord> records = records(decode(file), required);
+    List<Line> records = records(decode(file), required);
     if (records.isEmpty()) {
       throw new SheetException("the file is empty");
     }
     int header =
-        headerAmong(records.stream().map(record -> String.join(",", cells(record))), required);
-    Map<String, Integer> columns = columns(cells(records.get(header)));
+        headerAmong(records.stream().map(record -> String.join(",", record.cells)), required);
+    Map<String, Integer> columns = columns(records.get(header).cells);
     List<String> missing = required.stream().filter(name -> !columns.containsKey(name)).toList();
     if (!missing.isEmpty()) {
       throw new SheetException("the header has no column " + String.join(", ", missing));
     }
     List<Row> rows = new ArrayList<>();
     Habits habits = new Habits(rows, numeric);
-    for (CsvRecord record : records.subList(header + 1, records.size())) {
-      rows.add(new Row(record.getStartingLineNumber(), cells(record), columns, habits));
+    Header names = new Header(columns, records.get(header).cells.size());
+    for (Line record : records.subList(header + 1, records.size())) {
+      rows.add(new Row(record.number, record.cells, names, habits));
     }
     return rows;
   }
@@ -80,21 +85,53 @@ public final class Sheet {
     }
   }
 
-  private static List<CsvRecord> records(String text, List<String> required) {
+  /** Rows of any length come through, since titles and totals are short. A {@link Row} checks. */
+  private static List<Line> records(String text, List<String> required) {
     Matcher hint = SEPARATOR_HINT.matcher(text);
     boolean hinted = hint.lookingAt();
+    char separator = hinted ? hint.group(1).charAt(0) : separator(text, required);
+    List<Line> lines = new ArrayList<>();
+    long cellsKept = 0;
     try {
-      return CsvReader.builder()
-          .fieldSeparator(hinted ? hint.group(1).charAt(0) : separator(text, required))
-          .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-          .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-          .ofCsvRecord(hinted ? text.substring(hint.end()) : text)
-          .stream()
-          .filter(record -> cells(record).stream().anyMatch(cell -> !cell.isEmpty()))
-          .toList();
+      for (CsvRecord record :
+          CsvReader.builder()
+              .fieldSeparator(separator)
+              .allowUnclosedQuote(false)
+              .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+              .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+              .ofCsvRecord(hinted ? text.substring(hint.end()) : text)) {
+        Line line = new Line(record.getStartingLineNumber(), cells(record));
+        if (line.cells.stream().anyMatch(cell -> !cell.isEmpty())) {
+          refuseSwallowedRows(line, separator, required.size());
+          lines.add(line);
+          cellsKept += line.cells.size();
+        }
+        if (lines.size() > MOST_ROWS || cellsKept > MOST_CELLS) {
+          throw new SheetException(
+              "the file has over 150,000 rows or 1,500,000 cells; import it in parts");
+        }
+      }
+      return lines;
     } catch (CsvParseException e) {
-      throw new SheetException("the file is not CSV: " + e.getMessage());
+      String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
+      throw new SheetException("the file is not CSV: " + e.getMessage() + cause);
     }
+  }
+
+  /** Two stray quotes make one cell of all the rows between them, which is valid CSV. */
+  private static void refuseSwallowedRows(Line line, char separator, int columns) {
+    long least = Math.max(columns, line.cells.size()) - 1L;
+    for (String cell : line.cells) {
+      if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
+          && cell.lines().anyMatch(part -> count(separator, part) >= least)) {
+        throw new SheetException(
+            "line %d has a quote that is not closed until a later row".formatted(line.number));
+      }
+    }
+  }
+
+  private static long count(char mark, String text) {
+    return text.chars().filter(c -> c == mark).count();
   }
 
   /** The place of the first of the top lines that names most of the columns. */
@@ -118,7 +155,7 @@ public final class Sheet {
         text.lines().filter(line -> !line.isBlank()).limit(MOST_TITLE_LINES).toList();
     String header = top.isEmpty() ? "" : top.get(headerAmong(top.stream(), required));
     return Stream.of(',', ';', '\t')
-        .max(Comparator.comparingLong(mark -> header.chars().filter(c -> c == mark).count()))
+        .max(Comparator.comparingLong(mark -> count(mark, header)))
         .orElseThrow();
   }
 
@@ -127,7 +164,7 @@ public final class Sheet {
   }
 
   private static Map<String, Integer> columns(List<String> header) {
-    Map<String, Integer> columns = new HashMap<>();
+    Map<String, Integer> columns = new LinkedHashMap<>();
     for (int i = 0; i < header.size(); i++) {
       String name = columnName(header.get(i));
       if (!name.isEmpty() && columns.put(name, i) != null) {

@@ -118,6 +118,31 @@ class SheetTest {
         .hasMessageContaining("control character");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x,1,\"check with desk\nx,2,\nx,3,\n",
+        "x,1,\"check with desk\nx,2,\nx,3,a pipe of 12\"\n"
+      })
+  void refusesAQuoteThatSwallowsLaterRows(String rows) {
+    assertThatThrownBy(() -> read(("trade_date,value,note\n" + rows).getBytes(UTF_8)))
+        .hasMessageContaining("line 2")
+        .hasMessageContaining("quote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x,1,250,", "x,7"})
+  void refusesARowWhoseCellsMayHaveShifted(String line) {
+    Row row = read(("trade_date,value,note\n" + line).getBytes(UTF_8)).getFirst();
+    assertThatThrownBy(() -> row.cents("value", 1)).hasMessageMatching("line 2 has . cells.*");
+  }
+
+  @Test
+  void refusesMoreCellsThanItWouldHold() {
+    byte[] file = ("trade_date,value\n" + "a,b\n".repeat(200_000)).getBytes(UTF_8);
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("in parts");
+  }
+
   @Test
   void refusesAFileWithoutItsColumns() {
     assertThatThrownBy(() -> read("date,value\n".getBytes(UTF_8)))

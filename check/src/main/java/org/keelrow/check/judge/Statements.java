@@ -69,7 +69,7 @@ final class Statements {
     Map<String, Long> running = balances(events, query.getAfter());
     Set<Long> listed = new HashSet<>();
     long last = -1;
-    for (NamedCsvRecord row : CsvReader.builder().ofNamedCsvRecord(csv)) {
+    for (NamedCsvRecord row : CsvReader.builder().allowUnclosedQuote(false).ofNamedCsvRecord(csv)) {
       long number = Long.parseLong(row.getField("event"));
       String account = row.getField("account");
       String kind = row.getField("kind");

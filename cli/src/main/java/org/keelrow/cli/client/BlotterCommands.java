@@ -143,12 +143,15 @@ public final class BlotterCommands {
     }
     receipt.getProblemsList().forEach(problem -> screen.note(problem.getDetail()));
     screen.say(
-        "%s: %s new, %s amended, %s unchanged, %s bad."
+        "%s: %s new, %s amended, %s unchanged, %s%s bad."
             .formatted(
                 receipt.getSaved() ? "Entered" : "Read",
                 Words.number(receipt.getAdded()),
                 Words.number(receipt.getAmended()),
                 Words.number(receipt.getUnchanged()),
+                receipt.getCancelled() == 0
+                    ? ""
+                    : Words.number(receipt.getCancelled()) + " cancelled, ",
                 Words.number(receipt.getBad())));
   }
 
@@ -160,7 +163,7 @@ public final class BlotterCommands {
           row.getTradeDate(),
           row.getBook(),
           row.getCounterparty(),
-          trade(row),
+          (row.getState() == BlotterRow.State.CANCELLED ? "cancelled: " : "") + trade(row),
           row.getPublisher(),
           Dollars.of(row.getOwnCollateral()),
           Dollars.of(row.getTheirCollateral()));

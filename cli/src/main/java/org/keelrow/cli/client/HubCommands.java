@@ -9,6 +9,7 @@ import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.PublishProfile;
 import org.keelrow.api.v1.Request;
 import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Times;
@@ -88,12 +89,18 @@ public final class HubCommands {
               paramLabel = "PERCENT",
               description = "A year, such as 8%%. It applies from each lease's next renewal")
           Optional<Percent> rate,
+      @Option(names = "--unusual-rate", description = "Allow a rate under 0.5%% or over 25%%")
+          boolean unusual,
       @Option(names = "--least", paramLabel = "DOLLARS", description = "The smallest lease")
           Optional<Dollars> least,
       @Option(names = "--most", paramLabel = "DOLLARS", description = "The largest lease")
           Optional<Dollars> most,
       @Option(names = "--withdraw", description = "Stop being listed as a hub") boolean withdraw,
       @Mixin Order order) {
+    if (!unusual && rate.isPresent() && rate.get().isUnusualRate()) {
+      throw Failure.usage(
+          Percent.of(rate.get().ppm()) + " a year is unusual. If you mean it, add --unusual-rate.");
+    }
     var offer = HubOffer.newBuilder();
     rate.ifPresent(given -> offer.setRatePpm(given.ppm()));
     least.ifPresent(given -> offer.setLeast(given.cents()));

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import io.grpc.StatusRuntimeException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -54,6 +55,11 @@ final class ApiError extends RuntimeException {
 
   String detail() {
     return detail;
+  }
+
+  /** As gRPC's own code expects a refusal to be thrown. */
+  StatusRuntimeException toFailure() {
+    return toStatus().asRuntimeException();
   }
 
   io.grpc.Status toStatus() {

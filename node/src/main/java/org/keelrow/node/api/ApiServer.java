@@ -143,7 +143,7 @@ public final class ApiServer implements AutoCloseable {
 
   private static GrpcService grpc(KeelrowService service, Gate gate) {
     return GrpcService.builder()
-        .addService(service)
+        .addService(StrictProto.around(service.bindService()))
         .intercept(gate)
         .supportedSerializationFormats(
             GrpcSerializationFormats.PROTO, GrpcSerializationFormats.JSON)

@@ -16,7 +16,6 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.Host;
-import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -39,11 +38,6 @@ final class Blotter {
   /** A pass reads all the party's contracts, so it rests this many times as long as that took. */
   private static final int REST = 4;
 
-  /**
-   * Pauses between a row's offers double from the first to about this share of the longest term.
-   */
-  private static final int LONGEST_PAUSES_PER_TERM = 48;
-
   private static final int FIRST_PAUSE_BLOCKS = 4;
   private static final Set<Event.Kind> NEWS =
       Set.of(Event.Kind.APPROVAL_NEEDED, Event.Kind.CONTRACT_OPENED, Event.Kind.CONTRACT_FAILED);
@@ -51,7 +45,10 @@ final class Blotter {
   private final Host host;
   private final Names names;
   private final int account;
-  private final Map<String, Pause> pauses = new HashMap<>();
+  private final OfferPace pace;
+
+  /** Of the expired rows, the one with the latest month. */
+  private @Nullable Trade lastExpired;
 
   /** The height of the next pass if there is no news. The greatest long if no row is unfinished. */
   private long dueAt;
@@ -60,12 +57,11 @@ final class Blotter {
   private long lastEvent;
   private long restUntilNanos = System.nanoTime();
 
-  private record Pause(long blocks, long until) {}
-
   Blotter(Host host, Names names, int account) {
     this.host = host;
     this.names = names;
     this.account = account;
+    this.pace = new OfferPace(host.network().params());
   }
 
   synchronized BlotterReceipt upload(BlotterUpload upload) {
@@ -75,7 +71,7 @@ final class Blotter {
     TradeImport change =
         new TradeImport(new TradeFile(account, names, upload), matching(), this::saved);
     if (change.mayBeSaved()) {
-      change.tradeIds().forEach(pauses::remove);
+      change.tradeIds().forEach(pace::forget);
       dueAt = 0;
       save(change.changes());
     }
@@ -100,6 +96,9 @@ final class Blotter {
   }
 
   synchronized void matchIfDue() {
+    if (lastExpired != null && !matching().isOver(lastExpired)) {
+      dueAt = 0;
+    }
     if (dueAt == Long.MAX_VALUE || System.nanoTime() - restUntilNanos < 0) {
       return;
     }
@@ -127,7 +126,7 @@ final class Blotter {
     lastEvent = host.lastEvent(account);
     List<TradeNote> unfinished = unfinished();
     if (unfinished.isEmpty() && !noticesOpen) {
-      pauses.clear();
+      pace.forgetAll();
       return Long.MAX_VALUE;
     }
     SaleNotices notices = new SaleNotices(account, host.network().params().lease());
@@ -150,17 +149,20 @@ final class Blotter {
       commands += move.decisions().size();
       TradeNote after = move.note();
       if (move.offer()) {
-        if (pauseOf(note).until <= height) {
+        Hash notice = notices.latest(note);
+        if (pace.nextOffer(after, notice) <= height) {
+          pace.offered(after, notice, height);
           after = offer(after, matching);
           commands++;
         }
-        next = Math.min(next, pauseOf(note).until);
+        next = Math.min(next, pace.nextOffer(after, notice));
       }
       if (after.awaitsAnOffer()) {
         Trade theirs = notices.theirs(note, related, height).orElse(null);
         after = theirs == null ? after : matching.bothSell(after, theirs);
-        if (notices.isOwed(note, related, height)) {
-          long at = theirs == null ? quietUntil(note, height) : height;
+        if (notices.isOwed(after, related, height)) {
+          boolean atOnce = theirs != null || SaleNotices.hasChanged(after, related);
+          long at = atOnce ? height : pace.quietUntil(note, height);
           if (at <= height) {
             giveNotice(note, matching);
             commands++;
@@ -170,6 +172,7 @@ final class Blotter {
       }
       if (!after.equals(note)) {
         changed.add(after);
+        watchIfExpired(after);
       }
     }
     save(changed);
@@ -179,12 +182,6 @@ final class Blotter {
   private void decide(Command.Once decision, long height) {
     String requestId = "blotter-decision/" + height + "/" + Hash.of(decision.encode());
     host.submit(account, requestId, decision, _ -> {});
-  }
-
-  /** A new sale keeps quiet for a window, since the buyer's offer usually comes first. */
-  private long quietUntil(TradeNote note, long height) {
-    int window = host.network().params().window();
-    return pauses.computeIfAbsent(note.id(), _ -> new Pause(window, height + window)).until;
   }
 
   private void giveNotice(TradeNote note, TradeMatching matching) {
@@ -206,14 +203,27 @@ final class Blotter {
 
   private List<TradeNote> unfinished() {
     List<TradeNote> notes = new ArrayList<>();
+    TradeMatching matching = matching();
+    lastExpired = null;
     host.views(account)
         .notes(
             Blob.EMPTY,
             (_, saved) -> {
               TradeNote note = TradeNote.of(saved);
-              return note.isFinished() || notes.add(note);
+              if (!matching.isFinished(note)) {
+                return notes.add(note);
+              }
+              watchIfExpired(note);
+              return true;
             });
     return notes;
+  }
+
+  private void watchIfExpired(TradeNote note) {
+    if (note.state() == State.EXPIRED
+        && (lastExpired == null || note.trade().month().isAfter(lastExpired.month()))) {
+      lastExpired = note.trade();
+    }
   }
 
   /** By trade id. It also finds a contract that was opened by hand under that reference. */
@@ -246,16 +256,7 @@ final class Blotter {
             trade.peer(), ForwardRules.NAME_2, terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
     String requestId = "blotter/" + height + "/" + note.id();
     host.submit(account, requestId, open, _ -> {});
-
-    Params params = host.network().params();
-    long longest = Math.max(params.window(), params.lease() / LONGEST_PAUSES_PER_TERM);
-    long blocks = Math.min(Math.max(FIRST_PAUSE_BLOCKS, 2 * pauseOf(note).blocks), longest);
-    pauses.put(note.id(), new Pause(blocks, height + blocks));
     return note.with(note.state(), open.terms(account, requestId).address(), note.detail());
-  }
-
-  private Pause pauseOf(TradeNote note) {
-    return pauses.getOrDefault(note.id(), new Pause(0, 0));
   }
 
   private TradeMatching matching() {

@@ -18,6 +18,11 @@ record Gate(Tokens tokens) implements ServerInterceptor {
     return Objects.requireNonNull(ServiceRequestContext.current().attr(CALLER));
   }
 
+  /** The largest message that the call at this path takes. */
+  static int mostBytes(String path) {
+    return 8 << 20;
+  }
+
   Caller admit(ServiceRequestContext context) {
     return tokens.authenticate(context.request().headers().get(HttpHeaderNames.AUTHORIZATION));
   }

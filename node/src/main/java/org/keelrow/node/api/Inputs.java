@@ -1,9 +1,11 @@
 package org.keelrow.node.api;
 
 import com.google.protobuf.ByteString;
+import com.linecorp.armeria.common.QueryParams;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.Set;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -94,6 +96,14 @@ final class Inputs {
       return month;
     } catch (DateTimeException _) {
       throw ApiError.invalid("month must be YYYY-MM, not " + quoted(text));
+    }
+  }
+
+  /** Refuses a URL's parameter that is unknown or repeated. */
+  static void parameters(QueryParams given, Set<String> known) {
+    for (String name : given.names()) {
+      require(known.contains(name), "there is no parameter " + quoted(name));
+      require(given.getAll(name).size() == 1, name + " is given more than once");
     }
   }
 

@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.keelrow.api.v1.AccessToken;
@@ -56,6 +57,7 @@ final class PlainRoutes {
 
   private void statement(
       ServiceRequestContext context, Caller caller, CompletableFuture<HttpResponse> out) {
+    Inputs.parameters(context.queryParams(), Set.of("party", "after"));
     int account =
         access.reader(caller, context.queryParams().get("party", ""), AccessToken.Role.READ_ONLY);
     String after = context.queryParams().get("after", "0");

@@ -9,16 +9,19 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 
 /**
- * How two blotters find out that both have entered a sale, when neither would offer.
+ * How a seller's blotter speaks first: when both have entered a sale, so that neither would offer,
+ * and when it has amended a row whose offer it rejected, so that the buyer need not keep trying.
  *
  * <p>A notice is an open that carries a seller's row. Its path does not exist, so it cannot open
  * whoever approves it, and it is withdrawn once it has arrived. Both ends keep it as a failed
@@ -91,11 +94,26 @@ final class SaleNotices {
         .map(Notice::trade);
   }
 
+  /** The counterparty's latest notice under this row's id, or zero. */
+  Hash latest(TradeNote note) {
+    return sent(note, Side.SECOND)
+        .max(Comparator.comparingLong(Notice::height))
+        .map(notice -> notice.contract.address())
+        .orElse(Hash.ZERO);
+  }
+
+  /** Whether the row is a sale that has changed since an offer for it failed. */
+  static boolean hasChanged(TradeNote note, List<ContractView> contracts) {
+    return note.state() == State.WAITING
+        && contracts.stream().anyMatch(contract -> contract.side() == Side.SECOND);
+  }
+
   /** Whether a sale that has no contract under way should be told to its counterparty. */
   boolean isOwed(TradeNote note, List<ContractView> contracts, long height) {
     // The other cannot know that a desk which offered to buy now sells, so that desk speaks too.
     boolean speaks =
         theirs(note, contracts, height).isPresent()
+            || hasChanged(note, contracts)
             || (account < note.trade().peer() && lastOffer(contracts) < 0)
             || contracts.stream().anyMatch(contract -> contract.side() == Side.FIRST);
     return speaks

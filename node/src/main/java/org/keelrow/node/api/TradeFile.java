@@ -49,14 +49,15 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
   }
 
   /** Throws a {@link SheetException} that names the line. */
-  TradeNote read(Row row) {
+  TradeNote read(Row row, TradeKind kind) {
+    kind.check(row);
     try {
       return new TradeNote(
           Inputs.text("trade_id", row.read("trade_id", TradeFile::id), TradeNote.MAX_LABEL),
           row.optional("trade_time").isEmpty() ? "" : row.date("trade_time").toString(),
           Inputs.text("book", row.optional("book"), TradeNote.MAX_LABEL),
           trade(row),
-          State.ENTERED,
+          kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
           Hash.ZERO,
           "");
     } catch (ApiError | Refused refused) {

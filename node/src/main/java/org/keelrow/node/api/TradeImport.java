@@ -27,9 +27,11 @@ final class TradeImport {
     this.file = file;
     this.matching = matching;
     this.saved = saved;
-    for (Row row : file.rows()) {
+    List<Row> rows = file.rows();
+    TradeKind kind = new TradeKind(rows.isEmpty() ? List.of() : rows.getFirst().columns());
+    for (Row row : rows) {
       try {
-        take(row, file.read(row));
+        take(row, file.read(row, kind));
       } catch (SheetException problem) {
         receipt.setBad(receipt.getBad() + 1);
         if (receipt.getProblemsCount() < MOST_SHOWN) {
@@ -69,6 +71,9 @@ final class TradeImport {
     TradeNote next = merge(row, known, entered);
     if (next.equals(known)) {
       receipt.setUnchanged(receipt.getUnchanged() + 1);
+    } else if (entered.state() == State.CANCELLED) {
+      receipt.setCancelled(receipt.getCancelled() + 1);
+      changes.add(next);
     } else if (known == null) {
       receipt.setAdded(receipt.getAdded() + 1);
       changes.add(next);
@@ -83,6 +88,9 @@ final class TradeImport {
 
   /** A cancelled row stays so until its terms change, since a daily file may still have it. */
   private TradeNote merge(Row row, @Nullable TradeNote known, TradeNote entered) {
+    if (entered.state() == State.CANCELLED) {
+      return cancel(row, known, entered);
+    }
     if (known != null && known.trade().equals(entered.trade())) {
       return entered.with(known.state(), known.contract(), known.detail());
     }
@@ -97,5 +105,14 @@ final class TradeImport {
       throw TradeFile.problem(row, "the month " + entered.trade().month() + " is over");
     }
     return entered.with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), "");
+  }
+
+  private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
+    if (known != null && known.isBinding()) {
+      throw TradeFile.problem(
+          row,
+          Inputs.quoted(known.id()) + " is cancelled here but already agreed; settle its contract");
+    }
+    return known == null ? entered : entered.with(State.CANCELLED, known.contract(), "");
   }
 }

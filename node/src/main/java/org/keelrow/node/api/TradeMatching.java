@@ -66,6 +66,16 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     return differs(note, Hash.ZERO, String.join("; ", note.trade().differences(theirs, nameOf)));
   }
 
+  /** Whether nothing more can come of a row. One that expired by a wrong clock is not finished. */
+  boolean isFinished(TradeNote note) {
+    return switch (note.state()) {
+      case OPENED, OPENED_DIFFERENTLY -> true;
+      case EXPIRED -> isOver(note.trade());
+      case CANCELLED -> note.contract().isZero();
+      default -> false;
+    };
+  }
+
   boolean isOver(Trade trade) {
     return cutOff(trade) <= clock.height();
   }

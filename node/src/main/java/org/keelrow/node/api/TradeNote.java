@@ -67,15 +67,6 @@ record TradeNote(
         && contract.isZero();
   }
 
-  /** Whether nothing more can come of it. */
-  boolean isFinished() {
-    return switch (state) {
-      case OPENED, OPENED_DIFFERENTLY, EXPIRED -> true;
-      case CANCELLED -> contract.isZero();
-      default -> false;
-    };
-  }
-
   BlotterRow show(Names names) {
     return BlotterRow.newBuilder()
         .setTradeId(id)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,62 @@ class BadInputTest extends ScriptedApiTestBase {
       assertThat(response.body()).contains("INVALID").hasSizeLessThan(2000);
     }
     assertThat(host.submitted).isEmpty();
+  }
+
+  @Test
+  void jsonWithTwoReadingsIsRefusedByName() throws Exception {
+    String cases =
+        """
+        amount | "transfer":{"to":"bob","amount":1,"amount":500}}
+        wait_ms | "wait_ms":0,"waitMs":5,"transfer":{"to":"bob","amount":1}}
+        gain | "settle":{"contract":"ID","gain":null}}
+        wait_ms | "wait_ms":null,"transfer":{"to":"bob","amount":1}}
+        follows | "transfer":{"to":"bob","amount":1}} {"transfer":{"to":"bob","amount":2}}
+        amount | "transfer":{"to":"bob","amount":500.00}}
+        amount | "transfer":{"to":"bob","amount":"500.00"}}
+        amount | "transfer":{"to":"bob","amount":5e2}}
+        amount | "transfer":{"to":"bob","amount":[5]}}
+        to | "transfer":{"to":true,"amount":5}}
+        renew | "set_policy":{"renew":"false"}}
+        bob | "set_policy":{"caps":{"by_neighbour":{"bob":1,"bob":2}}}}
+        by_neighbour | "set_policy":{"caps":{"by_neighbour":{"bob":1.0}}}}
+        unit | "open":{"terms":{"forward":{"unit":9}}}}
+        character | "transfer":{to:'bob',"amount":5}}
+        """;
+    for (String line : cases.replace("ID", CONTRACT).lines().toList()) {
+      String[] parts = line.split(" \\| ");
+      String json = "{\"party\":\"alice\",\"request_id\":\"r\"," + parts[1];
+      var response = http(EXECUTE, host.operatorToken(), json);
+      assertThat(response.statusCode()).as(line).isEqualTo(400);
+      assertThat(response.body()).as(line).contains("INVALID", parts[0]);
+    }
+    assertThat(host.submitted).isEmpty();
+    String plain =
+        """
+        {"party":"alice","requestId":"r","tag":-7,"transfer":{"to":1,"amount":"500"}}
+        """;
+    assertThat(http(EXECUTE, host.operatorToken(), plain).body()).contains("DONE");
+    assertThat(host.submitted.remove().command()).isEqualTo(new Command.Transfer(1, 500));
+  }
+
+  @Test
+  void aBinaryRequestWithAFieldThatTheNodeDoesNotKnowIsRefused() {
+    var field = UnknownFieldSet.Field.newBuilder().addVarint(1).build();
+    Request.Builder newer = mark("alice");
+    newer
+        .getUpdateBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(999, field).build());
+    assertRefused(ErrorCode.INVALID, () -> operator.calls().execute(newer.build()));
+    assertThat(host.submitted).isEmpty();
+  }
+
+  @Test
+  void aRepeatedOrUnknownQueryParameterIsRefused() throws Exception {
+    for (String query : List.of("party=alice&party=bob", "party=bob&aftre=5")) {
+      assertThat(http("/statement.csv?" + query, host.operatorToken(), null).statusCode())
+          .as(query)
+          .isEqualTo(400);
+    }
   }
 
   @Test

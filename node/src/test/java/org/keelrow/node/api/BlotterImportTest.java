@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
@@ -138,6 +140,40 @@ class BlotterImportTest extends ScriptedApiTestBase {
     assertThat(receipt.getProblemsList())
         .isNotEmpty()
         .allMatch(problem -> problem.getDetail().startsWith("line "));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "currency,EUR,USD",
+    "Ccy.,eur,US$",
+    "Price Currency,GBP,usd",
+    "type,call option,FFA",
+    "Trade Type,Time charter,Forward",
+    "Product,C5 Put,Capesize 5TC",
+    "Put/Call,P,",
+    "Strike,25.00,",
+    "status,Pending,Confirmed",
+    "Deal State,Novated,LIVE"
+  })
+  void aRowThatIsNotALiveDollarForwardIsRefused(String column, String other, String usual) {
+    BlotterReceipt receipt = send(withColumn(column, other));
+    assertThat(receipt.getProblemsList()).hasSize(1);
+    assertThat(receipt.getProblems(0).getDetail()).contains("line 2", other);
+    assertThat(savedIds()).isEmpty();
+    assertThat(send(withColumn(column, usual).setDryRun(true)).getRows(0).getState())
+        .isEqualTo(BlotterRow.State.ENTERED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"status,CANCELLED", "Trade Status,void", "Action,Cancel", "Cancelled,Y"})
+  void aRowThatSaysItIsCancelledIsEnteredSo(String column, String cell) {
+    assertThat(send(withColumn(column, cell).setDryRun(true)).getRows(0).getState())
+        .isEqualTo(BlotterRow.State.CANCELLED);
+  }
+
+  private static BlotterUpload.Builder withColumn(String name, String cell) {
+    String value = cell == null ? "" : cell;
+    return upload(HEADER.strip() + "," + name + "\n" + GOOD.strip() + "," + value + "\n");
   }
 
   @Test

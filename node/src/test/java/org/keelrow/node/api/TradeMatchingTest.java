@@ -130,6 +130,16 @@ class TradeMatchingTest {
   }
 
   @Test
+  void aRowThatExpiredByAWrongClockGoesOnOnceTheClockIsRight() {
+    TradeMatching ahead = at("2031-01-01T00:00:00Z");
+    TradeNote expired = ahead.next(buy, List.of()).note();
+    assertThat(expired.state()).isEqualTo(State.EXPIRED);
+    assertThat(ahead.isFinished(expired)).isTrue();
+    assertThat(matching.isFinished(expired)).isFalse();
+    assertThat(matching.next(expired, List.of()).offer()).isTrue();
+  }
+
+  @Test
   void aRefusedOpenShowsTheStateThatItWouldHaveHad() {
     Blob state = TermsMapping.stateOf(contract(Side.FIRST, Phase.FAILED, agreed));
     assertThat(ForwardState.of(state).lots()).isEqualTo(agreed.lots());

@@ -1,0 +1,62 @@
+package org.keelrow.node.api;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * When each of a blotter's rows may be offered again. Every offer that fails stays at both ends as
+ * a failed contract, so one that the seller rejected is repeated when the seller gives notice of a
+ * change, and otherwise rarely. Any other is repeated after a pause that grows.
+ */
+final class OfferPace {
+  private static final int GROWTH = 3;
+  private static final int FIRST_PAUSE_BLOCKS = 4;
+  private static final int LONGEST_PAUSES_PER_TERM = 4;
+  private static final int TERMS_AFTER_A_REJECTION = 4;
+
+  /** The notice is the seller's latest when the offer was made. */
+  private record Offer(long height, long pause, Hash notice) {}
+
+  private final Params params;
+  private final Map<String, Offer> offers = new HashMap<>();
+  private final Map<String, Long> quiet = new HashMap<>();
+
+  OfferPace(Params params) {
+    this.params = params;
+  }
+
+  /** The height from which the row may be offered, given the seller's latest notice or zero. */
+  long nextOffer(TradeNote note, Hash notice) {
+    Offer last = offers.get(note.id());
+    if (last == null || !last.notice.equals(notice)) {
+      return 0;
+    }
+    boolean rejected = note.state() == State.DIFFERS && note.contract().isZero();
+    return last.height + (rejected ? (long) TERMS_AFTER_A_REJECTION * params.lease() : last.pause);
+  }
+
+  void offered(TradeNote note, Hash notice, long height) {
+    Offer last = offers.get(note.id());
+    long longest = Math.max(params.window(), params.lease() / LONGEST_PAUSES_PER_TERM);
+    long pause = last == null ? FIRST_PAUSE_BLOCKS : Math.min(GROWTH * last.pause, longest);
+    offers.put(note.id(), new Offer(height, pause, notice));
+  }
+
+  /** A new sale keeps quiet for a window, since the buyer's offer usually comes first. */
+  long quietUntil(TradeNote note, long height) {
+    return quiet.computeIfAbsent(note.id(), _ -> height + params.window());
+  }
+
+  void forget(String tradeId) {
+    offers.remove(tradeId);
+    quiet.remove(tradeId);
+  }
+
+  void forgetAll() {
+    offers.clear();
+    quiet.clear();
+  }
+}

@@ -1,0 +1,115 @@
+package org.keelrow.node.api;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.keelrow.api.sheet.Row;
+import org.keelrow.api.sheet.SheetException;
+
+/**
+ * What a row's other columns say about it. A desk's export has options, other currencies and dead
+ * trades beside its dollar forwards, and only those may open. A word that is not known here refuses
+ * the row.
+ */
+final class TradeKind {
+  private static final String OF = "(trade|deal|order|contract|booking|instrument|product|ffa)?";
+  private static final String NO = "n|no|false|0|none|n a|na";
+  private static final String DEAD =
+      "cancel(l?ed|lation)?|canc|cxl|cxld|void(ed)?|deleted?|rejected|busted|withdrawn|dead";
+
+  private static final Pattern SIGNS = Pattern.compile("[^\\p{L}\\p{N}$€£¥]+");
+  private static final Predicate<String> STATUS =
+      like(
+          "(trade|deal|order|contract|booking|row|lifecycle|confirm(ation)?)?(status|state|action)");
+  private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")(flag)?");
+  private static final Predicate<String> SAYS_DEAD = like(DEAD);
+  private static final Predicate<String> SAYS_YES = like("y|yes|true|1|x|" + DEAD);
+
+  /** In a column with such a name, a cell must be empty or one of the usual ones. */
+  private record Rule(Predicate<String> column, Predicate<String> usual, String complaint) {}
+
+  private static final List<Rule> RULES =
+      List.of(
+          new Rule(
+              STATUS,
+              like(
+                  "live|open|active|new|confirmed|done|executed|filled|booked|agreed|matched|traded"
+                      + "|affirmed|approved|verified|validated|valid|ok|amend(ed)?|modified|buy|sell|"
+                      + DEAD),
+              "is not a live trade's status, such as live or confirmed, nor cancelled"),
+          new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
+          new Rule(
+              like("(is)?(live|active)(flag)?"),
+              like("y|yes|true|1|x"),
+              "says that it is not live"),
+          new Rule(
+              like(
+                  "(trade|deal|contract|price|settle(ment)?|collateral|quote|notional)?"
+                      + "(currency|ccy|curr?|w(ä|ae)hrung|devise|valuta)(code)?"),
+              like("usd|(us ?)?\\$|(us |u s )?dollars?"),
+              "is not USD, the only currency here"),
+          new Rule(
+              like(OF + "(type|kind)"),
+              like(
+                  "(\\b(forwards?|fwd|ffa|swaps?|futures?|outright|freight|agreement|otc|dry|wet"
+                      + "|tanker|container|cash|settled|buy|sell)\\b ?)+"),
+              "is not a forward, FFA, swap or future"),
+          new Rule(
+              like("(product|instrument|contract|strategy|structure)(name)?"),
+              like(".*\\b(options?|opt|calls?|puts?|swaption|straddle|strangle|collar)\\b.*")
+                  .negate(),
+              "is an option, not a forward"),
+          new Rule(
+              like("(is)?option(type|style)?|putcall|callput|cp|pc|strike(price)?|premium"),
+              like(NO + "|0 0+"),
+              "makes it an option, not a forward"));
+
+  private record Checked(String column, Rule rule) {}
+
+  private final List<Checked> checks;
+  private final List<String> statuses;
+  private final List<String> deadFlags;
+
+  TradeKind(List<String> columns) {
+    checks =
+        RULES.stream()
+            .flatMap(rule -> named(columns, rule.column).stream().map(c -> new Checked(c, rule)))
+            .toList();
+    statuses = named(columns, STATUS);
+    deadFlags = named(columns, DEAD_FLAG);
+  }
+
+  /** Throws a {@link SheetException} unless the row is a dollar forward, live or cancelled. */
+  void check(Row row) {
+    for (Checked check : checks) {
+      String words = words(row.optional(check.column));
+      if (!words.isEmpty() && !check.rule.usual.test(words)) {
+        row.read(
+            check.column,
+            _ -> {
+              throw new SheetException(check.rule.complaint);
+            });
+      }
+    }
+  }
+
+  boolean isCancelled(Row row) {
+    return statuses.stream().anyMatch(column -> SAYS_DEAD.test(words(row.optional(column))))
+        || deadFlags.stream().anyMatch(column -> SAYS_YES.test(words(row.optional(column))));
+  }
+
+  private static List<String> named(List<String> columns, Predicate<String> name) {
+    return columns.stream().filter(column -> name.test(words(column).replace(" ", ""))).toList();
+  }
+
+  /** Cut short, since a pattern's repeats use the stack. */
+  private static String words(String cell) {
+    String start = cell.substring(0, Math.min(cell.length(), 200)).toLowerCase(Locale.ROOT);
+    return SIGNS.matcher(start).replaceAll(" ").strip();
+  }
+
+  private static Predicate<String> like(String pattern) {
+    return Pattern.compile(pattern).asMatchPredicate();
+  }
+}

@@ -1,0 +1,25 @@
+// What the console's forms read and refuse. Run it with: node --test node/src/test/browser/format.test.mjs
+
+import assert from 'node:assert/strict';
+import { readFile } from 'node:fs/promises';
+import { test } from 'node:test';
+
+const source = await readFile(new URL('../../main/resources/console/format.js', import.meta.url));
+const { readCount, readDollars, readPercent, readRate } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
+
+test('a percentage needs its sign, and is at most 100%', () => {
+  assert.equal(readPercent('8.25%'), 82_500n);
+  for (const slip of ['0.08', '825', '825%', '$8%']) assert.throws(() => readPercent(slip), Error, slip);
+});
+
+test("a hub's unusual rate must be allowed", () => {
+  for (const slip of ['0.08%', '82.5%']) assert.throws(() => readRate(false)(slip), /unusual/);
+  assert.equal(readRate(true)('0.08%'), 800n);
+  assert.equal(readRate(false)('0%'), 0n);
+});
+
+test('an amount is not a percentage, and a count is not an amount', () => {
+  assert.equal(readDollars('$1,250.50'), 125_050n);
+  assert.throws(() => readDollars('8%'));
+  assert.throws(() => readCount('$30'));
+});
