@@ -25,6 +25,7 @@ import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
 import org.keelrow.cli.text.Output;
 import org.keelrow.drill.DrillCommand;
+import org.keelrow.net.Version;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -73,6 +74,9 @@ public final class Keelrow {
       description = "Show this help")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, order = 98, description = "Show the version")
+  boolean version;
+
   public static void main(String[] args) {
     // A supervisor's log says what it does; any other command's libraries speak only of trouble.
     System.setProperty("org.slf4j.simpleLogger.log.org.keelrow.deploy", "info");
@@ -87,6 +91,7 @@ public final class Keelrow {
 
   static CommandLine commandLine(String... args) {
     CommandLine root = new CommandLine(new Keelrow());
+    root.getCommandSpec().version("keelrow " + Version.CURRENT);
     addCommands(root, args);
     keepOrder(root);
     Converters.addTo(root);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
+import org.keelrow.net.Version;
 
 class WithoutANetworkTest {
   @TempDir Path folder;
@@ -57,7 +58,7 @@ class WithoutANetworkTest {
   @Test
   void neverWritesOverOrDeletesWhatItDidNotMake() throws IOException {
     Path hosts = Files.writeString(folder.resolve("hosts"), "a\nb\nc # a comment\nd 8 32\n");
-    assertThat(Outcome.of("up --dir " + folder).failed(1)).contains("is not empty");
+    assertThat(Outcome.of("up --new --dir " + folder).failed(1)).contains("is not empty");
 
     String plan = "plan " + hosts + " --hubs 2 --traders 4 --out " + folder.resolve("net");
     Outcome.of(plan).done();
@@ -65,6 +66,25 @@ class WithoutANetworkTest {
     assertThat(Outcome.of("down --delete --dir " + folder.resolve("net/a")).failed(1))
         .contains("real money");
     assertThat(folder.resolve("net/a/hubs-0/party.keys")).exists();
+  }
+
+  @Test
+  void aMistypedFolderIsNotMadeIntoANetwork() {
+    assertThat(Outcome.of("up --dir " + folder.resolve("kelrow")).failed(1)).contains("--new");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void itSaysItsVersion() {
+    assertThat(Outcome.of("--version").done())
+        .isEqualToIgnoringNewLines("keelrow " + Version.CURRENT);
+  }
+
+  @Test
+  void aListOfHostsFromAWindowsEditorIsRead() throws IOException {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "\uFEFFa\r\nb\r\nc\r\nd 8 32\r\n");
+    Outcome.of("plan " + hosts + " --hubs 2 --traders 4 --out " + folder.resolve("net")).done();
+    assertThat(folder.resolve("net/a/genesis.bin")).exists();
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.TomlFiles;
 
 /** All that is needed to reach a network: its genesis and its replicas. It holds no secret. */
@@ -33,8 +34,7 @@ public record Invitation(Path genesis, List<Endpoint> ledger) {
   void copyGenesisTo(Site site) {
     try {
       if (!site.exists()) {
-        Files.createDirectories(site.folder());
-        Files.copy(genesis, site.genesisFile());
+        PlainFiles.write(site.genesisFile(), Files.readAllBytes(genesis));
       } else if (Files.mismatch(genesis, site.genesisFile()) >= 0) {
         throw new DeployException(site.folder() + " belongs to another network.");
       }

@@ -23,6 +23,7 @@ import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.ApiTls;
@@ -72,11 +73,13 @@ public final class Layout {
     Layout layout = new Layout(blueprint, siteOf);
     Genesis genesis = layout.genesis();
     layout.writeProcesses();
+    Path first = sites.getFirst().genesisFile();
+    PlainFiles.write(first, genesis.encode());
     try {
-      Path first = Files.write(sites.getFirst().genesisFile(), genesis.encode());
       // It can be megabytes, and there can be a thousand machines.
       for (Site site : sites.subList(1, sites.size())) {
         Files.createLink(site.genesisFile(), first);
+        PlainFiles.syncFolder(site.folder());
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the genesis", e);
@@ -181,14 +184,16 @@ public final class Layout {
             home.tokensFile(),
             home.keysFile(),
             node.policy(),
-            local ? null : writeApiTls(home));
+            local ? null : writeApiTls(home, node));
     writeConfig(site, Role.NODE, node.server(), ledger, keepers, List.of(), settings);
   }
 
-  /** A self-signed certificate, which clients pin. */
-  private static ApiTls writeApiTls(Home home) {
+  /** A self-signed certificate, which clients pin or take as their authority. */
+  private static ApiTls writeApiTls(Home home, Node node) {
     ApiTls tls = new ApiTls(home.folder().resolve("api.crt"), home.folder().resolve("api.pem"));
-    Identity identity = Identity.generate();
+    Identity identity =
+        Identity.generate(
+            node.api().host(), node.server().address().host(), "localhost", "127.0.0.1");
     identity.write(tls.key());
     TextFiles.write(tls.certificate(), identity.certificatePem());
     return tls;

@@ -3,6 +3,7 @@ package org.keelrow.deploy;
 import java.nio.file.Path;
 import java.util.List;
 import org.keelrow.net.Address;
+import org.keelrow.net.PlainFiles;
 
 /**
  * A host that runs a share of a network.
@@ -15,7 +16,8 @@ public record Machine(String name, Address first, int cores, int memoryMb) {
 
   /** Reads a file with a line for each machine. A # starts a comment. */
   public static List<Machine> read(Path file, int usualCores, int usualGib) {
-    return TextFiles.lines(file).stream()
+    return PlainFiles.read(file)
+        .lines()
         .map(line -> line.replaceFirst("#.*", "").strip())
         .filter(line -> !line.isEmpty())
         .map(line -> parse(line, usualCores, usualGib))

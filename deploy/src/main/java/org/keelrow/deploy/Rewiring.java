@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
@@ -111,16 +112,14 @@ public record Rewiring(Site site) {
         config.monitor());
   }
 
-  /** In one step, since a running process may read the file at any moment. */
   private static void save(Home home, ProcessConfig config) {
-    Path draft = home.folder().resolve("draft.toml");
-    config.write(draft);
-    move(draft, home.configFile());
+    config.write(home.configFile());
   }
 
   private static void move(Path from, Path to) {
     try {
       Files.move(from, to, ATOMIC_MOVE);
+      PlainFiles.syncFolder(to.resolveSibling("."));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + to, e);
     }

@@ -1,10 +1,13 @@
 package org.keelrow.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.keelrow.net.PlainFiles;
 
 /** Text files that hold no secret. */
 public final class TextFiles {
@@ -27,10 +30,6 @@ public final class TextFiles {
   }
 
   public static void write(Path file, String text) {
-    try {
-      Files.writeString(file, text + "\n");
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + file, e);
-    }
+    PlainFiles.write(file, (text + "\n").getBytes(UTF_8));
   }
 }

@@ -6,14 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
 import org.keelrow.protocol.chain.Params;
 
 @Timeout(120)
@@ -74,6 +82,49 @@ class ProcessesTest {
           .hasMessageContaining("ledger-1 stopped")
           .hasMessageContaining("PEM");
     }
+  }
+
+  @Test
+  void dataIsMadePrivateAndASecondStartTouchesNothing() throws Exception {
+    Site site = lonelyKeeper();
+    Home home = site.home("keeper");
+    Files.createDirectories(home.data());
+    Files.setPosixFilePermissions(home.data(), PosixFilePermissions.fromString("rwxr-xr-x"));
+    try (Fleet fleet = Fleet.start(site)) {
+      fleet.awaitReady(Duration.ofMinutes(1));
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(home.data())))
+          .isEqualTo("rwx------");
+      Path unfinished = Files.createFile(home.data().resolve("records/99.new"));
+
+      Child second = new Child(home);
+      second.start();
+      while (second.isAlive()) {
+        Thread.sleep(20);
+      }
+      assertThat(unfinished).exists();
+      assertThat(TextFiles.tail(home.log())).contains("running already");
+      assertThat(fleet.isReady(fleet.child("keeper"))).isTrue();
+    }
+  }
+
+  private Site lonelyKeeper() {
+    Site site = new Site(folder.resolve("lonely"));
+    new Newcomers(site, Invitation.of(ledgerOnly()))
+        .addKeeper(new Server("keeper", ports.next(), null, Resources.LIGHT));
+    return site;
+  }
+
+  @Test
+  void theCertificateOfAnApiNamesItsHost() throws Exception {
+    Site site = ledgerOnly();
+    Server server = new Server("desk", new Address("desk.example", 7400), null, Resources.LIGHT);
+    Node node = new Node(server, new Address("10.1.2.3", 7401), List.of(), Map.of());
+    List<Endpoint> three = site.home("ledger-0").config().ledger();
+    Layout.writeNode(site, node, three, three, new LinkedHashMap<>());
+    X509Certificate certificate =
+        Identity.read(site.home("desk").folder().resolve("api.pem")).certificate();
+    assertThat(certificate.getSubjectAlternativeNames())
+        .contains(List.of(7, "10.1.2.3"), List.of(2, "desk.example"), List.of(2, "localhost"));
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.keelrow.drill.scenario.ScenarioException;
 import org.keelrow.drill.scenario.ScenarioFile;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Transport;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -232,13 +233,11 @@ public final class DrillCommand implements Callable<Integer> {
         "--report: " + reportFile + " cannot be written");
     try {
       return ScenarioFile.parse(
-          Files.readString(file),
-          file.getFileName().toString().replaceFirst("\\.toml$", ""),
-          scale);
+          PlainFiles.read(file), file.getFileName().toString().replaceFirst("\\.toml$", ""), scale);
     } catch (ScenarioException e) {
       throw new ParameterException(spec.commandLine(), file + ", " + e.getMessage(), e);
-    } catch (IOException e) {
-      throw new ParameterException(spec.commandLine(), file + " cannot be read as text", e);
+    } catch (ConfigException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
   }
 

@@ -25,6 +25,7 @@ public final class Connection {
   private final Channel channel;
   private final Fingerprint peer;
   private final FrameHandler handler;
+  private final PeerBudget.Share share;
   private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -33,7 +34,8 @@ public final class Connection {
   /** What Netty holds. Used on the connection's thread only. */
   private int writingBytes;
 
-  Connection(Channel channel, Fingerprint peer, FrameHandler handler) {
+  Connection(Channel channel, Fingerprint peer, FrameHandler handler, PeerBudget.Share share) {
+    this.share = share;
     this.channel = channel;
     this.peer = peer;
     this.handler = handler;
@@ -58,7 +60,7 @@ public final class Connection {
    */
   public boolean send(byte[] frame) {
     checkLength(frame);
-    if (!isOpen() || queuedBytes.get() >= MAX_QUEUED_BYTES) {
+    if (!isOpen() || queuedBytes.get() >= MAX_QUEUED_BYTES || !share.add(heapBytes(frame))) {
       return false;
     }
     queuedBytes.addAndGet(Integer.BYTES + frame.length);
@@ -122,6 +124,11 @@ public final class Connection {
     return wrote;
   }
 
+  /** With the array's header and its place in the queue, which outweigh a small frame. */
+  private static int heapBytes(byte[] frame) {
+    return frame.length + 48;
+  }
+
   private void drainSoon() {
     if (drainScheduled.compareAndSet(false, true)) {
       execute(this::drain);
@@ -160,6 +167,7 @@ public final class Connection {
       byte[] frame;
       while (chunk.readableBytes() < WRITE_CHUNK_BYTES && (frame = queue.poll()) != null) {
         chunk.writeInt(frame.length).writeBytes(frame);
+        share.add(frame.length + Integer.BYTES - heapBytes(frame));
       }
     } catch (RuntimeException | Error noMemory) {
       chunk.release();
@@ -169,6 +177,7 @@ public final class Connection {
 
   private void onWritten(int length) {
     writingBytes -= length;
+    share.add(-length);
     if (!queue.isEmpty() && isOpen()) {
       drainSoon();
     }

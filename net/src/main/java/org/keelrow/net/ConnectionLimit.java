@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Sits on a listening socket and drops, before any handshake, what one address opens beyond its
- * share. There is no limit on the total, since whoever filled it would shut out the others.
+ * share. {@link PeerBudget} bounds the total.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   static final int PER_ADDRESS = 256;

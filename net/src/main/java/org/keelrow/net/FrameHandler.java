@@ -21,6 +21,11 @@ public interface FrameHandler {
   /** Comes once after each {@link #onOpen}. Frames not yet received by the peer are lost. */
   default void onClose(Connection connection) {}
 
+  /** Whether a peer's connections stay open when others are closed to make room. */
+  default boolean isTrusted(Fingerprint peer) {
+    return false;
+  }
+
   /** The longest frame to accept. A longer one closes the connection before it is read. */
   default int maxFrameBytes(Fingerprint peer) {
     return Connection.MAX_FRAME_BYTES;

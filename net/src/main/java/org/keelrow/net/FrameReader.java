@@ -36,13 +36,20 @@ final class FrameReader extends ByteToMessageDecoder {
   private final Predicate<Fingerprint> admits;
   private final FrameHandler handler;
   private final long tickMillis;
+  private final PeerBudget.Share share;
+  private int bufferBytes;
   private @Nullable Fingerprint peer;
   private @Nullable Connection connection;
   private @Nullable Future<?> ticker;
   private int silentTicks;
   private boolean failed;
 
-  FrameReader(Predicate<Fingerprint> admits, FrameHandler handler, long tickMillis) {
+  FrameReader(
+      Predicate<Fingerprint> admits,
+      FrameHandler handler,
+      long tickMillis,
+      PeerBudget.Share share) {
+    this.share = share;
     this.admits = admits;
     this.handler = handler;
     this.tickMillis = tickMillis;
@@ -71,6 +78,9 @@ final class FrameReader extends ByteToMessageDecoder {
       Fingerprint shown = Fingerprint.of(session.getPeerCertificates()[0]);
       if (admits.test(shown)) {
         peer = shown;
+        if (handler.isTrusted(shown)) {
+          share.release();
+        }
         writeInt(context, GREETING);
       } else {
         exceptionCaught(context, new ProtocolException("unexpected identity " + shown));
@@ -98,7 +108,7 @@ final class FrameReader extends ByteToMessageDecoder {
     if (in.readInt() != GREETING) {
       throw new ProtocolException("the peer does not speak format " + FORMAT);
     }
-    connection = new Connection(context.channel(), peer, handler);
+    connection = new Connection(context.channel(), peer, handler, share);
     handler.onOpen(connection);
   }
 
@@ -119,6 +129,9 @@ final class FrameReader extends ByteToMessageDecoder {
   public void channelReadComplete(ChannelHandlerContext context) {
     // The superclass would ask for more bytes even while reading is paused.
     discardSomeReadBytes();
+    int held = internalBuffer().capacity();
+    share.add(held - bufferBytes);
+    bufferBytes = held;
     if (connection != null && !failed) {
       handler.onReadComplete(connection);
     }

@@ -18,10 +18,15 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 
@@ -45,7 +50,10 @@ public final class Identity {
     this.fingerprint = Fingerprint.of(this.certificate);
   }
 
-  public static Identity generate() {
+  /**
+   * @param hosts the names and addresses that its certificate is for, if it is to serve HTTPS
+   */
+  public static Identity generate(String... hosts) {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -59,6 +67,9 @@ public final class Identity {
               Date.from(NEVER),
               name,
               pair.getPublic());
+      if (hosts.length > 0) {
+        builder.addExtension(Extension.subjectAlternativeName, false, alternativeNames(hosts));
+      }
       var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate());
       return new Identity(pair.getPrivate(), builder.build(signer).getEncoded());
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
@@ -103,6 +114,18 @@ public final class Identity {
 
   public X509Certificate certificate() {
     return certificate;
+  }
+
+  private static GeneralNames alternativeNames(String... hosts) {
+    return new GeneralNames(
+        Stream.of(hosts)
+            .distinct()
+            .map(
+                host ->
+                    new GeneralName(
+                        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+                        host))
+            .toArray(GeneralName[]::new));
   }
 
   private static String pem(String type, byte[] content) {

@@ -115,8 +115,14 @@ public final class Link implements AutoCloseable {
   private synchronized void dial(InetSocketAddress address) {
     if (!closed && !loop.isShuttingDown()) {
       retryMillis = Math.clamp(retryMillis * 2, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
-      channel = transport.dial(loop, address, endpoint.fingerprint(), new Relay());
-      channel.closeFuture().addListener(_ -> onChannelClosed());
+      Channel dialled = transport.dial(loop, address, endpoint.fingerprint(), new Relay());
+      // With no file descriptor to spare, Netty gives a stand-in that never opens and never closes.
+      if (dialled.isOpen()) {
+        channel = dialled;
+        dialled.closeFuture().addListener(_ -> onChannelClosed());
+      } else {
+        onChannelClosed();
+      }
     }
   }
 
@@ -166,6 +172,12 @@ public final class Link implements AutoCloseable {
     @Override
     public void onClose(Connection lost) {
       handler.onClose(lost);
+    }
+
+    /** A standing link goes to a process that the config names. */
+    @Override
+    public boolean isTrusted(Fingerprint peer) {
+      return standing;
     }
 
     @Override

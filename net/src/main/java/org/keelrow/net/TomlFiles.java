@@ -8,31 +8,54 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.exc.InputCoercionException;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.MapperBuilder;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
+import java.lang.invoke.MethodType;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes a record as a TOML file with {@code format = 1}. Paths in the file are relative
- * to it, absent lists and tables are empty, and an unknown key is an error.
+ * to it, absent lists and tables are empty, and an unknown key or a value of another type is an
+ * error.
  */
 public final class TomlFiles {
   private static final String FORMAT_KEY = "format";
   private static final int FORMAT = 1;
+
+  private static final List<CoercionInputShape> SCALARS =
+      List.of(
+          CoercionInputShape.Integer,
+          CoercionInputShape.Float,
+          CoercionInputShape.Boolean,
+          CoercionInputShape.String,
+          CoercionInputShape.EmptyString);
+
+  private static final Map<Class<?>, String> TYPES =
+      Map.of(
+          int.class, "a whole number",
+          long.class, "a whole number",
+          boolean.class, "true or false",
+          String.class, "text in quotes");
 
   private TomlFiles() {}
 
@@ -40,20 +63,16 @@ public final class TomlFiles {
   public static <T> T read(Path file, Class<T> type) {
     TomlMapper mapper = mapper(file);
     try {
-      ObjectNode tree = (ObjectNode) mapper.readTree(Files.readString(file));
-      if (tree.path(FORMAT_KEY).asInt(FORMAT) != FORMAT) {
+      ObjectNode tree = (ObjectNode) mapper.readTree(PlainFiles.read(file));
+      if (tree.has(FORMAT_KEY) && !tree.get(FORMAT_KEY).equals(IntNode.valueOf(FORMAT))) {
         throw new ConfigException(file, "this release reads only format " + FORMAT);
       }
       return mapper.treeToValue(tree.without(FORMAT_KEY), type);
-    } catch (NoSuchFileException e) {
-      throw new ConfigException(file, "no such file");
     } catch (JsonMappingException e) {
       throw new ConfigException(file, describe(e));
     } catch (JsonProcessingException e) {
       throw new ConfigException(
           file, "line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage());
-    } catch (IOException e) {
-      throw new ConfigException(file, "cannot be read: " + e);
     }
   }
 
@@ -62,11 +81,18 @@ public final class TomlFiles {
     ObjectNode tree = mapper.createObjectNode().put(FORMAT_KEY, FORMAT);
     tree.setAll((ObjectNode) mapper.valueToTree(value));
     try {
-      Files.createDirectories(folderOf(file));
-      Files.writeString(file, mapper.writeValueAsString(tree));
+      PlainFiles.write(file, mapper.writeValueAsBytes(tree));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
     }
+  }
+
+  /** Makes a mapper take each value only as the type that it was written as. */
+  public static <B extends MapperBuilder<?, B>> B strict(B builder) {
+    return builder
+        .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .withCoercionConfigDefaults(
+            config -> SCALARS.forEach(shape -> config.setCoercion(shape, CoercionAction.Fail)));
   }
 
   /** The key at fault and what is wrong with it. */
@@ -78,16 +104,25 @@ public final class TomlFiles {
     String problem;
     if (e instanceof UnrecognizedPropertyException) {
       problem = "unknown key";
+    } else if (e.getOriginalMessage().startsWith("Missing ")) {
+      problem = "is missing";
+    } else if (e.getCause() instanceof InputCoercionException) {
+      problem = "is out of range";
+    } else if (e instanceof MismatchedInputException wrong && expected(wrong) != null) {
+      problem = "must be " + expected(wrong);
     } else if (e instanceof InvalidFormatException invalid) {
       problem = "'" + invalid.getValue() + "' is not allowed here";
     } else if (e.getCause() instanceof RuntimeException cause) {
       problem = String.valueOf(cause.getMessage());
-    } else if (e.getOriginalMessage().startsWith("Missing required")) {
-      problem = "is missing";
     } else {
       problem = "has the wrong type";
     }
     return key.isEmpty() ? problem : key + ": " + problem;
+  }
+
+  private static @Nullable String expected(MismatchedInputException e) {
+    Class<?> type = e.getTargetType();
+    return type == null ? null : TYPES.get(MethodType.methodType(type).unwrap().returnType());
   }
 
   private static Path folderOf(Path file) {
@@ -112,11 +147,15 @@ public final class TomlFiles {
           @Override
           public Path deserialize(JsonParser in, DeserializationContext context)
               throws IOException {
-            return folder.resolve(context.readValue(in, String.class)).normalize();
+            String path = context.readValue(in, String.class);
+            if (path.isBlank()) {
+              throw new IllegalArgumentException("must not be empty");
+            }
+            return folder.resolve(path).normalize();
           }
         });
     JsonSetter.Value absentIsEmpty = JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY);
-    return TomlMapper.builder()
+    return strict(TomlMapper.builder())
         .addModule(paths)
         .defaultPropertyInclusion(
             JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))

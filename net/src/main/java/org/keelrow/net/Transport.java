@@ -2,6 +2,7 @@ package org.keelrow.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -23,6 +24,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,6 +43,7 @@ public final class Transport implements AutoCloseable {
   private final Identity identity;
   private final @Nullable InetSocketAddress proxy;
   private final long tickMillis;
+  private final PeerBudget budget = new PeerBudget(Runtime.getRuntime().maxMemory());
   private final EventLoopGroup loops;
   private final SslContext serverTls;
   private final SslContext clientTls;
@@ -107,6 +110,9 @@ public final class Transport implements AutoCloseable {
 
   /** Accepts connections from the peers that {@code admits} lets in. */
   public Listener listen(Address address, Predicate<Fingerprint> admits, FrameHandler handler) {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      budget.fitDescriptors(system.getMaxFileDescriptorCount());
+    }
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -149,10 +155,16 @@ public final class Transport implements AutoCloseable {
         .group(loop)
         .disableResolver()
         .channel(NioSocketChannel.class)
-        .handler(pipeline(clientTls, proxy, peer::equals, handler))
+        .handler(pipeline(clientTls, address, peer::equals, handler))
         .connect(address)
-        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .addListener((ChannelFutureListener) Transport::closeIfFailed)
         .channel();
+  }
+
+  private static void closeIfFailed(ChannelFuture dialled) {
+    if (!dialled.isSuccess() && dialled.channel().isOpen()) {
+      dialled.channel().close();
+    }
   }
 
   static void execute(EventLoop loop, Runnable task) {
@@ -165,20 +177,21 @@ public final class Transport implements AutoCloseable {
 
   private ChannelInitializer<Channel> pipeline(
       SslContext tls,
-      @Nullable InetSocketAddress proxy,
+      @Nullable InetSocketAddress dialled,
       Predicate<Fingerprint> admits,
       FrameHandler handler) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        if (proxy != null) {
+        if (dialled != null && proxy != null) {
           channel.pipeline().addLast(new Socks5ProxyHandler(proxy));
         }
         if (Runtime.getRuntime().availableProcessors() == 1) {
           channel.pipeline().addLast(new DelayedAcks());
         }
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        channel.pipeline().addLast(new FrameReader(admits, handler, tickMillis));
+        var share = budget.admit(channel, dialled != null ? dialled : channel.remoteAddress());
+        channel.pipeline().addLast(new FrameReader(admits, handler, tickMillis, share));
       }
     };
   }

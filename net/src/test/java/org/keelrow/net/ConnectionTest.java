@@ -16,12 +16,17 @@ import org.junit.jupiter.api.Test;
 class ConnectionTest {
   private static final int MEMORY = 1 << 19;
 
+  static PeerBudget.Share anyShare() {
+    return new PeerBudget(Long.MAX_VALUE).admit(new EmbeddedChannel(), null);
+  }
+
   @Test
   void aFrameThatFindsNoMemoryClosesTheConnectionAndLeavesNoGap() {
     FrameHandler handler = (_, _) -> {};
-    var channel = new EmbeddedChannel(new FrameReader(_ -> true, handler, 1000));
+    var channel = new EmbeddedChannel(new FrameReader(_ -> true, handler, 1000, anyShare()));
     channel.config().setAllocator(new SmallBuffers());
-    var connection = new Connection(channel, Fingerprint.of(new byte[Fingerprint.BYTES]), handler);
+    var connection =
+        new Connection(channel, Fingerprint.of(new byte[Fingerprint.BYTES]), handler, anyShare());
 
     connection.send(new byte[2 * MEMORY]);
     channel.runPendingTasks();
@@ -48,7 +53,8 @@ class ConnectionTest {
               }
             });
     var connection =
-        new Connection(channel, Fingerprint.of(new byte[Fingerprint.BYTES]), (_, _) -> {});
+        new Connection(
+            channel, Fingerprint.of(new byte[Fingerprint.BYTES]), (_, _) -> {}, anyShare());
     for (int frame = 0; frame < 5000; frame++) {
       connection.send(new byte[996]);
       channel.runPendingTasks();

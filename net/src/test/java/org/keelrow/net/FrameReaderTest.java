@@ -54,7 +54,7 @@ class FrameReaderTest {
 
   private static FrameReader afterHandshake(FrameHandler handler)
       throws ReflectiveOperationException {
-    FrameReader reader = new FrameReader(_ -> true, handler, 60_000);
+    FrameReader reader = new FrameReader(_ -> true, handler, 60_000, ConnectionTest.anyShare());
     Field peer = FrameReader.class.getDeclaredField("peer");
     peer.setAccessible(true);
     peer.set(reader, Fingerprint.of(new byte[Fingerprint.BYTES]));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -58,11 +59,25 @@ class ProcessConfigTest {
       quoteCharacter = '"',
       value = {
         "threads = 2 | treads = 2 | treads: unknown key",
-        "threads = 2 | threads = 'two' | threads: 'two' is not allowed here",
+        "threads = 2 | threads = 'two' | threads: must be a whole number",
         "threads = 2 | threads = | line 8:",
         "name = 'hub-0' | # | name: is missing",
         "127.0.0.1:7002 | nowhere | keepers.1.address: 'nowhere' is not an address",
         "format = 1 | format = 2 | reads only format 1",
+        "threads = 2 | threads = 2.7 | threads: must be a whole number",
+        "threads = 2 | threads = '2' | threads: must be a whole number",
+        "threads = 2 | threads = true | threads: must be a whole number",
+        "threads = 2 | threads = '' | threads: must be a whole number",
+        "threads = 2 | threads = 4294967298 | threads: is out of range",
+        "threads = 2 | threads = null | line 8:",
+        "threads = 2 | name = 'twice' | Duplicate key",
+        "name = 'hub-0' | name = 7 | name: must be text in quotes",
+        "role = 'node' | role = 2 | role: ",
+        "role = 'node' | role = '2' | role: ",
+        "data = 'data' | data = 1 | data: must be text in quotes",
+        "data = 'data' | data = '' | data: must not be empty",
+        "format = 1 | format = 1.9 | reads only format 1",
+        "format = 1 | format = 'two' | reads only format 1",
         "0303 | 0202 | three different [[keepers]]",
       })
   void aMistakeIsNamed(String good, String bad, String message) throws IOException {
@@ -72,6 +87,17 @@ class ProcessConfigTest {
     assertThatThrownBy(() -> ProcessConfig.read(file))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aFileFromAWindowsEditorReadsTheSameOrNamesItsEncoding() throws IOException {
+    Path file = folder.resolve("config.toml");
+    config().write(file);
+    String text = "\uFEFF# café\r\n" + Files.readString(file).replace("\n", "\r\n");
+    Files.writeString(file, text);
+    assertThat(ProcessConfig.read(file)).isEqualTo(config());
+    Files.writeString(file, text, StandardCharsets.UTF_16LE);
+    assertThatThrownBy(() -> ProcessConfig.read(file)).hasMessageContaining("is not UTF-8");
   }
 
   @Test

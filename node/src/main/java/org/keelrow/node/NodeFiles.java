@@ -1,10 +1,13 @@
 package org.keelrow.node;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -24,7 +27,10 @@ import org.keelrow.protocol.crypto.Signer;
 /** Reads what a node's config points to. Each mistake is a {@link ConfigException}. */
 public final class NodeFiles {
   private static final ObjectMapper TABLES =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      TomlFiles.strict(JsonMapper.builder())
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .build();
 
   private NodeFiles() {}
 
@@ -42,11 +48,7 @@ public final class NodeFiles {
             if (!(fields instanceof Map<?, ?> given)) {
               throw new ConfigException("node.policy." + part + ": must be a table");
             }
-            given.forEach(
-                (field, value) ->
-                    policy
-                        .withObjectProperty(part)
-                        .set(field.toString(), TABLES.valueToTree(value)));
+            policy.withObjectProperty(part).setAll(TABLES.<ObjectNode>valueToTree(given));
           });
       // What cannot be read back could be saved but never loaded.
       return In.decode(TABLES.treeToValue(policy, Policy.class).encode(), Policy::read);

@@ -11,8 +11,11 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.command.Policy;
 
 class NodeFilesTest {
@@ -34,6 +37,49 @@ class NodeFilesTest {
         .isInstanceOf(ConfigException.class);
     assertThatThrownBy(() -> NodeFiles.policy(Map.of("renew", false)))
         .hasMessage("node.policy.renew: must be a table");
+  }
+
+  record Tables(Map<String, Object> policy) {}
+
+  private static Policy policy(Path folder, String line) throws IOException {
+    Path file = Files.writeString(folder.resolve("policy.toml"), "[policy]\n" + line + "\n");
+    return NodeFiles.policy(TomlFiles.read(file, Tables.class).policy());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "trading.max_rate_ppm = 0.12 | trading.max_rate_ppm: must be a whole number",
+        "trading.max_rate_ppm = 1e5 | trading.max_rate_ppm: must be a whole number",
+        "trading.max_rate_ppm = '120000' | trading.max_rate_ppm: must be a whole number",
+        "trading.max_rate_ppm = '' | trading.max_rate_ppm: must be a whole number",
+        "trading.max_rate_ppm = nan | trading.max_rate_ppm: must be a whole number",
+        "trading.trust_anyone = 2 | trading.trust_anyone: must be true or false",
+        "trading.trust_anyone = 'true' | trading.trust_anyone: must be true or false",
+        "lending.budget = 99999999999999999999 | lending.budget: is out of range",
+        "lending.caps = [{cents = 5}] | lending.caps.0.neighbour: is missing",
+        "lending.caps = [{neighbour = 1.5, cents = 5}] | neighbour: must be a whole number",
+        "lendng = {} | lendng: unknown key",
+      })
+  void aPolicyValueIsNeverRoundedOrGuessed(String line, String message, @TempDir Path folder) {
+    assertThatThrownBy(() -> policy(folder, line))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void largeAmountsKeepEveryDigit(@TempDir Path folder) throws IOException {
+    assertThat(policy(folder, "lending.budget = 1_234_567_890_123").lending().budget())
+        .isEqualTo(1_234_567_890_123L);
+  }
+
+  @Test
+  void aKeyFileFromAWindowsEditorIsRead(@TempDir Path folder) {
+    Path file = folder.resolve("keys");
+    PrivateFiles.write(file, "\uFEFF" + "ab".repeat(32) + "\r\n");
+    assertThat(NodeFiles.signers(file)).hasSize(1);
   }
 
   @Test

@@ -42,18 +42,28 @@ public final class LocalCommands {
 
   @Command(
       description =
-          "Start a network in the background; if there is none, make a small one with play money")
+          "Start a network in the background. With no --dir, make one with play money if need be")
   static void up(
       @Option(
+              names = "--new",
+              description = "Make a small network with play money in --dir, if it holds none")
+          boolean make,
+      @Option(
               names = "--fast",
-              description = "Give a new network a fast clock: terms of 5 minutes, not 48 hours")
+              description = "As --new, with a fast clock: terms of 5 minutes, not 48 hours")
           boolean fast,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Site site = folder.any();
+    if (!site.exists() && !make && !fast && !folder.isUsual()) {
+      throw Failure.refused(
+          "There is no network in %s. Check the path, or add --new to make one with play money."
+              .formatted(site.folder()));
+    }
     try (Ports ports = Ports.reserve()) {
       if (!site.exists()) {
         LocalNetwork.write(site, fast ? LocalNetwork.FAST : Params.DEFAULT, ports);
+        screen.note("Made a new network with play money.");
       } else if (fast && !site.genesis().params().equals(LocalNetwork.FAST)) {
         throw Failure.refused(
             "This network's clock was set when it was made. For a fast one, choose another --dir.");

@@ -8,13 +8,20 @@ import picocli.CommandLine.Option;
 
 /** The folder that holds this machine's share of a network. */
 public final class SiteOption {
+  private static final String USUAL = ".keelrow";
+
   @Option(
       names = "--dir",
       paramLabel = "DIR",
       order = 90,
-      defaultValue = "${env:KEELROW_DIR:-.keelrow}",
+      defaultValue = "${env:KEELROW_DIR:-" + USUAL + "}",
       description = "This machine's network folder. Default: .keelrow, or $KEELROW_DIR")
   private Path folder;
+
+  /** Whether it is the folder that is used when none is named. */
+  boolean isUsual() {
+    return folder.equals(Path.of(USUAL));
+  }
 
   /** It may not exist yet. */
   public Site any() {
@@ -25,7 +32,7 @@ public final class SiteOption {
     Site site = any();
     if (!site.exists()) {
       throw Failure.refused(
-          "There is no network in %s. Start one with 'keelrow up', or name its folder with --dir."
+          "There is no network in %s. Start one with 'keelrow up --new', or name its folder with --dir."
               .formatted(site.folder()));
     }
     return site;

@@ -1,0 +1,74 @@
+package org.keelrow.net;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Small files that are read and written whole. {@link PrivateFiles} is for those with secrets. */
+public final class PlainFiles {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private PlainFiles() {}
+
+  /** The text of a file that a person may have edited, or a {@link ConfigException}. */
+  public static String read(Path file) {
+    try {
+      String text = Files.readString(file);
+      return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file, "no such file");
+    } catch (CharacterCodingException e) {
+      throw new ConfigException(file, "is not UTF-8 text: save it with the encoding UTF-8");
+    } catch (IOException e) {
+      throw new ConfigException(file, "cannot be read: " + e);
+    }
+  }
+
+  /** Replaces the file in one step, and returns once a power cut cannot undo that. */
+  public static void write(Path file, byte[] bytes) {
+    write(file, bytes, "rw-r--r--");
+  }
+
+  static void write(Path file, byte[] bytes, String mode) {
+    try {
+      Path folder = file.toAbsolutePath().resolveSibling(".").normalize();
+      createFolder(folder);
+      Path draft =
+          Files.createTempFile(
+              folder,
+              ".draft",
+              null,
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+      Files.write(draft, bytes, WRITE, SYNC);
+      Files.move(draft, file, ATOMIC_MOVE);
+      syncFolder(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+
+  /** Puts the names in a folder on disk. */
+  public static void syncFolder(Path folder) throws IOException {
+    try (FileChannel names = FileChannel.open(folder)) {
+      names.force(true);
+    }
+  }
+
+  private static void createFolder(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createFolder(parent);
+      Files.createDirectories(folder);
+      syncFolder(parent);
+    }
+  }
+}
