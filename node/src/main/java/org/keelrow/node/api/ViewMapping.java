@@ -184,6 +184,7 @@ record ViewMapping(Host host, Names names) {
             .setLiveContracts(summary.liveContracts())
             .setInvitations(summary.invitations())
             .setRenewals(summary.renewals())
+            .setTrustUsed(summary.trustUsed())
             .setLastEvent(summary.lastEvent())
             .setPolicy(PolicyMapping.show(summary.policy(), names));
     shown

@@ -125,7 +125,7 @@ final class ScriptedHost implements Host {
             new TreeMap<>(Map.of(0L, 5)),
             0,
             events.size(),
-            Policy.DEFAULT)
+            Policy.DEFAULT, 0)
         : Reply.Done.with(1);
   }
 

@@ -47,6 +47,11 @@ public record Step(Side by, long id, Kind kind, Blob operation, long gain, Hash 
     return new Step(by, id, kind, operation, gain, newLease);
   }
 
+  /** Whether it only names a lease: an open, or a move with no change of collateral. */
+  public boolean isPathOnly() {
+    return kind == Kind.MOVE && operation.size() == 0;
+  }
+
   /** Whether this is what was asked for, on whichever lease. */
   public boolean fulfils(Step asked) {
     return onto(Hash.ZERO).equals(asked);

@@ -17,6 +17,7 @@ import org.keelrow.protocol.chain.Status;
  * @param calendar how many of those leases end in each span of one window, by its first height
  * @param renewals how many it has completed as a first end since it started
  * @param lastEvent the number of its latest event
+ * @param trustUsed how much of its limit on trust is at stake or has been lost
  */
 public record Summary(
     long height,
@@ -37,5 +38,6 @@ public record Summary(
     NavigableMap<Long, Integer> calendar,
     long renewals,
     long lastEvent,
-    Policy policy)
+    Policy policy,
+    long trustUsed)
     implements Reply {}

@@ -40,12 +40,18 @@ final class ContractAsks {
   }
 
   static void ask(Context c, ContractState contract, Step step, Route route) {
+    ask(c, contract, step, route, Ask.Scope.USUAL);
+  }
+
+  static void ask(Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
     Refusal.OVERLOADED.unless(
         hasRoom(contract, contract.side), "too many requests wait for the other end");
     boolean free = contract.side == Side.FIRST && ContractSteps.isPlainMove(contract, step);
+    // A change of path alone gives nobody an option.
+    long lifetimeMs = free && scope.lifetimeMs() == 0 ? Long.MAX_VALUE : scope.lifetimeMs();
     Ask ask =
         new Ask(
-            step, route, c.margins.askExpiry(c.height), free ? Ask.Stage.GRANTED : Ask.Stage.SENT);
+            step, route, c.margins.askExpiry(c.height, lifetimeMs), free ? Ask.Stage.GRANTED : Ask.Stage.SENT, AskBases.basisFor(contract, step, scope));
     contract.asks.add(ask);
     contract.since = c.height;
     c.changed(contract);
@@ -69,7 +75,7 @@ final class ContractAsks {
     if (contract != null && known != null) {
       reply(c, contract, known);
     } else if (contract == null
-        || (contract.recent(id) == null && (contract.isFrozen() || !contract.isDisputed()))) {
+        || (contract.recent(id) == null && !AskBases.isEarly(contract, ask) && (contract.isFrozen() || !contract.isDisputed()))) {
       try {
         take(c, contract != null ? contract : invite(c, request), ask);
       } catch (Refused refused) {
@@ -94,7 +100,7 @@ final class ContractAsks {
     }
     if (deny.code() != Refusal.NEEDS_APPROVAL) {
       String detail =
-          deny.by() == contract.side ? "the other end refused it" : "the other end gave it up";
+          deny.code() == Refusal.STALE ? AskBases.STALE.detail() : deny.by() == contract.side ? "the other end refused it" : "the other end gave it up";
       detail += deny.reason().isEmpty() ? "" : ": " + deny.reason();
       ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
@@ -109,12 +115,15 @@ final class ContractAsks {
     ContractState.StepId step = new ContractState.StepId(contract.side.other(), id);
     Ask ask = contract.ask(step);
     if (ask == null) {
-      Refusal.NOT_FOUND.unless(
-          approve && contract.recent(step) != null, "nothing with this id waits for approval");
+      if (!approve || contract.recent(step) == null) {
+        AskBases.requireUnused(c, contract, id);
+        throw Refusal.NOT_FOUND.because("nothing with this id waits for approval");
+      }
     } else if (ask.stage() != Ask.Stage.WAITING) {
       Refusal.WRONG_STATE.unless(
           approve == (ask.stage() == Ask.Stage.GRANTED), "it has been decided the other way");
     } else if (approve) {
+      AskBases.requireCurrent(!AskBases.isStale(contract, ask));
       grant(c, contract, ask);
       reply(c, contract, ask.at(Ask.Stage.GRANTED));
     } else {
@@ -139,7 +148,7 @@ final class ContractAsks {
         c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, "withdrawn by this end"));
   }
 
-  /** Expires asks, repeats this end's, and queues those that are granted. */
+  /** Ends asks that are expired or stale, repeats this end's, and queues those that are granted. */
   static void advance(Context c, ContractState contract, boolean repeat) {
     for (Ask ask : List.copyOf(contract.asks)) {
       Step step = ask.step();
@@ -158,6 +167,10 @@ final class ContractAsks {
         continue;
       }
       contract.wakeBy(expiry + 1);
+      if (ask.stage() != Ask.Stage.REJECTED && !Endings.isByRelease(contract, ask) && AskBases.isStale(contract, ask)) {
+        ContractOutcomes.drop(c, contract, step, AskBases.STALE);
+        continue;
+      }
       boolean move = step.kind() == Step.Kind.MOVE;
       if (own && (ask.stage() != Ask.Stage.GRANTED || (move && contract.side == Side.SECOND))) {
         if (repeat) {
@@ -184,6 +197,9 @@ final class ContractAsks {
     if (ask.equals(ContractMoves.current(contract))) {
       ContractMoves.finished(contract);
       contract.leasesBehind = true;
+    }
+    if (step.by() != contract.side) {
+      AskBases.ended(c, contract, step.id(), failed);
     }
     // The other end's stays, so that a repeat of it is not put to the owner again.
     if (step.by() == contract.side
@@ -274,6 +290,9 @@ final class ContractAsks {
     Refusal.OVERLOADED.unless(hasRoom(contract, step.by()), "too many asks");
     Refusal.WRONG_STATE.unless(
         contract.isOpened() || contract.asks.isEmpty(), "the contract is not open yet");
+    check(c, contract, step);
+    AskBases.requireUnused(c, contract, step.id());
+    AskBases.requireCurrent(!AskBases.isStale(contract, asked));
     tryOut(c, contract, step);
     if (c.contract(contract.address) == null) {
       c.contracts.add(contract);
@@ -281,10 +300,11 @@ final class ContractAsks {
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.add(ask);
     if (!needsApproval(contract, ask)
-        || (Trust.approves(c, contract, step) && !References.isSpokenFor(c, contract))) {
+        || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step))) {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);
     } else {
+      AskBases.shown(c, contract, step.id());
       c.journal.note(Event.Kind.APPROVAL_NEEDED, contract.address, step.id(), contract.reference);
       c.changed(contract);
     }
@@ -292,10 +312,17 @@ final class ContractAsks {
   }
 
   private static void grant(Context c, ContractState contract, Ask ask) {
+    long expiry = ask.expiry();
     if (ask.step().by() != contract.side) {
       References.claim(c, contract);
+      if (needsApproval(contract, ask)) {
+        boolean slow = ask.step().kind() == Step.Kind.MOVE || contract.isFrozen();
+        expiry = c.margins.approvalExpiry(c.height, slow);
+      }
     }
-    contract.setStage(ask, Ask.Stage.GRANTED);
+    // To the end, so that granted asks are in the order in which they were granted.
+    contract.asks.remove(ask);
+    contract.asks.add(ask.until(expiry).at(Ask.Stage.GRANTED));
     contract.since = c.height;
     contract.leasesBehind |= contract.isFrozen();
     c.changed(contract);

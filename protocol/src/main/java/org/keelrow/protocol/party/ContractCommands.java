@@ -37,7 +37,7 @@ final class ContractCommands {
       References.claim(c, fresh);
       fresh.stay = open.route().stay();
       c.contracts.add(fresh);
-      ContractAsks.ask(c, fresh, step, open.route());
+      ContractAsks.ask(c, fresh, step, open.route(), open.scope());
     } else if (isRepeat(c, known, id, open)) {
       return underWay(known, id);
     } else if (known.failure != null) {
@@ -69,13 +69,13 @@ final class ContractCommands {
       contract.queue.put(ContractState.StepId.of(step), step);
       c.stirredContracts.add(contract.address);
     } else if (!needsMore(c, contract, step)) {
-      ask(c, contract, step, Route.ANY);
+      ask(c, contract, step, Route.ANY, update.scope());
     } else {
       ask(
           c,
           contract,
           new Step(contract.side, id, Step.Kind.MOVE, update.operation(), 0, Hash.ZERO),
-          Route.ANY);
+          Route.ANY, update.scope());
     }
     return null;
   }
@@ -86,6 +86,9 @@ final class ContractCommands {
       return underWay(contract, id);
     }
     Refusal.WRONG_STATE.unless(!contract.standing().lease().isZero(), "the contract is not open");
+    Refusal.INVALID.unless(
+        settle.gain() != null || c.rulesOf(contract).settlesWithNoPrice(),
+        "name the price, or the gain, to settle at: a mark never sets a payout");
     long gain =
         settle.gain() != null
             ? settle.gain()
@@ -97,7 +100,7 @@ final class ContractCommands {
         c,
         contract,
         new Step(contract.side, id, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO),
-        Route.ANY);
+        Route.ANY, settle.scope());
     return null;
   }
 
@@ -108,7 +111,7 @@ final class ContractCommands {
     }
     Step step = ContractMoves.plainMove(contract.side, id);
     requireOpen(c, contract, step);
-    ask(c, contract, step, reroute.route());
+    ask(c, contract, step, reroute.route(), reroute.scope());
     return null;
   }
 
@@ -120,9 +123,9 @@ final class ContractCommands {
     return contract;
   }
 
-  private static void ask(Context c, ContractState contract, Step step, Route route) {
+  private static void ask(Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
     ContractAsks.tryOut(c, contract, step);
-    ContractAsks.ask(c, contract, step, route);
+    ContractAsks.ask(c, contract, step, route, scope);
   }
 
   /** Not measured against the lease's stakes: a move to a smaller lease may be under way. */

@@ -144,6 +144,9 @@ final class ContractOutcomes {
       return false;
     }
     contract.since = c.height;
+    if (!step.isPathOnly()) {
+      contract.changedIn = version.number();
+    }
     switch (step.kind()) {
       case APPLY ->
           c.journal.note(Event.Kind.CONTRACT_UPDATED, contract.address, version.number(), "");

@@ -289,7 +289,6 @@ final class ContractState extends Stored {
     return null;
   }
 
-  /** Also moves it to the end, so that granted asks are in the order in which they were granted. */
   void setStage(Ask ask, Ask.Stage stage) {
     asks.remove(ask);
     asks.add(ask.at(stage));

@@ -23,6 +23,9 @@ final class ContractSteps {
   private boolean settled;
   private long gain;
 
+  /** Whether a step so far has changed the state that the open asks were made on. */
+  private boolean changed;
+
   /** Starts from the held version. */
   ContractSteps(Context c, ContractState contract) {
     this.c = c;
@@ -45,6 +48,8 @@ final class ContractSteps {
     Refusal.CONTRACT_ENDED.unless(!settled, "the contract is settled");
     Refusal.WRONG_STATE.unless(
         !lease.isZero() || step.kind() == Step.Kind.MOVE, "the contract is not open yet");
+    Ask ask = step.isPathOnly() ? null : contract.ask(ContractState.StepId.of(step));
+    AskBases.requireCurrent(ask == null || !(changed || AskBases.isStale(contract, ask)));
     switch (step.kind()) {
       case APPLY -> {
         Blob next = stateAfter(step);
@@ -73,6 +78,7 @@ final class ContractSteps {
         state = next;
       }
     }
+    changed |= !contract.asks.isEmpty() && AskBases.isChange(c, contract, step);
   }
 
   /** The stakes that the contract needs after an APPLY or a MOVE. */
@@ -96,16 +102,15 @@ final class ContractSteps {
           Refusal.NEEDS_APPROVAL.unless(
               step.by() == proposer
                   && (agreed
-                      || c.policy().trading().trustAnyone()
                       || guarded(
                           () ->
                               rules.manner(step.operation()) != ContractRules.Manner.NEGOTIATED
-                                  && rules.isAcceptable(
+                                  && (Trust.takesAnyPrice(c, contract) || rules.isAcceptable(
                                       params,
                                       state,
                                       step.operation(),
                                       c.directory.fixings(),
-                                      c.policy().trading().markBandPpm()))),
+                                      c.policy().trading().markBandPpm())))),
               "the other end must approve this");
       case SETTLE ->
           Refusal.REJECTED.unless(
@@ -130,7 +135,7 @@ final class ContractSteps {
    * A change of path alone needs no approval: it changes nothing that either end can win or lose.
    */
   static boolean isPlainMove(ContractState contract, Step step) {
-    return step.kind() == Step.Kind.MOVE && step.operation().size() == 0 && contract.isOpened();
+    return step.isPathOnly() && contract.isOpened();
   }
 
   /** The gain at maturity, as far as the stakes go. */
@@ -154,7 +159,7 @@ final class ContractSteps {
       Refusal.INVALID.unless(step.operation().size() == 0, "an open has no operation");
       return guarded(() -> rules.start(params));
     }
-    if (step.kind() == Step.Kind.MOVE && step.operation().size() == 0) {
+    if (step.isPathOnly()) {
       return state;
     }
     Blob next = guarded(() -> rules.apply(params, state, step.by(), step.operation()));

@@ -146,6 +146,7 @@ final class Contracts {
         return;
       }
       contract.endedAt = Math.max(1, c.height);
+      Trust.ended(c, contract);
       if (contract.side == Side.FIRST && contract.versions.held.settled()) {
         c.setup.pace().ended(contract.since, c.height);
       }

@@ -110,9 +110,28 @@ record Margins(Params params) {
     return Math.max(3L * window(), params.lease() / 8);
   }
 
-  /** How long an ask waits for approval. */
+  /** The latest that an ask may expire. */
   long askExpiry(long now) {
     return now + params.lease() / 2;
+  }
+
+  /** When an ask expires whose maker chose this lifetime, or with 0 none. */
+  long askExpiry(long now, long lifetimeMs) {
+    long blocks = lifetimeMs == 0 ? windows(10) : Math.ceilDiv(lifetimeMs, params.blockMs());
+    return now + Math.min(blocks, params.lease() / 2);
+  }
+
+  /**
+   * When an approval lapses, however long the ask was to stand, since until then the asker can
+   * choose whether it is signed. A step that needs a new lease, or a pot, takes longer.
+   */
+  long approvalExpiry(long now, boolean slow) {
+    return now + windows(slow ? 10 : 3);
+  }
+
+  /** So many windows, and at least as many minutes, since people and restarts are no faster. */
+  private long windows(int count) {
+    return count * Math.max(window(), Math.ceilDiv(60_000L, params.blockMs()));
   }
 
   /** How long events, request ids and ended contracts are kept. */

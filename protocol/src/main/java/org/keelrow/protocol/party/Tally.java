@@ -44,6 +44,9 @@ final class Tally {
   private int liveContracts;
   long renewals;
 
+  /** The sum of the contracts' {@code trustStake}, which {@link Trust} keeps up as they change. */
+  long trustStakes;
+
   /** The latest height whose lease statuses are all in the totals. */
   private long height;
 
@@ -100,6 +103,7 @@ final class Tally {
 
   void add(ContractState contract, int sign) {
     references.set(contract, sign > 0 && References.holds(contract.tallied));
+    trustStakes += sign * contract.trustStake;
     liveContracts += contract.tallied == ContractView.Phase.LIVE ? sign : 0;
     if (contract.tallied == ContractView.Phase.INVITED) {
       invitations.add(contract.peer(), sign);
@@ -176,7 +180,8 @@ final class Tally {
         new TreeMap<>(calendar),
         renewals,
         c.journal.last(),
-        c.policy());
+        c.policy(),
+        Trust.used(c));
   }
 
   private long span(long height) {

@@ -1,21 +1,94 @@
 package org.keelrow.protocol.party;
 
+import org.keelrow.protocol.command.AskEffect;
+import org.keelrow.protocol.codec.In;
+import java.time.Duration;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 
-/** Which of the other end's asks the standing policy approves, with no person to see them. */
+/**
+ * Which of the other end's asks the standing policy approves, with no person to see them.
+ *
+ * <p>One limit covers them all, so that many small deals can take no more than one large one. A
+ * stake that trust puts up counts until its contract ends, and what was lost of it counts for good.
+ * So does what an unwind or a settlement gives up against the published price.
+ */
 final class Trust {
   private Trust() {}
 
-  /** The step must have passed {@link ContractAsks#tryOut}. */
-  static boolean approves(Context c, ContractState contract, Step step) {
+  /**
+   * Whether it approves the step, which then counts against the limit. The step must have passed
+   * {@link ContractAsks#tryOut}.
+   */
+  static boolean approve(Context c, ContractState contract, Step step) {
+    Policy.TrustLimits limits = c.policy().trustLimits();
+    boolean open = contract.standing().lease().isZero();
+    if (!isTrusted(c, contract)
+        || (open && !mayOpen(c, contract, limits))
+        || !(limits.anyPrice() || isFair(c, contract, step, c.policy().trading().markBandPpm()))) {
+      return false;
+    }
+    AskEffect effect =
+        AskEffect.of(
+            c.rulesOf(contract),
+            contract.terms.params(),
+            contract.standing(),
+            step,
+            c.directory.fixings());
+    long stake = effect.stakes().of(contract.side);
+    long raised = stake - effect.stakesBefore().of(contract.side);
+    // A top-up that is approved again and again, and never signed, counts once.
+    long staked = Math.max(0, Math.min(raised, stake - contract.trustStake));
+    // Whatever an open's price gives up comes out of its stake.
+    long conceded = open ? 0 : Math.max(0, -effect.gainOf(contract.side));
+    if (staked + conceded > Math.max(0, limits.limit() - used(c))) {
+      return false;
+    }
+    contract.trustStake += staked;
+    c.tally.trustStakes += staked;
+    lose(c, conceded);
+    return true;
+  }
+
+  /** Whether the other end's marks are taken at any price. */
+  static boolean takesAnyPrice(Context c, ContractState contract) {
+    return c.policy().trustLimits().anyPrice() && isTrusted(c, contract);
+  }
+
+  /** The contract has paid out or failed. What came back of its stake is free again. */
+  static void ended(Context c, ContractState contract) {
+    long loss = contract.failure != null ? 0 : contract.stakes.of(contract.side) - contract.payout;
+    lose(c, Math.clamp(loss, 0, contract.trustStake));
+    c.tally.trustStakes -= contract.trustStake;
+    contract.trustStake = 0;
+  }
+
+  /** How much of the limit is at stake or has been lost. */
+  static long used(Context c) {
+    return c.tally.trustStakes + c.self.trustLost;
+  }
+
+  private static void lose(Context c, long cents) {
+    if (cents > 0) {
+      c.self.trustLost = Math.min(In.MAX_CENTS, c.self.trustLost + cents);
+      c.self.dirty = true;
+    }
+  }
+
+  private static boolean isTrusted(Context c, ContractState contract) {
     Policy.Trading policy = c.policy().trading();
-    return policy.trustAnyone()
-        || (policy.trusted().contains(contract.peer())
-            && isFair(c, contract, step, policy.markBandPpm()));
+    return policy.trustAnyone() || policy.trusted().contains(contract.peer());
+  }
+
+  private static boolean mayOpen(Context c, ContractState contract, Policy.TrustLimits limits) {
+    ContractRules rules = c.rulesOf(contract);
+    Blob params = contract.terms.params();
+    long longest = Duration.ofDays(limits.days()).toMillis() / c.params.blockMs();
+    return limits.publishers().containsAll(rules.publishers(params))
+        && rules.maturity(params) - c.height <= longest;
   }
 
   private static boolean isFair(Context c, ContractState contract, Step step, long bandPpm) {
