@@ -9,7 +9,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.Contract;
-import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.Dispute;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.PartyEvent;
@@ -25,7 +24,6 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.LeaseView;
-import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -121,7 +119,10 @@ record ViewMapping(Host host, Names names) {
             .setState(TermsMapping.show(terms.rules(), version).setLease(hex(version.lease())))
             .setStakes(split(view.isOpened() ? view.stakes() : rules.stakes(terms.params(), state)))
             .addAllLeases(view.leases().stream().map(Hash::toString).toList())
-            .addAllAsks(view.asks().stream().map(ask -> show(ask, view)).toList())
+            .addAllAsks(
+                view.asks().stream()
+                    .map(ask -> new AskMapping(names, host.directory().fixings()).show(ask, view))
+                    .toList())
             .setPending(view.pending())
             .setValue(valueOf(view, rules, state))
             .setMaturity(rules.maturity(terms.params()))
@@ -291,23 +292,6 @@ record ViewMapping(Host host, Names names) {
         shown.getPotBuilder().setPaid(split(status.potPaid()));
       }
     }
-  }
-
-  private static ContractAsk show(Ask ask, ContractView view) {
-    Step step = ask.step();
-    ContractAsk.Builder shown =
-        ContractAsk.newBuilder()
-            .setId(step.id())
-            .setBy(end(step.by()))
-            .setKind(ContractAsk.Kind.valueOf(step.kind().name()))
-            .setStage(ContractAsk.Stage.valueOf(ask.stage().name()))
-            .setGain(step.gain())
-            .setExpiry(ask.expiry())
-            .setNeedsDecision(needsDecision(ask, view));
-    if (step.operation().size() > 0) {
-      shown.setOperation(TermsMapping.show(view.terms().rules(), step.operation()));
-    }
-    return shown.build();
   }
 
   private static ByteString encode(@Nullable Writable document) {

@@ -125,7 +125,8 @@ final class ScriptedHost implements Host {
             new TreeMap<>(Map.of(0L, 5)),
             0,
             events.size(),
-            Policy.DEFAULT, 0)
+            Policy.DEFAULT,
+            0)
         : Reply.Done.with(1);
   }
 

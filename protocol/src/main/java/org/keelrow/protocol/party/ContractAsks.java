@@ -51,7 +51,11 @@ final class ContractAsks {
     long lifetimeMs = free && scope.lifetimeMs() == 0 ? Long.MAX_VALUE : scope.lifetimeMs();
     Ask ask =
         new Ask(
-            step, route, c.margins.askExpiry(c.height, lifetimeMs), free ? Ask.Stage.GRANTED : Ask.Stage.SENT, AskBases.basisFor(contract, step, scope));
+            step,
+            route,
+            c.margins.askExpiry(c.height, lifetimeMs),
+            free ? Ask.Stage.GRANTED : Ask.Stage.SENT,
+            AskBases.basisFor(contract, step, scope));
     contract.asks.add(ask);
     contract.since = c.height;
     c.changed(contract);
@@ -75,7 +79,9 @@ final class ContractAsks {
     if (contract != null && known != null) {
       reply(c, contract, known);
     } else if (contract == null
-        || (contract.recent(id) == null && !AskBases.isEarly(contract, ask) && (contract.isFrozen() || !contract.isDisputed()))) {
+        || (contract.recent(id) == null
+            && !AskBases.isEarly(contract, ask)
+            && (contract.isFrozen() || !contract.isDisputed()))) {
       try {
         take(c, contract != null ? contract : invite(c, request), ask);
       } catch (Refused refused) {
@@ -100,7 +106,11 @@ final class ContractAsks {
     }
     if (deny.code() != Refusal.NEEDS_APPROVAL) {
       String detail =
-          deny.code() == Refusal.STALE ? AskBases.STALE.detail() : deny.by() == contract.side ? "the other end refused it" : "the other end gave it up";
+          deny.code() == Refusal.STALE
+              ? AskBases.STALE.detail()
+              : deny.by() == contract.side
+                  ? "the other end refused it"
+                  : "the other end gave it up";
       detail += deny.reason().isEmpty() ? "" : ": " + deny.reason();
       ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
@@ -167,7 +177,9 @@ final class ContractAsks {
         continue;
       }
       contract.wakeBy(expiry + 1);
-      if (ask.stage() != Ask.Stage.REJECTED && !Endings.isByRelease(contract, ask) && AskBases.isStale(contract, ask)) {
+      if (ask.stage() != Ask.Stage.REJECTED
+          && !Endings.isByRelease(contract, ask)
+          && AskBases.isStale(contract, ask)) {
         ContractOutcomes.drop(c, contract, step, AskBases.STALE);
         continue;
       }

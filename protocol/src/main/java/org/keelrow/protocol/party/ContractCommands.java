@@ -75,7 +75,8 @@ final class ContractCommands {
           c,
           contract,
           new Step(contract.side, id, Step.Kind.MOVE, update.operation(), 0, Hash.ZERO),
-          Route.ANY, update.scope());
+          Route.ANY,
+          update.scope());
     }
     return null;
   }
@@ -100,7 +101,8 @@ final class ContractCommands {
         c,
         contract,
         new Step(contract.side, id, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO),
-        Route.ANY, settle.scope());
+        Route.ANY,
+        settle.scope());
     return null;
   }
 
@@ -123,7 +125,8 @@ final class ContractCommands {
     return contract;
   }
 
-  private static void ask(Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
+  private static void ask(
+      Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
     ContractAsks.tryOut(c, contract, step);
     ContractAsks.ask(c, contract, step, route, scope);
   }

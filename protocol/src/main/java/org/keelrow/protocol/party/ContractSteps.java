@@ -105,12 +105,13 @@ final class ContractSteps {
                       || guarded(
                           () ->
                               rules.manner(step.operation()) != ContractRules.Manner.NEGOTIATED
-                                  && (Trust.takesAnyPrice(c, contract) || rules.isAcceptable(
-                                      params,
-                                      state,
-                                      step.operation(),
-                                      c.directory.fixings(),
-                                      c.policy().trading().markBandPpm())))),
+                                  && (Trust.takesAnyPrice(c, contract)
+                                      || rules.isAcceptable(
+                                          params,
+                                          state,
+                                          step.operation(),
+                                          c.directory.fixings(),
+                                          c.policy().trading().markBandPpm())))),
               "the other end must approve this");
       case SETTLE ->
           Refusal.REJECTED.unless(

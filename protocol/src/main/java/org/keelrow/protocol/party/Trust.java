@@ -1,9 +1,9 @@
 package org.keelrow.protocol.party;
 
-import org.keelrow.protocol.command.AskEffect;
-import org.keelrow.protocol.codec.In;
 import java.time.Duration;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.AskEffect;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.rules.ContractRules;
@@ -88,7 +88,7 @@ final class Trust {
     Blob params = contract.terms.params();
     long longest = Duration.ofDays(limits.days()).toMillis() / c.params.blockMs();
     return limits.publishers().containsAll(rules.publishers(params))
-        && rules.maturity(params) - c.height <= longest;
+        && rules.latestMaturity(params) - c.height <= longest;
   }
 
   private static boolean isFair(Context c, ContractState contract, Step step, long bandPpm) {
