@@ -30,7 +30,6 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.LeaseTerms;
-import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -95,22 +94,10 @@ class SafeDefaultsTest {
     world.run(1);
     int onward = scene.channel(HUB, NEXT_HUB).id();
     long before = channelOf(HUB, onward).free();
-    long now = world.height();
-    LeaseVersion.Loan loan = new LeaseVersion.Loan(0, 200_000);
-    LeaseVersion draft = new LeaseVersion.Active(1, now - 1, now + LEASE - 1, List.of(loan, loan));
-    List<Integer> channels =
-        List.of(scene.channel(ALICE, HUB).id(), onward, scene.channel(NEXT_HUB, BOB).id());
-    world.wires.gates.add(letter -> letter.to() != ALICE && letter.to() != BOB);
+    world.wires.gates.add(
+        letter -> letter.to() != BOB || letter.message() instanceof ContractMessage);
     for (int i = 0; i < 200; i++) {
-      LeaseTerms terms =
-          new LeaseTerms(
-              Hash.ZERO,
-              List.of(ALICE, HUB, NEXT_HUB, BOB),
-              channels,
-              new Amounts(before / 100, 0),
-              now + WINDOW - 1,
-              i);
-      deliver(ALICE, HUB, new LeaseMessage.Offer(0, terms, draft, 0));
+      scene.askToOpen(ALICE, Route.via(PATH), new Amounts(before / 100, 0), LEASE);
     }
     world.run(2);
     assertThat(channelOf(HUB, onward).free()).isBetween(before * 49 / 100, before * 3 / 4);

@@ -48,12 +48,17 @@ final class Scene {
   }
 
   Scene(long seed, int blockCap, boolean tight, int lease) {
-    Params params =
-        new Params(Plan.BLOCK_MS, blockCap, WINDOW, lease, Params.AS_MANY_AS_FIT, 1, 500);
+    this(
+        seed,
+        tight,
+        new Params(Plan.BLOCK_MS, blockCap, WINDOW, lease, Params.AS_MANY_AS_FIT, 1, 500));
+  }
+
+  Scene(long seed, boolean tight, Params params) {
+    int blocks = 3 * params.lease();
     schedule =
         new Schedule(
-            new Plan(
-                seed, Plan.Weather.CALM, params, 2, 3, tight, 3 * lease, 0, List.of(), List.of()),
+            new Plan(seed, Plan.Weather.CALM, params, 2, 3, tight, blocks, 0, List.of(), List.of()),
             null);
     world = schedule.world;
     clients = schedule.clients;

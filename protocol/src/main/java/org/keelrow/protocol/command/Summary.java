@@ -11,7 +11,7 @@ import org.keelrow.protocol.chain.Status;
  * @param lent its money in armed leases: a hub's principal or an end's stake
  * @param recovering what ended or handed-off leases still owe it in their proxies
  * @param reserved its interest reserves in leases that have not ended
- * @param feeReserve what its ledger account needs in order to hand off every lease
+ * @param feeReserve what its ledger account needs in order to leave every lease and channel alone
  * @param leases how many are armed and neither closed nor handed off
  * @param atRisk how many of those have failed to renew and wait for their hand-off
  * @param calendar how many of those leases end in each span of one window, by its first height

@@ -123,7 +123,7 @@ final class ChannelFunds {
       // Spending down to the reserve would leave the party unable to take another lease.
       long spare =
           Errands.spendable(c)
-              - c.tally.feeReserve()
+              - c.tally.reserve.total(c)
               - ROOM_FOR_LEASES * (c.params.fee() + c.params.bond());
       if (spare > 0) {
         Errands.deposit(c, channel, id, Math.min(middle - free, spare));

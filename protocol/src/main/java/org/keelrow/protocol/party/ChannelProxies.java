@@ -107,7 +107,8 @@ final class ChannelProxies {
     } else if (before == null) {
       long stake = lease.terms.stakes().of(side);
       c.journal.money(Event.Kind.LOCKED, lease.address, channel.id(), freed, 0, stake, "");
-    } else {
+    } else if (freed != 0 || change.proxy().paid() != before.proxy().paid()) {
+      // Otherwise nothing of this party's has moved, and a neighbour could fill its disk for free.
       long moved = change.proxy().paid() - before.proxy().paid();
       c.journal.money(
           Event.Kind.INTEREST, lease.address, channel.id(), freed, side.pick(-moved, moved), 0, "");

@@ -194,6 +194,8 @@ final class ChannelVersions {
     for (Change change : proposal.changes()) {
       if (change.pays() != null) {
         LeaseRounds.abandonIfUnsigned(c, requireNonNull(c.lease(change.lease())), "refunded");
+      } else {
+        LeaseRounds.onProxySigned(c, requireNonNull(c.lease(change.lease())));
       }
       if (change.removal() != null) {
         removals.add(c.sign(SignedLease.removalDigest(c.network, change.lease())));

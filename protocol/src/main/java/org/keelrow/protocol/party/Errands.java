@@ -141,14 +141,18 @@ final class Errands {
 
   /** What the ledger account can spend and still hand off every lease and claim every channel. */
   static long spendable(Context c) {
-    long spendable = c.self.balance.free() - c.tally.feeReserve() - c.params.fee();
-    spendable -=
-        (c.params.fee() + c.params.bond())
-            * c.channels.inMemory().stream().filter(Errands::mayNeedAClaim).count();
-    for (PartyState.Errand errand : c.self.errands) {
-      spendable -= c.params.fee() + price(c, errand.items()) + cost(c, errand.items().getFirst());
-    }
+    long spendable =
+        c.self.balance.free() - c.tally.reserve.total(c) - c.params.fee() - underWay(c);
     return c.self.errands.size() < MOST_ERRANDS ? spendable : 0;
+  }
+
+  /** What the errands under way will take from the ledger account. */
+  static long underWay(Context c) {
+    long cents = 0;
+    for (PartyState.Errand errand : c.self.errands) {
+      cents += c.params.fee() + price(c, errand.items()) + cost(c, errand.items().getFirst());
+    }
+    return cents;
   }
 
   static void atBlock(Context c) {
@@ -209,15 +213,6 @@ final class Errands {
   private static long price(Context c, List<Item> items) {
     long each = c.directory.priceOf(items.getFirst(), c.params);
     return Math.clamp((long) ((double) each * items.size()) - c.params.fee(), 0, In.MAX_CENTS);
-  }
-
-  /**
-   * Anyone can open a channel with this party, and one that holds nothing of this party's needs no
-   * claim.
-   */
-  private static boolean mayNeedAClaim(ChannelState channel) {
-    return channel.isUsable()
-        && (channel.proxies > 0 || channel.free(channel.applied).of(channel.side) > 0);
   }
 
   private static long cost(Context c, Item item) {

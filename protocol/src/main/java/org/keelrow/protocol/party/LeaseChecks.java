@@ -17,6 +17,11 @@ final class LeaseChecks {
   /** The most leases of one contract that hold money at a time. */
   static final int MOST_PER_CONTRACT = 6;
 
+  /**
+   * Each renewal leaves events, so a lease has this many, and one more for each window of its age.
+   */
+  private static final int RENEWALS_AT_ONCE = 64;
+
   private LeaseChecks() {}
 
   /** Refuses a new lease unless its first term is sound and this party can and will carry it. */
@@ -52,9 +57,8 @@ final class LeaseChecks {
           "a channel has too little free");
     }
     Refusal.INSUFFICIENT_FUNDS.unless(
-        c.self.balance.free() + c.self.balance.bonded()
-            >= c.tally.feeReserve() + c.params.fee() + c.params.bond(),
-        "the ledger account could not pay for another hand-off");
+        c.tally.reserve.hasRoomFor(c, lease, 0),
+        "the ledger account could not pay for leaving another lease alone");
     if (lease.isHub()) {
       admitAsHub(c, lease, draft);
     } else if (lease.isLast()) {
@@ -67,6 +71,7 @@ final class LeaseChecks {
     LeaseVersion.Active term = lease.active();
     if (term == null
         || draft.number() <= lease.signedNumber
+        || draft.number() > RENEWALS_AT_ONCE + (c.height - lease.terms.armBy()) / c.margins.window()
         || draft.from() < term.from()
         || draft.from() > Math.min(c.height, term.deadline())
         || draft.deadline() < Math.max(lease.greatestDeadline, c.margins.shortestRenewal(c.height))
@@ -139,13 +144,17 @@ final class LeaseChecks {
   /** Whether the interest is right and up to date and, for an end, the split is the contract's. */
   static boolean agreesToClose(Context c, LeaseState lease, LeaseVersion.Closed closed) {
     LeaseVersion.Active term = lease.active();
-    long asked = lease.closingSince > 0 ? lease.closingSince : c.height;
     return term != null
-        && closed.asOf()
-            >= (lease.isHub() ? Math.max(term.from(), asked - c.margins.window()) : term.from())
+        && closed.asOf() >= term.from()
+        && !isTooOld(c, lease, closed)
         && (lease.position > 0 || closed.asOf() <= c.height)
         && LeaseInterest.isRight(c, lease, term, closed)
         && (lease.isHub() || Objects.equals(Endings.leftShare(c, lease), closed.leftShare()));
+  }
+
+  /** A hub earns nothing after a close's date, so it signs none that is over three windows old. */
+  static boolean isTooOld(Context c, LeaseState lease, LeaseVersion.Closed closed) {
+    return lease.isHub() && closed.asOf() < c.height - 3L * c.margins.window();
   }
 
   /** A close after a torn renewal may owe more than the held term's reserve. */
@@ -205,20 +214,15 @@ final class LeaseChecks {
       Refusal.NO_CAPACITY.unless(
           channel.carried + total <= lending.capFor(channel.peer()), "over a neighbour's cap");
     }
-    int unarmed = c.tally.unarmedFrom(lease.partyAt(lease.position - 1));
-    Refusal.OVERLOADED.unless(unarmed < lending.unarmedCap(), "too many unarmed leases");
-    // Unarmed leases earn nothing, so one neighbour's must leave room for everyone else's.
-    ChannelState onward = c.channelOf(lease, lease.position);
-    Refusal.OVERLOADED.unless(
-        unarmed == 0
-            || c.tally.unarmedLike(lease) + lease.terms.stakes().first()
-                <= onward.free(onward.versions.held).of(onward.side) / 2,
-        "too much is locked for this neighbour's unarmed leases");
+
     Refusal.OVERLOADED.unless(
         c.height <= c.margins.lastOffer(lease.terms), "it came too late to arm in time");
     // Hand-offs start by the last quarter of a term at the latest.
     Refusal.NO_CAPACITY.unless(
         c.tally.openLeases() < c.margins.handOffsPerBlock() * c.params.lease() / 4,
         "the ledger could not hand off more in time");
+    c.tally.unpaid.check(c, lease);
+    c.tally.unarmed.admit(c, lease);
+    c.tally.unpaid.admitted(c, lease);
   }
 }

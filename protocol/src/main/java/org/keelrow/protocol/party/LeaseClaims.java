@@ -43,6 +43,13 @@ final class LeaseClaims {
         || (status.verdict() == null) != (lease.verdict() == null)) {
       lease.since = c.height;
     }
+    Status.Window window = status.window();
+    if (lease.isHub()
+        && window != null
+        && window.sender() == c.account
+        && !window.equals(lease.window())) {
+      c.tally.unpaid.paidFor(c, lease, window.opened());
+    }
     lease.status = status;
     if (status.shown() instanceof LeaseVersion.Active shown && shown.rank() > lease.heldRank()) {
       LeaseRounds.holdTerm(c, lease, new SignedLease(shown, List.of()));

@@ -45,6 +45,9 @@ final class LeaseExit {
       boolean first = c.height < slot || isFirstInLine(c, lease);
       due = Math.min(due, first ? slot : c.margins.fallback(slot, term.deadline(), lease.isHub()));
     }
+    if (lease.isHub()) {
+      due = Math.min(due, lastCall(c, lease, term));
+    }
     if (c.height < due) {
       lease.wakeBy(due);
       return;
@@ -58,6 +61,22 @@ final class LeaseExit {
     if (c.height < term.deadline()) {
       lease.wakeBy((c.height + term.deadline()) / 2);
     }
+  }
+
+  /**
+   * Whatever the others do, a hub hands off half a window before the deadline. It also does so five
+   * windows after the date of a close that it signed, since it may be earning nothing from then on.
+   */
+  private static long lastCall(Context c, LeaseState lease, LeaseVersion.Active term) {
+    int window = c.margins.window();
+    long last = term.deadline() - window / 2;
+    if (lease.signedClose != null
+        && lease.signedClose.version() instanceof LeaseVersion.Closed closed) {
+      // The first hub goes first. After a restart the complete version may be one message away.
+      long unpaid = closed.asOf() + 5L * window - (lease.position == 1 ? window / 3 : 0);
+      last = Math.min(last, Math.max(unpaid, c.startedAt + window));
+    }
+    return last;
   }
 
   private static void noticeFailure(Context c, LeaseState lease, LeaseVersion.Active term) {
@@ -88,12 +107,15 @@ final class LeaseExit {
       return;
     }
     lease.failedAt = c.height;
-    lease.reason =
-        lease.closingSince > 0 ? "the close did not complete" : "the renewal did not complete";
+    lease.reason = whatFailed(lease);
     c.leases.changed(lease);
     for (int hop : lease.hops()) {
       Channels.ping(c, c.channelOf(lease, hop));
     }
+  }
+
+  private static String whatFailed(LeaseState lease) {
+    return lease.closingSince > 0 ? "the close did not complete" : "the renewal did not complete";
   }
 
   private static boolean isFirstInLine(Context c, LeaseState lease) {
@@ -149,11 +171,16 @@ final class LeaseExit {
       }
     }
     // Too late from an open channel, and not renewed late either: only a closed channel is left.
-    long giveUp =
-        Math.max(term.deadline(), c.startedAt) + (lease.isHub() ? 1L : 2L) * c.margins.window();
-    if (c.height >= giveUp) {
+    // Those nearest an end go first and close outwards, so that no channel between honest hubs
+    // closes.
+    int fromAnEnd = Math.min(lease.position, lease.terms.hubs() + 1 - lease.position);
+    long windows = lease.isHub() ? 2L * fromAnEnd - 1 : 2;
+    boolean alike =
+        hops.length == 2 && troubleOn(c, lease, hops[0]) == troubleOn(c, lease, hops[1]);
+    int hop = alike && fromAnEnd == lease.position ? lease.position - 1 : hops[0];
+    if (c.height >= Math.max(term.deadline(), c.startedAt) + windows * c.margins.window()) {
       ChannelClaims.claim(
-          c, c.channelOf(lease, hops[0]), "lease " + lease.address + " passed its deadline");
+          c, c.channelOf(lease, hop), "lease " + lease.address + " passed its deadline");
     }
   }
 
@@ -162,7 +189,8 @@ final class LeaseExit {
     if (lease.handOffUntil < expiry) {
       lease.handOffUntil = expiry + c.margins.window();
       if (lease.reason.isEmpty()) {
-        lease.reason = "channel " + channel.id() + " is being closed";
+        lease.reason =
+            channel.isUsable() ? whatFailed(lease) : "channel " + channel.id() + " is being closed";
       }
       c.leases.changed(lease);
     }

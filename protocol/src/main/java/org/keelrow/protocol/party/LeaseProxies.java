@@ -114,7 +114,9 @@ final class LeaseProxies {
   private static @Nullable Proxy wanted(Context c, LeaseState lease) {
     int hop = lease.position;
     Proxy proxy = lease.proxy(hop);
-    if (lease.sawHandOff || lease.hasSignedClose() || (proxy == null && !mayAdd(c, lease))) {
+    if (lease.sawHandOff
+        || lease.hasSignedClose()
+        || (proxy == null && (!mayAdd(c, lease) || c.tally.unarmed.isHeldBack(lease)))) {
       return null;
     }
     long funded = proxy == null ? 0 : proxy.funded();

@@ -79,10 +79,12 @@ final class LeaseRounds {
 
   static void onDecline(Context c, int from, LeaseState lease, LeaseMessage.Decline decline) {
     int sender = lease.terms.parties().indexOf(from);
+    // What comes from the right cannot put the blame on this party or one before it.
+    int by = sender > lease.position ? Math.max(sender, decline.by()) : decline.by();
     if (sender >= 0
         && Math.abs(sender - lease.position) == 1
         && decline.by() < lease.terms.parties().size()
-        && note(c, lease, decline.rank(), decline.by(), decline.code())) {
+        && note(c, lease, decline.rank(), by, decline.code())) {
       sendDecline(c, lease, decline.rank(), 2 * lease.position - sender);
     }
   }
@@ -119,6 +121,13 @@ final class LeaseRounds {
     SignedLease offered = lease.offered;
     if (offered != null && LeaseChecks.maySign(c, lease, offered.version())) {
       sign(c, lease, offered);
+    } else if (offered != null
+        && offered.version() instanceof LeaseVersion.Closed closed
+        && LeaseChecks.isTooOld(c, lease, closed)
+        && lease.term != null
+        && LeaseChecks.isOpenToSigning(c, lease)) {
+      // Those who signed it sign nothing else, so only a hand-off can end the lease now.
+      LeaseExit.now(c, lease, "the close came back too late to be signed");
     } else if (repeat && waiting != null && !lease.sawHandOff) {
       sendSignatures(c, lease, waiting);
     }
@@ -138,11 +147,19 @@ final class LeaseRounds {
       lease.since = c.height;
       c.changed(lease);
     }
-    if (!lease.isLast()) {
+    if (!lease.isLast() && !c.tally.unarmed.isHeldBack(lease)) {
       long renewAt = draft.rank() == 1 ? lease.renewAt : 0;
       c.outbox.send(
           lease.partyAt(lease.position + 1),
           new LeaseMessage.Offer(c.height, lease.terms, draft, renewAt));
+    }
+  }
+
+  /** The left neighbour has signed its proxy, so an offer that waited for that goes on. */
+  static void onProxySigned(Context c, LeaseState lease) {
+    if (c.tally.unarmed.release(lease) && lease.draft != null) {
+      pass(c, lease, lease.draft);
+      c.stirredLeases.add(lease.address);
     }
   }
 
@@ -173,7 +190,10 @@ final class LeaseRounds {
       String late = before != null && c.height > before.deadline() ? Event.LATE : "";
       c.journal.note(Event.Kind.LEASE_RENEWED, lease.address, term.deadline(), late);
     }
-    lease.failedAt = 0;
+    // A term that was withheld until its own renewal had failed must not put off the hand-off.
+    if (c.height < c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline())) {
+      lease.failedAt = 0;
+    }
     lease.closingSince = lease.hasSignedClose() ? lease.closingSince : 0;
     lease.declinedBy = LeaseState.NOBODY;
     dropPassed(lease);
@@ -212,7 +232,8 @@ final class LeaseRounds {
 
   private static void onCloseOffer(Context c, LeaseState lease, LeaseVersion.Closed draft) {
     // The right end's contract may not count yet, so it keeps the draft and decides when it signs.
-    if (lease.isLast() ? lease.term != null : LeaseChecks.agreesToClose(c, lease, draft)) {
+    boolean fresh = draft.asOf() >= c.height - c.margins.window();
+    if (lease.isLast() ? lease.term != null : fresh && LeaseChecks.agreesToClose(c, lease, draft)) {
       lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
       pass(c, lease, draft);
     }
@@ -251,7 +272,7 @@ final class LeaseRounds {
       case OVERLOADED -> "it is too busy";
       case EXPIRED -> "the time ran out";
       case DISPUTED -> "a channel is closing";
-      case INSUFFICIENT_FUNDS -> "its ledger account could not pay for a hand-off";
+      case INSUFFICIENT_FUNDS -> "its ledger account could not pay for leaving alone";
       default -> code.name();
     };
   }

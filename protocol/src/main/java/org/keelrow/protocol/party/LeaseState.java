@@ -352,9 +352,10 @@ final class LeaseState extends Stored {
         any |= proxy(hop) != null;
         owed += proxy(hop) == null ? 0 : verdict.principalOn(terms, hop).of(sideOn(hop));
       }
-      return any
-          ? new Tally.Entry(LeaseView.Stage.RECOVERING, owed, 0, 0, false)
-          : Tally.Entry.NONE;
+      if (any) {
+        return new Tally.Entry(LeaseView.Stage.RECOVERING, owed, 0, 0, false);
+      }
+      return isHub() || collected ? Tally.Entry.NONE : Tally.Entry.IN_A_POT;
     }
     long principal =
         isHub() ? terms.total() : terms.stakes().of(isLast() ? Side.SECOND : Side.FIRST);

@@ -47,6 +47,9 @@ final class Leases {
       LeaseClaims.answer(c, lease);
     }
     Verdict verdict = Grounds.toRemove(c, lease);
+    if (lease.isHub() && (lease.term != null || verdict != null)) {
+      c.tally.unarmed.decided(c, lease);
+    }
     if (verdict == null) {
       if (lease.position == 0) {
         LeaseDrafts.advance(c, lease, repeat);

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,23 +12,29 @@ import org.keelrow.protocol.doc.Side;
 /** Running totals over a party's leases and contracts, so that nothing has to scan them. */
 final class Tally {
   /** What one lease adds to the totals. */
-  record Entry(LeaseView.Stage stage, long principal, long reserve, long deadline, boolean atRisk) {
-    static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false);
-  }
+  record Entry(
+      LeaseView.Stage stage,
+      long principal,
+      long reserve,
+      long deadline,
+      boolean atRisk,
+      boolean mayNeedTheLedger) {
+    static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, false);
 
-  /** The leases that come to a hub from one neighbour and go on through one channel. */
-  private record Flow(int from, int channel) {
-    static Flow of(LeaseState lease) {
-      return new Flow(
-          lease.partyAt(lease.position - 1), lease.terms.channels().get(lease.position));
+    /** An end's lease whose proxy is gone, and whose pot has yet to pay. */
+    static final Entry IN_A_POT = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, true);
+
+    Entry(LeaseView.Stage stage, long principal, long reserve, long deadline, boolean atRisk) {
+      this(stage, principal, reserve, deadline, atRisk, true);
     }
   }
 
   private final int window;
-  private final long perLease;
+
   private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
-  private final Map<Integer, Integer> unarmedFrom = new HashMap<>();
-  private final Map<Flow, Long> unarmedOnward = new HashMap<>();
+  final FeeReserve reserve;
+  final UnarmedLeases unarmed = new UnarmedLeases();
+  final UnpaidWork unpaid;
   final Places invitations = new Places();
   final Places failedInvitations = new Places();
   final References references = new References();
@@ -54,7 +59,8 @@ final class Tally {
 
   Tally(Params params) {
     window = params.window();
-    perLease = params.fee() + params.bond();
+    reserve = new FeeReserve(params);
+    unpaid = new UnpaidWork(params);
   }
 
   /** Replaces what the lease added to the totals by what it adds now. */
@@ -67,16 +73,15 @@ final class Tally {
   void add(LeaseState lease, int sign) {
     Entry entry = lease.tallied;
     reserved += sign * entry.reserve;
+    reserve.add(lease, sign);
+    if (lease.isHub()) {
+      unarmed.add(lease, sign);
+      unpaid.add(lease, sign);
+    }
     switch (entry.stage) {
       case INSTALLING -> {
         installing += sign * entry.principal;
         installingLeases += sign;
-        if (lease.isHub()) {
-          Flow flow = Flow.of(lease);
-          count(unarmedFrom, flow.from, sign);
-          unarmedOnward.merge(flow, sign * lease.terms.stakes().first(), Long::sum);
-          unarmedOnward.remove(flow, 0L);
-        }
       }
       case ACTIVE, LEAVING -> {
         lent += sign * entry.principal;
@@ -121,22 +126,9 @@ final class Tally {
     return leases + installingLeases;
   }
 
-  int unarmedFrom(int neighbour) {
-    return unarmedFrom.getOrDefault(neighbour, 0);
-  }
-
-  /** What this hub puts into the lease's onward channel for its neighbour's unarmed leases. */
-  long unarmedLike(LeaseState lease) {
-    return unarmedOnward.getOrDefault(Flow.of(lease), 0L);
-  }
-
   /** How many leases end in the same span of one window as this height. */
   int endingAround(long deadline) {
     return calendar.getOrDefault(span(deadline), 0);
-  }
-
-  long feeReserve() {
-    return openLeases() * perLease;
   }
 
   void noteIfComplete(Context c) {
@@ -169,7 +161,7 @@ final class Tally {
         lent,
         recovering,
         reserved,
-        feeReserve(),
+        reserve.total(c),
         open,
         leases,
         installingLeases,
