@@ -149,6 +149,18 @@ final class Context {
     return Math.max(since + margins.patience(), startedAt + margins.window());
   }
 
+  /**
+   * Whether a wait for the other end is over. If not, the record is woken then, and a window before
+   * in case this party is held up. A party that was held up first gives the other a window more.
+   */
+  boolean hasWaited(Stored record, long until) {
+    long due = Math.max(until, Math.max(startedAt, lateAt) + margins.window());
+    if (height < due) {
+      record.wakeBy(height < due - margins.window() ? due - margins.window() : due);
+    }
+    return height >= due;
+  }
+
   /** A lease, with everything that the blocks so far say about it. */
   @Nullable LeaseState lease(Hash address) {
     LeaseState lease = leases.get(address);

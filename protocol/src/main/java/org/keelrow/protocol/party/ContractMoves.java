@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +23,11 @@ import org.keelrow.protocol.rules.Refused;
 final class ContractMoves {
   private static final int MOST_ATTEMPTS = 4;
 
+  /** The second end's limit on leases that back nothing. One torn try must not stop the next. */
+  private static final int MOST_SPARES = 2;
+
+  private static final int UNPROMPTED = 0x6d6f7665;
+
   private ContractMoves() {}
 
   /** The move that the first end is carrying out: the first that was granted. */
@@ -39,13 +42,22 @@ final class ContractMoves {
 
   static void advance(Context c, ContractState contract) {
     Ask move = current(contract);
-    if (move == null
-        || contract.side != Side.FIRST
-        || contract.isDisputed()
-        || contract.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE)) {
+    if (move == null && contract.candidate != null) {
+      // However its move ended, a lease must not be kept for it.
+      finished(contract);
+      contract.leasesBehind = true;
+      c.contracts.changed(contract);
+    }
+    if (move == null || contract.side != Side.FIRST || contract.isDisputed()) {
       return;
     }
     LeaseState candidate = contract.candidate == null ? null : c.lease(contract.candidate);
+    if (contract.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE)) {
+      if (candidate != null) {
+        limitTheWait(c, contract, move.step(), candidate.terms.armBy());
+      }
+      return;
+    }
     if (candidate != null && (Grounds.isSpent(candidate) || Grounds.mayBack(c, candidate))) {
       c.setup.opens().answered(contract.address, c.height);
     }
@@ -55,9 +67,13 @@ final class ContractMoves {
       } else if (Grounds.mayBack(c, candidate)) {
         contract.queue.put(
             ContractState.StepId.of(move.step()), move.step().onto(candidate.address));
+        contract.wakeBy(candidate.terms.armBy() + c.margins.optionWait() - c.margins.window());
       }
     } catch (Refused refused) {
       c.setup.opens().answered(contract.address, c.height);
+      if (isUnprompted(move.step()) && move.step().by() == Side.FIRST) {
+        HubPrices.onStuck(c, contract);
+      }
       ContractOutcomes.drop(c, contract, move.step(), Reply.Failed.of(refused));
     }
   }
@@ -70,14 +86,27 @@ final class ContractMoves {
 
   /** A hub will not renew the backing lease: looks for a path without it. */
   static void leave(Context c, LeaseState lease, int hub) {
-    ContractState contract = lease.collected ? null : c.contractOf(lease);
-    if (contract != null
-        && !contract.stay
-        && c.policy().trading().reroute()
-        && contract.versions.held.lease().equals(lease.address)
-        && moveUnprompted(c, contract)) {
-      contract.avoid.add(hub);
+    if (leave(c, lease)) {
+      c.contractOf(lease).avoid.add(hub);
     }
+  }
+
+  /** Starts to move a contract off its backing lease, and says whether it could. */
+  static boolean leave(Context c, LeaseState lease) {
+    ContractState contract = lease.collected ? null : c.contractOf(lease);
+    return contract != null
+        && mayLeave(c, contract)
+        && contract.versions.held.lease().equals(lease.address)
+        && moveUnprompted(c, contract);
+  }
+
+  static boolean mayLeave(Context c, ContractState contract) {
+    return !contract.stay && c.policy().trading().reroute();
+  }
+
+  /** Whether the first end's owner asked for a new path: an open, or a re-route of its own. */
+  static boolean isOwnersChoice(Step move) {
+    return move.by() == Side.FIRST && move.operation().size() == 0 && !isUnprompted(move);
   }
 
   /** Frees collateral that the contract no longer needs. */
@@ -106,6 +135,9 @@ final class ContractMoves {
       }
     }
     ContractSteps steps = new ContractSteps(c, contract);
+    Refusal.OVERLOADED.unless(
+        !contract.isOpened() || SpareLeases.count(c, contract) < MOST_SPARES,
+        "earlier leases of this contract have not ended yet");
     Refusal.DECLINED.unless(
         agreed.stream().anyMatch(step -> steps.needsAfter(step).equals(lease.terms.stakes())),
         "not the agreed stakes");
@@ -122,10 +154,32 @@ final class ContractMoves {
             && !ContractSteps.isMature(c, contract)
             && ContractAsks.hasRoom(contract, Side.FIRST);
     if (may) {
-      long id = Requests.idOf("move", out -> out.put(contract.address).count(contract.leasesMade));
+      long id =
+          Requests.idOf("move", out -> out.put(contract.address).count(contract.leasesMade))
+                  << Integer.SIZE
+              | UNPROMPTED;
       ContractAsks.ask(c, contract, plainMove(Side.FIRST, id), Route.ANY);
     }
     return may;
+  }
+
+  /** The id of a move that the node began by itself ends in a tag. */
+  private static boolean isUnprompted(Step move) {
+    return (int) move.id() == UNPROMPTED;
+  }
+
+  /**
+   * The new lease holds a stake until a version names it. Once signed, only a claim can end that.
+   */
+  private static void limitTheWait(Context c, ContractState contract, Step move, long armBy) {
+    if (!contract.isPending(ContractState.StepId.of(move))) {
+      if (c.hasWaited(contract, armBy + c.margins.optionWait())) {
+        ContractOutcomes.drop(
+            c, contract, move, new Reply.Failed(Refusal.EXPIRED, "the other end did not answer"));
+      }
+    } else if (c.hasWaited(contract, armBy - c.margins.window() + c.margins.stakeWait())) {
+      ContractClaims.claim(c, contract, "the other end never answered a change of path");
+    }
   }
 
   private static void attempt(
@@ -138,7 +192,14 @@ final class ContractMoves {
           (busy || !chosen) && contract.attempts < MOST_ATTEMPTS,
           failed == null || failed.reason.isEmpty() ? "the lease did not arm" : failed.reason);
     }
+    Refusal.OVERLOADED.unless(
+        move.step().by() == Side.FIRST
+            || contract.attempts > 0
+            || ContractAsks.needsApproval(contract, move)
+            || SpareLeases.count(c, contract) == 0,
+        "an earlier lease of this contract has not ended yet");
     Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
+    long limit = isOwnersChoice(move.step()) ? Long.MAX_VALUE : HubPrices.limit(c, contract);
     List<Integer> hubs = chosen ? move.route().via() : List.of();
     if (!chosen) {
       if (failed != null) {
@@ -148,7 +209,12 @@ final class ContractMoves {
           contract.avoid.add(hub);
         }
       }
-      hubs = findPath(c, contract, stakes);
+      hubs =
+          MovePaths.find(c, contract, stakes)
+              .filter(path -> HubPrices.published(c, path) <= limit)
+              .findFirst()
+              .or(() -> MovePaths.find(c, contract, stakes).findFirst())
+              .orElse(List.of());
     }
     if (failed != null && busy && (chosen || hubs.isEmpty())) {
       long at = c.margins.askAgain(failed.since, contract.attempts, failed.address);
@@ -156,7 +222,7 @@ final class ContractMoves {
         contract.wakeBy(at);
         return;
       }
-      hubs = hubsOf(failed);
+      hubs = MovePaths.hubsOf(failed);
     }
     Refusal.NO_PATH.unless(
         !hubs.isEmpty(),
@@ -165,6 +231,12 @@ final class ContractMoves {
             + (contract.avoid.isEmpty() && !contract.isOpened() ? "" : "other ")
             + "path of hubs can carry "
             + Amounts.dollars(stakes.total()));
+    long price = HubPrices.published(c, hubs);
+    if (price > limit) {
+      throw Refusal.RATE_TOO_LOW.because(
+          "the hubs ask %s a year, and the first end has accepted %s"
+              .formatted(HubPrices.percent(price), HubPrices.percent(limit)));
+    }
     Refusal.OVERLOADED.unless(
         contract.leases.size() < LeaseChecks.MOST_PER_CONTRACT,
         "earlier leases of this contract have not ended yet");
@@ -185,56 +257,5 @@ final class ContractMoves {
     return contract.leasesMade == 0
         && c.height < c.margins.lastTurn(contract.since)
         && !c.setup.opens().tryBegin(contract.address, hubs, c.height);
-  }
-
-  /**
-   * A resize stays on its path if it can; a re-route leaves all its hubs, or else at least one.
-   * Empty if there is no path.
-   */
-  private static List<Integer> findPath(Context c, ContractState contract, Amounts stakes) {
-    LeaseState backing = contract.isOpened() ? c.lease(contract.versions.held.lease()) : null;
-    List<Integer> old = backing == null ? List.of() : hubsOf(backing);
-    boolean resize = !stakes.equals(contract.stakes);
-    if (backing != null && resize && contract.attempts == 0 && backing.pot() == null) {
-      return old;
-    }
-    List<List<Integer>> shunned = new ArrayList<>();
-    if (backing != null && !resize && contract.avoid.isEmpty()) {
-      shunned.add(old);
-      old.forEach(hub -> shunned.add(List.of(hub)));
-    }
-    if (shunned.isEmpty() || requireNonNull(backing).pot() != null) {
-      shunned.add(List.of());
-    }
-    long maxRate = c.policy().trading().maxRatePpm();
-    for (List<Integer> shun : shunned) {
-      List<Integer> hubs =
-          Paths.cheapest(
-              c.directory,
-              c.account,
-              contract.peer(),
-              stakes.total(),
-              maxRate,
-              hub -> shun.contains(hub) || contract.avoid.contains(hub),
-              hub -> hasRoomWith(c, hub, stakes));
-      if (!hubs.isEmpty()) {
-        return hubs;
-      }
-    }
-    return List.of();
-  }
-
-  private static List<Integer> hubsOf(LeaseState lease) {
-    return lease.terms.parties().subList(1, lease.terms.hubs() + 1);
-  }
-
-  private static boolean hasRoomWith(Context c, int hub, Amounts stakes) {
-    Integer id = c.directory.neighbours(c.account).get(hub);
-    ChannelState channel = id == null ? null : c.channels.get(id);
-    return channel != null
-        && channel.isUsable()
-        && channel
-            .free(channel.versions.held)
-            .covers(Amounts.seenBy(channel.side, stakes.first(), stakes.second()));
   }
 }

@@ -11,6 +11,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -28,7 +29,9 @@ final class ContractOutcomes {
     contract.completedIn = c.batch;
     c.changesInBatch += steps.size();
     if (!version.lease().equals(before.lease())) {
-      contract.stakes = requireNonNull(c.lease(version.lease())).terms.stakes();
+      LeaseState backing = requireNonNull(c.lease(version.lease()));
+      contract.stakes = backing.terms.stakes();
+      SpareLeases.onMoved(c, contract, before.lease(), backing);
     }
     boolean resized = false;
     for (Step step : steps) {
@@ -147,11 +150,15 @@ final class ContractOutcomes {
     if (!step.isPathOnly()) {
       contract.changedIn = version.number();
     }
+    if (Side.proposerOf(version.number()) == contract.side) {
+      contract.signedAt = 0;
+    }
     switch (step.kind()) {
       case APPLY ->
           c.journal.note(Event.Kind.CONTRACT_UPDATED, contract.address, version.number(), "");
       case MOVE -> {
         ContractMoves.finished(contract);
+        HubPrices.onMoved(c, contract, ContractMoves.isOwnersChoice(step));
         Event.Kind kind = open ? Event.Kind.CONTRACT_OPENED : Event.Kind.CONTRACT_MOVED;
         c.journal.note(kind, contract.address, version.number(), "");
       }

@@ -75,7 +75,8 @@ final class ContractVersions {
       send(c, contract, overdue);
     } else if (maySign(contract)
         && contract.versions.mayPropose()
-        && !(contract.queue.isEmpty() && contract.versions.pending.isEmpty())) {
+        && !(contract.queue.isEmpty() && contract.versions.pending.isEmpty())
+        && !Unanswered.holdsBack(c, contract)) {
       propose(c, contract);
     }
   }

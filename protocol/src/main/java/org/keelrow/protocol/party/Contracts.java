@@ -39,7 +39,8 @@ final class Contracts {
   /** A contract with a proposal out stays in memory, so a mark needs no agenda entry. */
   static void atBlock(Context c) {
     for (ContractState contract : c.contracts.inMemory()) {
-      if (contract.versions.awaiting && c.height >= contract.versions.resendAt) {
+      if ((contract.versions.awaiting && c.height >= contract.versions.resendAt)
+          || (contract.pingAt > 0 && c.height >= contract.pingAt && !contract.queue.isEmpty())) {
         c.stirredContracts.add(contract.address);
       }
     }
@@ -53,8 +54,8 @@ final class Contracts {
   static void advance(Context c, ContractState contract, boolean repeat) {
     if (!contract.asks.isEmpty()) {
       ContractAsks.advance(c, contract, repeat);
-      ContractMoves.advance(c, contract);
     }
+    ContractMoves.advance(c, contract);
     long maturity = Maturities.of(c, contract);
     Maturities.tellOfDelay(c, contract, maturity);
     if (contract.phase() == ContractView.Phase.LIVE) {
@@ -63,6 +64,8 @@ final class Contracts {
       giveUpWaiting(c, contract);
     }
     ContractVersions.advance(c, contract);
+    Unanswered.advance(c, contract);
+    SpareLeases.watch(c, contract);
     ContractClaims.advance(c, contract, repeat);
     ContractOutcomes.confirm(c, contract);
     if (contract.leasesBehind || repeat) {
@@ -76,6 +79,10 @@ final class Contracts {
         contract,
         contract.address,
         !contract.isDisputed() && contract.since == c.height);
+  }
+
+  static boolean isAtMaturity(Step step) {
+    return step.kind() == Step.Kind.SETTLE && step.id() == AT_MATURITY;
   }
 
   /** The first end proposes at once, and the second only if that has come to nothing. */

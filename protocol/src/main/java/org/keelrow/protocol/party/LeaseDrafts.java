@@ -81,7 +81,10 @@ final class LeaseDrafts {
       } else if (c.height < renewAt(lease, term)) {
         lease.wakeBy(renewAt(lease, term));
       } else if (lease.declinedBy == LeaseState.NOBODY && !(next instanceof LeaseVersion.Closed)) {
-        next = next != null || mayBeginRenewal(c, lease, term) ? renewal(c, lease, term) : null;
+        boolean renews =
+            HubPrices.allowsRenewal(c, lease, term)
+                && (next != null || mayBeginRenewal(c, lease, term));
+        next = renews ? renewal(c, lease, term) : null;
       }
     }
     if (next != null) {

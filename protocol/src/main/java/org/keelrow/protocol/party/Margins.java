@@ -9,6 +9,7 @@ import org.keelrow.protocol.ledger.Capacity;
 record Margins(Params params) {
   private static final int FIRST_RETRY = 3;
   private static final long MARK_RETENTION_MS = 15 * 60_000;
+  private static final long LEAST_WAIT_MS = 4 * 60_000;
 
   int window() {
     return params.window();
@@ -108,6 +109,22 @@ record Margins(Params params) {
   /** How long to wait for a silent party before going to the ledger without it. */
   long patience() {
     return Math.max(3L * window(), params.lease() / 8);
+  }
+
+  /**
+   * How long a signature that is worth something may go unanswered, or a lease that backs nothing
+   * unclosed. Where windows are short it still outlasts the restart of a node.
+   */
+  long optionWait() {
+    return Math.max(4L * window(), Math.ceilDiv(LEAST_WAIT_MS, params.blockMs()));
+  }
+
+  /**
+   * How long the other end may keep a second stake locked before the contract is claimed. It gains
+   * nothing by that, so it gets longer to come back.
+   */
+  long stakeWait() {
+    return 3 * optionWait();
   }
 
   /** The latest that an ask may expire. */

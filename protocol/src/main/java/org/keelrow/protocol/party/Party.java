@@ -206,6 +206,10 @@ public final class Party {
     if (c.stirredLeases.size() > MOST_STIRRED) {
       take(c.stirredLeases).forEach(lease -> c.leaseAgenda.add(c.height, lease));
     }
+    long longAgo = c.height - c.params.window() / 3 - 1;
+    if (c.leaseAgenda.hasDue(longAgo) || c.contractAgenda.hasDue(longAgo)) {
+      c.lateAt = c.height;
+    }
     c.stirredChannels.addAll(take(c.postponedChannels));
     // What was just saved counts before any new message is read, since messages build on it.
     settle(false);

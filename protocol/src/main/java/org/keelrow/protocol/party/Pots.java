@@ -30,7 +30,11 @@ final class Pots {
       c.stirredContracts.add(contract.address);
     }
     Amounts paid = lease.status == null ? null : lease.status.potPaid();
+    if (paid == null && (verdict == null || verdict instanceof Verdict.HandedOff)) {
+      SpareLeases.advance(c, lease, contract);
+    }
     if (verdict instanceof Verdict.HandedOff) {
+      HubPrices.onHandedOff(c, lease, contract);
       if (paid != null) {
         c.journal.note(Event.Kind.POT_PAID, lease.address, paid.of(contract.side), "");
         collected(c, lease, contract, paid.of(contract.side));
@@ -61,6 +65,7 @@ final class Pots {
         && Endings.releaseShares(c, lease).contains(release.leftShare())
         && c.isBy(from, message.signature(), digest)) {
       markReleased(c, lease);
+      SpareLeases.onRelease(c, lease, release);
       c.submit(
           new Item.ReleasePot(
               Cosigned.of(release, contract.side, c.sign(digest), message.signature())));
@@ -85,9 +90,8 @@ final class Pots {
             contract.peer(),
             new LeaseMessage.Releasing(c.height, release, c.sign(release.digest(c.network))));
       }
-      // Freezing a contract that goes on elsewhere, only for an old pot, is a last resort.
-      boolean goesOn = contract.phase() == ContractView.Phase.LIVE;
-      if (c.height >= c.outOfPatience(since + (goesOn ? c.params.lease() : 0))) {
+      // A contract that goes on elsewhere is claimed for an old pot only by SpareLeases.
+      if (contract.phase() != ContractView.Phase.LIVE && c.height >= c.outOfPatience(since)) {
         ContractClaims.claim(c, contract, "the other end would not release lease " + lease.address);
       }
     } else {

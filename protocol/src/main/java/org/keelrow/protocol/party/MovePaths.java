@@ -1,0 +1,61 @@
+package org.keelrow.protocol.party;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.keelrow.protocol.doc.Amounts;
+
+/** The paths that a first end's node tries when its owner has named none. */
+final class MovePaths {
+  private MovePaths() {}
+
+  /**
+   * In order of preference, each found only when it is needed. A resize stays on its path if it
+   * can; a re-route leaves all its hubs, or else at least one.
+   */
+  static Stream<List<Integer>> find(Context c, ContractState contract, Amounts stakes) {
+    LeaseState backing = contract.isOpened() ? c.lease(contract.versions.held.lease()) : null;
+    List<Integer> old = backing == null ? List.of() : hubsOf(backing);
+    boolean resize = !stakes.equals(contract.stakes);
+    boolean stays = backing != null && resize && contract.attempts == 0 && backing.pot() == null;
+    List<List<Integer>> shunned = new ArrayList<>();
+    if (backing != null && !resize && contract.avoid.isEmpty()) {
+      shunned.add(old);
+      old.forEach(hub -> shunned.add(List.of(hub)));
+    }
+    if (shunned.isEmpty() || requireNonNull(backing).pot() != null) {
+      shunned.add(List.of());
+    }
+    long maxRate = c.policy().trading().maxRatePpm();
+    Stream<List<Integer>> others =
+        shunned.stream()
+            .map(
+                shun ->
+                    Paths.cheapest(
+                        c.directory,
+                        c.account,
+                        contract.peer(),
+                        stakes.total(),
+                        maxRate,
+                        hub -> shun.contains(hub) || contract.avoid.contains(hub),
+                        hub -> hasRoomWith(c, hub, stakes)));
+    return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
+        .filter(hubs -> !hubs.isEmpty());
+  }
+
+  static List<Integer> hubsOf(LeaseState lease) {
+    return lease.terms.parties().subList(1, lease.terms.hubs() + 1);
+  }
+
+  private static boolean hasRoomWith(Context c, int hub, Amounts stakes) {
+    Integer id = c.directory.neighbours(c.account).get(hub);
+    ChannelState channel = id == null ? null : c.channels.get(id);
+    return channel != null
+        && channel.isUsable()
+        && channel
+            .free(channel.versions.held)
+            .covers(Amounts.seenBy(channel.side, stakes.first(), stakes.second()));
+  }
+}

@@ -1,0 +1,98 @@
+package org.keelrow.protocol.party;
+
+import static java.util.Objects.requireNonNull;
+
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Release;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.Verdict;
+
+/**
+ * An end's leases that hold its stake and back nothing: one that a move has left, or that was armed
+ * and never named. Each is closed, or else handed off and released, or else freed by a claim.
+ */
+final class SpareLeases {
+  private SpareLeases() {}
+
+  /** How many of them have not been refunded, nor are about to be. */
+  static long count(Context c, ContractState contract) {
+    return contract.leases.stream()
+        .filter(address -> !address.equals(contract.standing().lease()))
+        .map(address -> requireNonNull(c.lease(address)).likelyVerdict(c.params))
+        .filter(verdict -> verdict == null || verdict instanceof Verdict.HandedOff)
+        .count();
+  }
+
+  /** A complete version has moved the contract from one lease to another. */
+  static void onMoved(Context c, ContractState contract, Hash from, LeaseState to) {
+    if (to.closingSince > 0) {
+      to.closingSince = 0;
+      c.changed(to);
+    }
+    if (contract.leases.contains(from)) {
+      startClosing(c, requireNonNull(c.lease(from)));
+    }
+  }
+
+  /** The second end looks at a new lease again after its arm-by, if no version has named it. */
+  static void watch(Context c, ContractState contract) {
+    for (Hash address : contract.leases) {
+      if (contract.side == Side.SECOND && !address.equals(contract.versions.held.lease())) {
+        long armBy = requireNonNull(c.lease(address)).terms.armBy();
+        if (c.height <= armBy) {
+          contract.wakeBy(armBy + 1);
+        } else if (requireNonNull(c.lease(address)).closingSince == 0) {
+          c.leaseAgenda.add(c.height + 1, address);
+        }
+      }
+    }
+  }
+
+  static void advance(Context c, LeaseState lease, ContractState contract) {
+    if (lease.term == null || lease.closed != null || lease.address.equals(contract.candidate)) {
+      return;
+    }
+    if (lease.address.equals(contract.standing().lease())) {
+      // Only the first end drafts a close, and the second must not depend on that.
+      if (lease.isLast() && contract.standing().settled()) {
+        startClosing(c, lease);
+      }
+      return;
+    }
+    if (c.height > lease.terms.armBy()) {
+      startClosing(c, lease);
+    }
+    if (lease.closingSince == 0) {
+      return;
+    }
+    if (lease.pot() == null) {
+      // One hand-off is enough, so the second end goes later.
+      long wait = c.margins.optionWait() + (lease.isLast() ? c.margins.window() / 3 : 0);
+      if (c.hasWaited(lease, lease.closingSince + wait)) {
+        LeaseExit.now(c, lease, "it backs no contract, and was not closed");
+      }
+    } else if (lease.verdict() instanceof Verdict.HandedOff && !contract.isDisputed()) {
+      long due =
+          Math.max(
+              lease.closingSince + c.margins.stakeWait(), lease.since + c.margins.optionWait());
+      if (c.hasWaited(lease, due)) {
+        ContractClaims.claim(c, contract, "the other end would not release lease " + lease.address);
+      }
+    }
+  }
+
+  /** With the other end's release in hand, only a full ledger is in the way. */
+  static void onRelease(Context c, LeaseState lease, Release release) {
+    if (lease.closingSince > 0 && release.expiry() >= c.height + c.margins.window()) {
+      lease.closingSince = c.height;
+      c.leases.changed(lease);
+    }
+  }
+
+  private static void startClosing(Context c, LeaseState lease) {
+    if (lease.closingSince == 0) {
+      lease.closingSince = Math.max(1, c.height);
+      c.changed(lease);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.SPARE_HUB;
+import static org.keelrow.sim.Scene.STAKE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.HubPrice;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.rules.Refusal;
+
+/** A first end never pays its hubs more than its owner accepted. */
+class HubPriceTest {
+  private static final int HUB = PATH.getFirst();
+  private static final long BAIT = 10_000;
+  private static final long DEAR = 250_000;
+
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+  private Hash contract = Hash.ZERO;
+
+  @BeforeEach
+  void openThroughTheCheapestHub() {
+    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(Policy.DEFAULT)));
+    publish(HUB, BAIT);
+    publish(PATH.getLast(), 90_000);
+    publish(SPARE_HUB, 50_000);
+    Amounts stakes = new Amounts(STAKE, STAKE);
+    contract = scene.done(scene.askToOpen(ALICE, Route.ANY, stakes, 2 * LEASE)).contract();
+    assertThat(hubs()).containsExactly(HUB);
+  }
+
+  @Test
+  void aDearerRenewalMovesToAPathWithinThePrice() {
+    publish(HUB, DEAR);
+    publish(SPARE_HUB, BAIT);
+    world.run(LEASE);
+    assertThat(hubs()).containsExactly(SPARE_HUB);
+    assertThat(pricesAsked()).isEmpty();
+    assertPaidAtMost(BAIT);
+  }
+
+  @Test
+  void withoutConsentTheLeaseIsHandedOffAndTheContractGoesOn() {
+    publish(HUB, DEAR);
+    world.run(LEASE + WINDOW);
+    assertThat(pricesAsked()).containsExactly(50_000L);
+    assertThat(backing().verdict()).isInstanceOf(Verdict.HandedOff.class);
+    assertThat(price()).isEqualTo(new HubPrice(BAIT, 0));
+    scene.done(scene.pay(ALICE, contract, 1));
+    scene.assertEveryChannelIsOpen();
+    assertPaidAtMost(BAIT);
+  }
+
+  @Test
+  void consentToTheLowestPriceMovesThere() {
+    publish(HUB, DEAR);
+    consentTo(50_000);
+    assertThat(hubs()).containsExactly(SPARE_HUB);
+    assertPaidAtMost(50_000);
+  }
+
+  @Test
+  void consentToASmallRiseRenewsInPlaceAndSurvivesARestart() {
+    publish(HUB, 20_000);
+    consentTo(20_000);
+    scene.restart(ALICE);
+    world.run(LEASE);
+    assertThat(hubs()).containsExactly(HUB);
+    assertThat(backing().verdict()).isNull();
+    assertThat(price()).isEqualTo(new HubPrice(20_000, 0));
+    assertPaidAtMost(20_000);
+  }
+
+  @Test
+  void aHubThatDeclinesCannotPushTheContractOntoADearerPath() {
+    scene.done(scene.clients.ask(HUB, new Command.DeclineRenewal(backing().address())));
+    consentTo(50_000);
+    assertThat(hubs()).containsExactly(SPARE_HUB);
+  }
+
+  @Test
+  void norCanTheOtherEnd() {
+    Clients.Request move = scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY));
+    assertThat(scene.ended(move).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.code()).isEqualTo(Refusal.RATE_TOO_LOW));
+    assertThat(pricesAsked()).isEmpty();
+    assertPaidAtMost(BAIT);
+  }
+
+  @Test
+  void theOwnersReRouteAcceptsItsPathsPrice() {
+    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, Route.via(PATH))));
+    assertThat(price()).isEqualTo(new HubPrice(BAIT + 90_000, 0));
+  }
+
+  @Test
+  void aHubMayComeBackToTheAcceptedPrice() {
+    publish(HUB, 0);
+    world.run(LEASE * 2 / 3);
+    publish(HUB, BAIT);
+    world.run(LEASE * 2 / 3);
+    assertThat(requireNonNull(backing().term()).version())
+        .isInstanceOfSatisfying(
+            LeaseVersion.Active.class,
+            term -> assertThat(term.loans().getFirst().ratePpm()).isEqualTo(BAIT));
+    assertThat(pricesAsked()).isEmpty();
+  }
+
+  @Test
+  void onlyTheEndThatPaysAcceptsARate() {
+    assertThat(scene.ended(scene.clients.ask(BOB, new Command.AcceptRate(contract, 1))).isDone())
+        .isFalse();
+    assertThat(scene.view(BOB, contract).price()).isNull();
+  }
+
+  private void consentTo(long ratePpm) {
+    assertThat(world.runUntil(LEASE, () -> !pricesAsked().isEmpty())).isTrue();
+    assertThat(pricesAsked()).containsExactly(ratePpm);
+    assertThat(price()).isEqualTo(new HubPrice(BAIT, ratePpm));
+    scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(contract, ratePpm)));
+    world.run(2);
+  }
+
+  private void assertPaidAtMost(long ratePpm) {
+    scene.audit();
+    long paid = -events().stream().mapToLong(Event::interest).sum();
+    // A move pays for two leases during a block or two.
+    long most = Interest.fine(2 * STAKE, ratePpm, 2 * LEASE + 4, Plan.BLOCK_MS);
+    assertThat(paid).isBetween(1L, most / Interest.FINE_PER_CENT);
+  }
+
+  private void publish(int hub, long ratePpm) {
+    Profile.Offer offer = new Profile.Offer(ratePpm, 1, In.MAX_CENTS);
+    Profile profile = new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer);
+    scene.done(scene.clients.ask(hub, new Command.Publish(profile)));
+    world.run(1);
+  }
+
+  private @Nullable HubPrice price() {
+    return scene.view(ALICE, contract).price();
+  }
+
+  private LeaseView backing() {
+    Hash lease = scene.view(ALICE, contract).version().lease();
+    return requireNonNull(world.host(ALICE).views().lease(lease));
+  }
+
+  private List<Integer> hubs() {
+    LeaseTerms terms = backing().terms();
+    return terms.parties().subList(1, terms.hubs() + 1);
+  }
+
+  private List<Long> pricesAsked() {
+    return events().stream()
+        .filter(event -> event.kind() == Event.Kind.RATE_CONSENT_NEEDED)
+        .map(Event::amount)
+        .toList();
+  }
+
+  private List<Event> events() {
+    List<Event> all = new ArrayList<>();
+    world.host(ALICE).views().events(0, all::add);
+    return all;
+  }
+}

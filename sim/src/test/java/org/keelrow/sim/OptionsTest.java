@@ -1,0 +1,268 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.PRICE;
+import static org.keelrow.sim.Scene.SPARE_HUB;
+import static org.keelrow.sim.Scene.STAKE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.rules.BalancePayment;
+import org.keelrow.rules.ForwardOperation;
+
+/** The other end holds neither an option nor a second stake for more than a few windows. */
+class OptionsTest {
+  /** Long enough that no lease is renewed, and no patience runs out, within a test's bounds. */
+  private static final int LONG_LEASE = 240 * WINDOW;
+
+  private static final int LIFE = 30 * WINDOW;
+  private static final int OPTION = 4 * WINDOW;
+  private static final int SPARE_STAKE = 12 * WINDOW;
+  private static final Route SPARE_PATH = Route.via(List.of(SPARE_HUB));
+
+  private final Scene scene = new Scene(1, 40, false, LONG_LEASE);
+  private final World world = scene.world;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"settlement", "unwind", "top-up", "payment"})
+  void aWithheldStepIsDecidedWithinFiveWindows(String kind) {
+    Hash contract = kind.equals("payment") ? scene.open(LIFE) : scene.openForward(LIFE);
+    withholdFromBob(ContractMessage.Propose.class);
+    Command command =
+        switch (kind) {
+          case "settlement" -> new Command.Settle(contract, 0L);
+          case "unwind" -> update(contract, new ForwardOperation.Unwind(5, PRICE));
+          case "top-up" -> update(contract, new ForwardOperation.Collateral(2 * STAKE, STAKE));
+          default -> new Command.Update(contract, new BalancePayment(500_00).toBlob());
+        };
+    Clients.Request request = scene.clients.ask(ALICE, command);
+    world.run(OPTION - 1);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
+    world.run(WINDOW + 5);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.FROZEN);
+    assertThat(request.outcome).isInstanceOf(Reply.Failed.class);
+    scene.audit();
+  }
+
+  @Test
+  void aWithheldOpenIsDecidedAndRefunded() {
+    withholdFromBob(ContractMessage.Propose.class);
+    Clients.Request open = scene.askToOpen(LIFE);
+    world.run(OPTION + 2 * WINDOW);
+    assertThat(open.outcome).isInstanceOf(Reply.Failed.class);
+    assertThat(locked(ALICE)).isZero();
+    scene.audit();
+  }
+
+  @Test
+  void marksThatOvertakeASettlementDoNotProlongTheOption() {
+    Hash contract = scene.openForward(LIFE);
+    world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof ContractMessage.Propose(_, var proposal)
+                && proposal.version().settled()));
+    scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
+    for (int i = 0; i < 4; i++) {
+      world.run(WINDOW);
+      overtakeWithAMark(contract, 100 + i);
+    }
+    world.run(3);
+    assertThat(scene.view(ALICE, contract).version().number()).isGreaterThan(4);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.DISPUTED);
+  }
+
+  @Test
+  void aRestartDoesNotProlongTheOption() {
+    Hash contract = scene.open(LIFE);
+    withholdFromBob(ContractMessage.Propose.class);
+    scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
+    world.run(2 * WINDOW);
+    scene.restart(ALICE);
+    world.run(2 * WINDOW + 3);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.DISPUTED);
+  }
+
+  @Test
+  void anEndThatIsAwayForThreeWindowsFreezesNothing() {
+    Hash contract = scene.open(LIFE);
+    world.host(BOB).kill();
+    Clients.Request payment = scene.pay(ALICE, contract, 500_00);
+    world.run(3 * WINDOW);
+    assertThat(scene.view(ALICE, contract).pending()).isTrue();
+    world.host(BOB).start();
+    scene.done(payment);
+    world.run(SPARE_STAKE);
+    assertThat(scene.transactions()).isZero();
+  }
+
+  @Test
+  void marksAndNewPaymentsToAnEndThatIsLongAwayFreezeNothing() {
+    Hash forward = scene.openForward(LIFE);
+    Hash balance = scene.open(LIFE);
+    world.run(WINDOW);
+    world.host(BOB).kill();
+    Clients.Request mark =
+        scene.clients.ask(ALICE, update(forward, new ForwardOperation.Mark(PRICE)));
+    Clients.Request payment = scene.pay(ALICE, balance, 500_00);
+    world.run(SPARE_STAKE + OPTION);
+    assertThat(scene.view(ALICE, balance).pending()).isFalse();
+    world.host(BOB).start();
+    scene.done(mark);
+    scene.done(payment);
+    assertThat(scene.transactions()).isZero();
+  }
+
+  @Test
+  void anEndThatWasItselfStalledAsksAgainBeforeItClaims() {
+    Hash contract = scene.open(LIFE);
+    withholdFromBob(ContractMessage.Propose.class);
+    Clients.Request payment = scene.pay(ALICE, contract, 500_00);
+    world.run(1);
+    world.host(ALICE).feedFrozenUntil = world.clock.now() + 2L * OPTION * Clock.BLOCK;
+    world.run(2 * OPTION - 1);
+    world.wires.gates.clear();
+    scene.done(payment);
+    world.run(OPTION);
+    assertThat(scene.transactions()).isZero();
+  }
+
+  @Test
+  void aWithheldReRouteFreesTheSecondStake() {
+    Hash contract = scene.open(LIFE);
+    withholdFromBob(ContractMessage.Propose.class);
+    scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+    world.run(SPARE_STAKE - 1);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(2);
+    world.run(4 * WINDOW);
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(1);
+    scene.audit();
+  }
+
+  @Test
+  void aMarkUnderAMovesIdLeavesNoLeaseBehind() {
+    Hash contract = scene.openForward(LIFE);
+    world.wires.gates.add(
+        letter -> letter.to() != BOB || !(letter.message() instanceof ContractMessage.Propose));
+    askForAMove(contract, 7);
+    world.run(1);
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(2);
+    overtakeWithAMark(contract, 7);
+    world.run(WINDOW);
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(1);
+  }
+
+  @Test
+  void theSecondEndsMovesLockOneMoreStakeAndNotForLong() {
+    Hash contract = scene.open(LIFE);
+    world.wires.gates.add(letter -> !isAboutEndingALease(letter.message()));
+    for (int id = 0; id < 5; id++) {
+      askForAMove(contract, id);
+      world.run(1);
+      assertThat(scene.view(ALICE, contract).leases()).hasSize(2);
+    }
+    world.run(SPARE_STAKE + 2 * WINDOW);
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(1);
+  }
+
+  @Test
+  void theFirstEndsLeasesLockTwoMoreStakesAndNotForLong() {
+    Hash contract = scene.open(LIFE);
+    world.wires.gates.add(letter -> !isAboutEndingALease(letter.message()));
+    for (int i = 0; i < 5; i++) {
+      scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+      world.run(1);
+    }
+    assertThat(scene.view(BOB, contract).leases()).hasSize(3);
+    world.host(ALICE).kill();
+    world.run(SPARE_STAKE + 3 * WINDOW);
+    assertThat(scene.view(BOB, contract).leases()).hasSize(1);
+  }
+
+  @Test
+  void anOldLeaseWithADeadHubIsReleasedAndTheContractGoesOn() {
+    Hash contract = scene.open(LIFE);
+    world.host(PATH.getLast()).kill();
+    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH)));
+    world.run(OPTION + 2 * WINDOW);
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(1);
+    world.run(SPARE_STAKE);
+    scene.done(scene.pay(BOB, contract, 1));
+  }
+
+  @Test
+  void theSecondEndDoesNotWaitForARenewalToLeaveASettledLease() {
+    Hash contract = scene.open(LIFE);
+    world.wires.gates.add(letter -> !isAboutEndingALease(letter.message()));
+    scene.done(scene.clients.ask(BOB, new Command.Settle(contract, 0L)));
+    world.run(1);
+    assertThat(world.host(BOB).leases().getFirst().stage()).isEqualTo(LeaseView.Stage.LEAVING);
+  }
+
+  private static boolean isAboutEndingALease(Message message) {
+    return message instanceof LeaseMessage.Releasing
+        || (message instanceof LeaseMessage.Offer offer
+            && offer.draft() instanceof LeaseVersion.Closed);
+  }
+
+  private void withholdFromBob(Class<? extends Message> kind) {
+    world.wires.gates.add(letter -> letter.to() != BOB || !kind.isInstance(letter.message()));
+  }
+
+  private void askForAMove(Hash contract, long id) {
+    Step move = new Step(Side.SECOND, id, Step.Kind.MOVE, Blob.EMPTY, 0, Hash.ZERO);
+    Ask ask = new Ask(move, Route.ANY, world.height() + OPTION, Ask.Stage.SENT);
+    sendAsBob(new ContractMessage.Request(scene.view(BOB, contract).terms(), "", ask));
+  }
+
+  /** Crosses Alice's proposal with a higher one that marks at the contract's own price. */
+  private void overtakeWithAMark(Hash contract, long id) {
+    ContractVersion held = scene.view(ALICE, contract).version();
+    Blob operation = new ForwardOperation.Mark(PRICE).toBlob();
+    Step mark = new Step(Side.SECOND, id, Step.Kind.APPLY, operation, 0, Hash.ZERO);
+    long number = (held.number() + 8) / 2 * 2;
+    ContractVersion next =
+        new ContractVersion(contract, number, held.number(), held.lease(), false, 0, held.state());
+    Signature signature = Stamps.keyOf(BOB).sign(next.digest(world.network.id()));
+    sendAsBob(new ContractMessage.Propose(0, new Proposal<>(next, List.of(mark), signature)));
+  }
+
+  private void sendAsBob(Message message) {
+    world.wires.deliver(new Wires.Letter(BOB, ALICE, message));
+  }
+
+  private static Command update(Hash contract, ForwardOperation operation) {
+    return new Command.Update(contract, operation.toBlob());
+  }
+
+  private ContractView.Phase phase(Hash contract) {
+    return scene.view(ALICE, contract).phase();
+  }
+
+  private long locked(int end) {
+    return world.host(end).leases().stream().mapToLong(LeaseView::locked).sum();
+  }
+}
