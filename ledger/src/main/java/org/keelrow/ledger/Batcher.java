@@ -32,7 +32,7 @@ final class Batcher {
 
   private record Batch(List<Waiting> submissions, CompletableFuture<Void> applied) {}
 
-  private final ReplicatedLog<List<Receipt>> log;
+  private final ReplicatedLog<Chain.Applied> log;
 
   /** Bounded by the {@link WaitingRoom}. */
   private final Queue<Waiting> queue = new ArrayDeque<>();
@@ -41,7 +41,7 @@ final class Batcher {
   private long lastNanos = System.nanoTime();
   private long paceNanos = Long.MAX_VALUE;
 
-  Batcher(ReplicatedLog<List<Receipt>> log) {
+  Batcher(ReplicatedLog<Chain.Applied> log) {
     this.log = log;
   }
 
@@ -66,12 +66,18 @@ final class Batcher {
     return nextApplied;
   }
 
+  /** Passes on what was read from the ledger, once a majority is known to have the same. */
+  <T> CompletableFuture<T> onceAgreed(T read) {
+    return log.agreedSoFar().thenApply(_ -> read);
+  }
+
   /** Waits until an entry is wanted, and appends it. */
   void appendNext() throws InterruptedException {
     Batch batch = awaitBatch();
     List<Waiting> submissions = batch.submissions();
     Optional<List<Receipt>> receipts =
-        log.append(new Entry.Batch(submissions.stream().map(Waiting::verified).toList()).encode());
+        log.append(new Entry.Batch(submissions.stream().map(Waiting::verified).toList()).encode())
+            .map(Chain.Applied::receipts);
     if (receipts.isEmpty()) {
       submissions.forEach(waiting -> waiting.receipt().completeExceptionally(NO_QUORUM));
       batch.applied().completeExceptionally(NO_QUORUM);

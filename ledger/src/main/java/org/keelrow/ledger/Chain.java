@@ -5,26 +5,44 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.raft.Machine;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.ledger.Checked;
+import org.keelrow.protocol.ledger.Image;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.rules.StandardRules;
+import org.keelrow.protocol.rules.RuleBook;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The pure {@link Ledger}, driven by the log and shared with the threads that read it. */
-final class Chain implements Machine<List<Receipt>> {
+final class Chain implements Machine<Chain.Applied> {
+  private static final Logger LOG = LoggerFactory.getLogger(Chain.class);
+
+  /**
+   * What an entry gave.
+   *
+   * @param height the ledger's, after it
+   * @param outcome what replicas compare
+   */
+  record Applied(List<Receipt> receipts, long height, Blob outcome) {}
+
+  private final RuleBook book;
   private final Genesis genesis;
   private final Feed feed;
   private final Ticker ticker;
@@ -34,26 +52,48 @@ final class Chain implements Machine<List<Receipt>> {
 
   private volatile Ledger ledger;
 
-  Chain(Genesis genesis, Feed feed, Ticker ticker) {
+  Chain(Genesis genesis, RuleBook book, Feed feed, Ticker ticker) {
+    this.book = book;
     this.genesis = genesis;
     this.feed = feed;
     this.ticker = ticker;
-    this.ledger = new Ledger(genesis, Ed25519.SCHEME, StandardRules.BOOK);
+    this.ledger = new Ledger(genesis, Ed25519.SCHEME, book);
   }
 
   @Override
-  public List<Receipt> apply(byte[] entry) {
-    return switch (In.decode(entry, Entry::read)) {
-      case Entry.Batch(List<Blob> checked) ->
-          locked(_ -> checked.stream().map(this::offer).toList());
+  public Applied apply(byte[] entry) {
+    Out outcome = new Out();
+    List<Receipt> receipts = List.of();
+    switch (In.decode(entry, Entry::read)) {
+      case Entry.Batch(List<Blob> checked) -> {
+        receipts = locked(_ -> checked.stream().map(this::offer).toList());
+        receipts.forEach(receipt -> outcome.flag(receipt.isQueued()));
+      }
       case Entry.Tick(long height, int blankClaims, boolean packsHandOffs, long epochMs) -> {
         if (height == ledger.height() + 1) {
           ticker.blockMade(System.nanoTime());
-          feed.publish(locked(state -> state.nextBlock(epochMs, blankClaims, packsHandOffs)));
+          outcome.put(
+              feed.add(locked(state -> state.nextBlock(epochMs, blankClaims, packsHandOffs))));
         }
-        yield List.of();
       }
-    };
+      case Entry.Adopt(Edition edition) -> {
+        if (locked(state -> state.adopt(edition))) {
+          LOG.info("The ledger follows {} from block {} on", edition, ledger.height() + 1);
+          outcome.put(edition);
+        }
+      }
+    }
+    return new Applied(receipts, ledger.height(), new Blob(outcome.toBytes()));
+  }
+
+  @Override
+  public byte[] outcome(Applied result) {
+    return result.outcome().bytes();
+  }
+
+  @Override
+  public void agreed(Applied result) {
+    feed.release(result.height());
   }
 
   private Receipt offer(Blob checked) {
@@ -64,6 +104,10 @@ final class Chain implements Machine<List<Receipt>> {
   /** Any thread may ask. */
   Status.Rules rules() {
     return ledger.rules();
+  }
+
+  Editions editions() {
+    return new Editions(rules().edition(), book.latest());
   }
 
   /** Checks signatures, with no lock. */
@@ -91,12 +135,23 @@ final class Chain implements Machine<List<Receipt>> {
 
   @Override
   public Frozen freeze() {
-    return locked(Ledger::image)::write;
+    Image image = locked(Ledger::image);
+    return new Frozen() {
+      @Override
+      public void write(Consumer<byte[]> chunks) {
+        image.write(chunks);
+      }
+
+      @Override
+      public int layout() {
+        return Image.FORMAT;
+      }
+    };
   }
 
   @Override
   public void restore(Iterator<byte[]> chunks) {
-    ledger = Ledger.read(genesis, Ed25519.SCHEME, StandardRules.BOOK, chunks);
+    ledger = Ledger.read(genesis, Ed25519.SCHEME, book, chunks);
     feed.skipTo(ledger.height());
   }
 }

@@ -36,6 +36,7 @@ final class Desk implements AutoCloseable {
   private final Intake intake;
   private final Chain chain;
   private final Feed feed;
+  private final Upgrades upgrades;
   private final Snapshots snapshots;
   private final Duration probePace;
   private final ExecutorService reader =
@@ -44,7 +45,15 @@ final class Desk implements AutoCloseable {
   /** Adding up visits every object, so it is done once a block at most. */
   private @Nullable Holdings holdings;
 
-  Desk(Params params, ReplicatedLog<?> log, Batcher batcher, Intake in, Chain chain, Feed feed) {
+  Desk(
+      Params params,
+      ReplicatedLog<?> log,
+      Batcher batcher,
+      Intake in,
+      Chain chain,
+      Feed feed,
+      Upgrades upgrades) {
+    this.upgrades = upgrades;
     this.log = log;
     this.batcher = batcher;
     this.intake = in;
@@ -61,6 +70,8 @@ final class Desk implements AutoCloseable {
       case Request.Submit submit ->
           intake.take(client, submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
+      case Request.AskEditions _ -> CompletableFuture.completedFuture(chain.editions());
+      case Request.Upgrade _ -> upgrades.upgrade();
       case Request.Probe _ -> batcher.sync(probePace).thenApply(_ -> state());
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
@@ -84,11 +95,12 @@ final class Desk implements AutoCloseable {
   }
 
   private CompletableFuture<Writable> read(Function<Ledger, Writable> query) {
-    return sync().thenApplyAsync(_ -> chain.locked(query), reader);
+    return sync().thenApplyAsync(_ -> chain.locked(query), reader).thenCompose(batcher::onceAgreed);
   }
 
   private ReplicaState state() {
-    Role role = !log.caughtUp() ? Role.STARTING : log.leads() ? Role.LEADER : Role.FOLLOWER;
+    Role role =
+        !log.caughtUp() || log.halted() ? Role.STARTING : log.leads() ? Role.LEADER : Role.FOLLOWER;
     return new ReplicaState(role, feed.height());
   }
 
@@ -133,7 +145,6 @@ final class Desk implements AutoCloseable {
 
   @Override
   public void close() {
-
     snapshots.close();
     reader.shutdownNow();
   }

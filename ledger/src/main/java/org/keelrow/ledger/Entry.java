@@ -2,6 +2,7 @@ package org.keelrow.ledger;
 
 import java.util.List;
 import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -18,7 +19,8 @@ sealed interface Entry extends Writable {
       case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1), false, 0);
       case 4 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, 0);
       case 5 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, in.count());
-      default -> throw new Malformed("unknown log entry");
+      case 6 -> new Adopt(Edition.read(in));
+      default -> throw new Malformed("this kind of log entry needs a newer release");
     };
   }
 
@@ -27,7 +29,7 @@ sealed interface Entry extends Writable {
    *
    * @param blankClaims its bound on lease claims that show nothing; logs of release 0.1.0 have none
    * @param packsHandOffs false in logs of releases up to 0.2.0, where a place held one transaction
-   * @param epochMs the leader's clock; 0 under the first edition, whose logs 0.4.0 must still read
+   * @param epochMs the leader's clock; 0 under the first edition, whose blocks have no time
    */
   record Tick(long height, int blankClaims, boolean packsHandOffs, long epochMs) implements Entry {
     static final int UNBOUNDED = Integer.MAX_VALUE;
@@ -43,6 +45,14 @@ sealed interface Entry extends Writable {
       } else {
         out.u8(3).count(height).count(blankClaims);
       }
+    }
+  }
+
+  /** Puts these rules in force from the next block on. A repeat does nothing. */
+  record Adopt(Edition edition) implements Entry {
+    @Override
+    public void write(Out out) {
+      out.u8(6).put(edition);
     }
   }
 

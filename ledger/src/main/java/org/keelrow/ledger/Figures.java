@@ -27,6 +27,8 @@ record Figures(Chain chain, Intake intake) {
   private static Scrape addState(Scrape scrape, Ledger ledger) {
     scrape.gauge("ledger.height", "The latest block seen", ledger.height());
     scrape.gauge(
+        "replica.edition", "The number of the rules in force", ledger.rules().edition().number());
+    scrape.gauge(
         "replica.open.windows", "Claims and hand-offs not decided yet", ledger.openWindows());
     for (Lane lane : List.of(Lane.ANSWERS, Lane.HAND_OFFS, Lane.CLAIMS, Lane.REST)) {
       scrape.gauge(

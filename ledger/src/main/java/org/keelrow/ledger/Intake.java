@@ -50,9 +50,16 @@ final class Intake {
     room.add(client, request.traffic(), jobs)
         .forEach(shed -> shed.receipt().completeExceptionally(NO_ROOM));
     synced.whenComplete((_, _) -> room.wake());
-    return CompletableFuture.allOf(
-            jobs.stream().map(Job::receipt).toArray(CompletableFuture[]::new))
-        .thenApply(_ -> jobs.stream().map(job -> job.receipt().join()).toList());
+    // Only the receipts are held from here on, and not what was shed.
+    List<CompletableFuture<Receipt>> receipts = jobs.stream().map(Job::receipt).toList();
+    return CompletableFuture.allOf(receipts.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> receipts.stream().map(CompletableFuture::join).toList())
+        .thenCompose(
+            all ->
+                // A refusal may come from this replica's state alone.
+                all.stream().allMatch(Receipt::isQueued)
+                    ? CompletableFuture.completedFuture(all)
+                    : batcher.onceAgreed(all));
   }
 
   /** Waits for a submission and checks it. Each of the checking threads repeats this. */

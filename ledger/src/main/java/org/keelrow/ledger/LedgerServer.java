@@ -5,10 +5,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
-import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.feed.Feed;
+import org.keelrow.ledger.raft.Loops;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Monitor;
@@ -19,6 +20,8 @@ import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Capacity;
+import org.keelrow.protocol.rules.RuleBook;
+import org.keelrow.rules.StandardRules;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,24 +32,23 @@ public final class LedgerServer implements AutoCloseable {
   /** These replay in seconds. */
   private static final int ENTRIES_PER_SNAPSHOT = 20_000;
 
+  /** Longer than an election takes. */
+  private static final Duration OVERDUE = Duration.ofSeconds(5);
+
   private static final Duration GLANCE = Duration.ofMillis(50);
 
-  /** One round of a thread's work. */
-  private interface Step {
-    void run() throws InterruptedException;
-  }
-
-  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+  private final Loops loops = new Loops();
   private final Transport transport;
   private final ReplicaLinks links;
   private final Feed feed = new Feed();
   private final Chain chain;
   private final Ticker ticker;
-  private final ReplicatedLog<List<Receipt>> log;
+  private final ReplicatedLog<Chain.Applied> log;
   private final Desk desk;
   private final Problems problems = new Problems();
   private final Monitor monitor;
   private final int blankClaims;
+  private final Duration longestGap;
   private boolean led;
 
   /** Starts serving at once. Requests are answered when the replica has caught up. */
@@ -56,13 +58,18 @@ public final class LedgerServer implements AutoCloseable {
 
   /** The same, with a snapshot after every so many entries of the log. */
   public LedgerServer(ProcessConfig config, int entriesPerSnapshot) {
+    this(config, entriesPerSnapshot, StandardRules.BOOK);
+  }
+
+  LedgerServer(ProcessConfig config, int entriesPerSnapshot, RuleBook book) {
     Genesis genesis = GenesisFile.read(config.genesis());
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
     this.links = new ReplicaLinks(transport, network, config.ledger());
     this.blankClaims = Capacity.blankClaimsPerBlock(genesis.params());
+    this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
     this.ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
-    this.chain = new Chain(genesis, feed, ticker);
+    this.chain = new Chain(genesis, book, feed, ticker);
     try {
       var group = new UUID(network.w0(), network.w1());
       this.log = new ReplicatedLog<>(group, config.data(), entriesPerSnapshot, links, chain);
@@ -71,21 +78,22 @@ public final class LedgerServer implements AutoCloseable {
     }
     var batcher = new Batcher(log);
     var intake = new Intake(chain, batcher, config.threads());
-    this.desk = new Desk(genesis.params(), log, batcher, intake, chain, feed);
+    this.desk =
+        new Desk(
+            genesis.params(), log, batcher, intake, chain, feed, new Upgrades(links, log, chain));
     var figures = new Figures(chain, intake);
-    problems.watch(
-        () -> log.caughtUp() ? null : Problem.waitingFor("replicas", "a quorum, to catch up from"));
+    problems.watch(this::problem).watch(this::oldEdition);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
     transport.listen(
         config.listen(),
         _ -> true,
         new Port(links, from -> new Session(from, network, links, desk)));
-    repeat("batches", batcher::appendNext);
+    loops.repeat("batches", batcher::appendNext);
     for (int i = 0; i < config.threads(); i++) {
-      repeat("intake-" + i, intake::checkNext);
+      loops.repeat("intake-" + i, intake::checkNext);
     }
-    repeat("blocks", this::tick);
-    repeat("health", this::checkHealth);
+    loops.repeat("blocks", this::tick);
+    loops.repeat("health", this::checkHealth);
   }
 
   private void tick() throws InterruptedException {
@@ -100,6 +108,23 @@ public final class LedgerServer implements AutoCloseable {
     } else {
       Thread.sleep(GLANCE);
     }
+  }
+
+  private @Nullable Problem problem() {
+    Problem known = log.problem();
+    return known != null || feed.sinceLastBlock().compareTo(longestGap) < 0
+        ? known
+        : Problem.waitingFor("blocks", "a block that a majority confirms, which is overdue");
+  }
+
+  private @Nullable Problem oldEdition() {
+    Editions editions = chain.editions();
+    return !log.caughtUp() || editions.inForce().includes(editions.supported())
+        ? null
+        : Problem.warning(
+            "old_edition",
+            "follows %s until 'keelrow replica upgrade' puts %s in force"
+                .formatted(editions.inForce(), editions.supported()));
   }
 
   private void checkHealth() throws InterruptedException {
@@ -119,24 +144,9 @@ public final class LedgerServer implements AutoCloseable {
     links.reseat(replicas);
   }
 
-  /** Runs a step again and again, on a thread of its own, until the replica is closed. */
-  private void repeat(String name, Step step) {
-    Runnable loop =
-        () -> {
-          try {
-            while (!Thread.interrupted()) {
-              step.run();
-            }
-          } catch (InterruptedException e) {
-            LOG.debug("Stopped the {} thread", name);
-          }
-        };
-    threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
-  }
-
   @Override
   public void close() throws IOException {
-    threads.forEach(Thread::interrupt);
+    loops.close();
     monitor.close();
     transport.close();
     desk.close();

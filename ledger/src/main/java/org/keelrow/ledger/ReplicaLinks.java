@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
@@ -68,6 +69,16 @@ final class ReplicaLinks implements Peers {
 
   boolean isReplica(Fingerprint peer) {
     return others.values().stream().anyMatch(seat -> seat.endpoint().fingerprint().equals(peer));
+  }
+
+  /** Whoever holds this replica's own key runs it. */
+  boolean isOperator(Fingerprint peer) {
+    return peer.equals(transport.identity().fingerprint());
+  }
+
+  CompletableFuture<Editions> editionsAt(int seat) {
+    return Objects.requireNonNull(others.get(seat))
+        .call(new Request.AskEditions(), Editions::read, CALL_LIMIT);
   }
 
   /** Logs which replicas have come or gone since the last call. */

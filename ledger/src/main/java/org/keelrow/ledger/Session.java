@@ -55,6 +55,9 @@ final class Session {
       Request request = Frames.readRequest(in, network);
       Refusal.DECLINED.unless(
           replica || !(request instanceof Request.FromReplica), "only replicas may send this");
+      Refusal.DECLINED.unless(
+          !(request instanceof Request.Upgrade) || links.isOperator(connection.peer()),
+          "only the operator may upgrade the ledger, with this replica's own identity");
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
         follow(id, follow);

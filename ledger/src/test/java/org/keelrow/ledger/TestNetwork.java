@@ -54,25 +54,32 @@ final class TestNetwork implements AutoCloseable {
   private final Path folder;
 
   TestNetwork(Path folder, int replicas, int accounts, Params params) throws IOException {
+    this(folder, replicas, genesis(folder, accounts, params));
+  }
+
+  TestNetwork(Path folder, int replicas, Genesis genesis) throws IOException {
     this.folder = folder;
-    this.keys =
-        IntStream.range(0, accounts)
-            .mapToObj(id -> Ed25519.SCHEME.signer(new Hash(1, 2, 3, id).encode()))
-            .toList();
-    var genesis =
-        new Genesis(
-            Hash.of(folder.toString().getBytes(UTF_8)),
-            params,
-            IntStream.range(0, accounts).mapToObj(id -> account(id, keys.get(id))).toList(),
-            IntStream.range(1, Math.min(accounts, MAX_CHANNELS + 1))
-                .mapToObj(id -> new Genesis.Channel(0, id, new Amounts(DEPOSIT, DEPOSIT)))
-                .toList());
+    this.keys = IntStream.range(0, genesis.accounts().size()).mapToObj(TestNetwork::key).toList();
     Files.write(folder.resolve("genesis"), genesis.encode());
     this.network = genesis.network();
     for (int seat = 0; seat < replicas; seat++) {
       seats.add(newMachine(folder, seat));
     }
     this.client = new LedgerClient(transport, List.copyOf(seats), network);
+  }
+
+  private static Signer key(int account) {
+    return Ed25519.SCHEME.signer(new Hash(1, 2, 3, account).encode());
+  }
+
+  private static Genesis genesis(Path folder, int accounts, Params params) {
+    return new Genesis(
+        Hash.of(folder.toString().getBytes(UTF_8)),
+        params,
+        IntStream.range(0, accounts).mapToObj(id -> account(id, key(id))).toList(),
+        IntStream.range(1, Math.min(accounts, MAX_CHANNELS + 1))
+            .mapToObj(id -> new Genesis.Channel(0, id, new Amounts(DEPOSIT, DEPOSIT)))
+            .toList());
   }
 
   static Params params(int blockMs, int window) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.Request;
@@ -13,8 +14,10 @@ import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.rules.Refused;
 
 /**
@@ -90,17 +93,31 @@ public final class LedgerClient implements AutoCloseable {
 
   /** What one replica says of itself, unless it is silent for a second. */
   public CompletableFuture<Optional<ReplicaState>> describe(int replica) {
-    return describe(replica, System.nanoTime());
+    return askOne(replica, new Request.Describe(), ReplicaState::read, System.nanoTime());
   }
 
-  private CompletableFuture<Optional<ReplicaState>> describe(int replica, long started) {
+  /** The rules that one replica follows and has, unless it is silent for a second. */
+  public CompletableFuture<Optional<Editions>> editions(int replica) {
+    return askOne(replica, new Request.AskEditions(), Editions::read, System.nanoTime());
+  }
+
+  /**
+   * Puts the latest edition of a replica's program in force, if all replicas have it. This client
+   * must know only that replica, and have its identity.
+   */
+  public CompletableFuture<Status.Rules> upgrade() {
+    return replicas.call(new Request.Upgrade(), in -> (Status.Rules) Status.read(in));
+  }
+
+  private <T> CompletableFuture<Optional<T>> askOne(
+      int replica, Request request, Function<In, T> reader, long started) {
     return replicas
         .get(replica)
-        .call(new Request.Describe(), in -> Optional.of(ReplicaState.read(in)), DESCRIBE_LIMIT)
+        .call(request, reader.andThen(Optional::of), DESCRIBE_LIMIT)
         .exceptionallyCompose(
             _ ->
                 System.nanoTime() - started < DESCRIBE_LIMIT.toNanos()
-                    ? Replicas.afterPause(() -> describe(replica, started))
+                    ? Replicas.afterPause(() -> askOne(replica, request, reader, started))
                     : CompletableFuture.completedFuture(Optional.empty()));
   }
 

@@ -7,7 +7,7 @@ import org.keelrow.protocol.codec.Writable;
 /** A replica's own account of itself. */
 public record ReplicaState(Role role, long height) implements Writable {
   public enum Role {
-    /** It has not caught up since it started, and answers nothing else. */
+    /** It has not caught up since it started, or it has halted, and answers nothing else. */
     STARTING,
     FOLLOWER,
     LEADER

@@ -24,6 +24,8 @@ public sealed interface Request extends Writable {
       case 6 -> new Describe();
       case 7 -> new FromReplica(in.bytes(Frames.MAX_BYTES));
       case 8 -> new AddUp();
+      case 9 -> new AskEditions();
+      case 10 -> new Upgrade();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -97,6 +99,22 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(8);
+    }
+  }
+
+  /** The replica's editions as it sees them, at once and with no quorum. */
+  record AskEditions() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(9);
+    }
+  }
+
+  /** The rules in force after an upgrade. Only the replica's own identity may send it. */
+  record Upgrade() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(10);
     }
   }
 

@@ -10,6 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 
 /** A block encoded and indexed once, from which each follower's share is only copied. */
 final class EncodedBlock {
@@ -45,6 +47,15 @@ final class EncodedBlock {
   /** The block without its statuses. */
   Block header() {
     return header;
+  }
+
+  /** Stored digests depend on these bytes, so they are as fixed as the rules that made them. */
+  Hash digest() {
+    Out out = new Out().count(header.height()).counts(header.byLane());
+    for (byte[] status : statuses) {
+      out.raw(status);
+    }
+    return Hash.of(out.toBytes());
   }
 
   long heapBytes() {

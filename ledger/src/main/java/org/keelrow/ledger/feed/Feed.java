@@ -1,5 +1,6 @@
 package org.keelrow.ledger.feed;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.crypto.Hash;
 
 /** The latest blocks. Subscriptions pull from here, so a slow follower costs no memory. */
 public final class Feed {
@@ -18,13 +20,33 @@ public final class Feed {
   private final NavigableMap<Long, EncodedBlock> recent = new TreeMap<>();
   private long bytes;
   private volatile long height;
+  private volatile long releasedNanos = System.nanoTime();
 
+  /** The last block that followers may see. */
   public long height() {
     return height;
   }
 
-  public void publish(Block block) {
-    keep(new EncodedBlock(block));
+  public Duration sinceLastBlock() {
+    return Duration.ofNanos(System.nanoTime() - releasedNanos);
+  }
+
+  /** Keeps a block back until it is released, and returns the hash of its content. */
+  public Hash add(Block block) {
+    var encoded = new EncodedBlock(block);
+    keep(encoded);
+    return encoded.digest();
+  }
+
+  /** A majority of the replicas has made the same blocks up to this one. */
+  public void release(long agreed) {
+    synchronized (this) {
+      if (agreed <= height) {
+        return;
+      }
+      height = agreed;
+      releasedNanos = System.nanoTime();
+    }
     subscriptions.forEach(Subscription::wake);
   }
 
@@ -37,9 +59,11 @@ public final class Feed {
 
   /** The latest blocks, oldest first and without their statuses. */
   public synchronized List<Block> headers(int most) {
-    return recent.tailMap(height - most, false).values().stream()
+    return recent.descendingMap().values().stream()
+        .limit(most)
         .map(EncodedBlock::header)
-        .toList();
+        .toList()
+        .reversed();
   }
 
   private synchronized void keep(EncodedBlock block) {
@@ -48,7 +72,6 @@ public final class Feed {
     }
     recent.put(block.header().height(), block);
     bytes += block.heapBytes();
-    height = block.header().height();
   }
 
   synchronized @Nullable EncodedBlock at(long wanted) {

@@ -58,6 +58,9 @@ public final class Subscription implements AutoCloseable {
           return;
         }
       }
+      if (sending.header().height() > feed.height()) {
+        return; // A snapshot is taken from a state that may not be agreed yet.
+      }
       BlockPart part = sending.next();
       connection.send(Frames.reply(requestId, part));
       if (part.last()) {

@@ -2,7 +2,6 @@ package org.keelrow.ledger.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,138 +10,149 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Hash;
 
 /** Drives a {@link Machine} from Ratis's log and snapshots, and spots this replica's entries. */
 final class Applier<R> extends BaseStateMachine {
-  private static final byte FORMAT = 1;
-  private static final int HEADER_BYTES = 1 + Long.BYTES + Long.BYTES;
+  /** Format 1 asks for no checkpoints, and its entries are in no running digest. */
+  private static final byte FORMAT = 2;
 
-  private static final long LEAST_BYTES_PER_SNAPSHOT = 64 << 20;
+  private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
+
+  record Applied<R>(long index, R result) {}
 
   /** An entry for the log, and the result of applying it here. Cancel the result to forget it. */
-  record Awaited<R>(byte[] entry, CompletableFuture<R> result) {}
+  record Awaited<R>(byte[] entry, CompletableFuture<Applied<R>> result) {}
 
   private final Machine<R> machine;
-  private final int entriesPerSnapshot;
-  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final Standing standing;
+  private final Digests digests;
+  private final Checkpoints checkpoints;
+  private final Agreement<R> agreement;
+  private final LongConsumer onCommitted;
 
   /** New at each start, so that no entry on any disk can pass for one appended since. */
   private final long incarnation = new SecureRandom().nextLong();
 
   private final AtomicLong serials = new AtomicLong();
-  private final Map<Long, CompletableFuture<R>> awaited = new ConcurrentHashMap<>();
-
-  private @Nullable CompletableFuture<SingleFileSnapshotInfo> writing;
+  private final Map<Long, CompletableFuture<Applied<R>>> awaited = new ConcurrentHashMap<>();
 
   private @Nullable ReceivedSnapshots received;
-  private volatile boolean diskFailed;
-  private long entriesSinceSnapshot;
-  private long bytesSinceSnapshot;
+  private Hash running = Hash.ZERO;
+  private volatile long begun;
 
-  Applier(Machine<R> machine, int entriesPerSnapshot) {
-    this.entriesPerSnapshot = entriesPerSnapshot;
+  Applier(
+      Machine<R> machine,
+      Standing standing,
+      Digests digests,
+      Checkpoints checkpoints,
+      Agreement<R> agreement,
+      LongConsumer onCommitted) {
     this.machine = machine;
+    this.standing = standing;
+    this.digests = digests;
+    this.checkpoints = checkpoints;
+    this.agreement = agreement;
+    this.onCommitted = onCommitted;
   }
 
   Awaited<R> await(byte[] payload) {
     long serial = serials.incrementAndGet();
-    var result = new CompletableFuture<R>();
+    var result = new CompletableFuture<Applied<R>>();
     awaited.put(serial, result);
     result.whenComplete((_, _) -> awaited.remove(serial));
     ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-    entry.put(FORMAT).putLong(incarnation).putLong(serial).put(payload);
-    return new Awaited<>(entry.array(), result);
+    entry.put(FORMAT).putLong(incarnation).putLong(serial).putLong(checkpoints.dueAfter());
+    return new Awaited<>(entry.put(payload).array(), result);
+  }
+
+  /** The last entry that can have changed the machine, though it may still be changing it. */
+  long begun() {
+    return begun;
   }
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
-    ByteBuffer entry = logged.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+    onCommitted.accept(logged.getIndex());
+    if (standing.halted() == null) {
+      try {
+        apply(
+            TermIndex.valueOf(logged),
+            logged.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+      } catch (RuntimeException e) {
+        halt("it cannot apply entry " + logged.getIndex(), e);
+      }
+    }
+    updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private void apply(TermIndex at, ByteBuffer entry) {
     byte format = entry.get();
-    if (format != FORMAT) {
+    if (format > FORMAT) {
       throw new IllegalStateException("log entry format " + format + " needs a newer release");
     }
     boolean ours = entry.getLong() == incarnation;
     long serial = entry.getLong();
+    long checkpointAfter = format == 1 ? Checkpoints.NONE : entry.getLong();
     byte[] payload = new byte[entry.remaining()];
     entry.get(payload);
+    begun = at.getIndex();
     R result = machine.apply(payload);
-    entriesSinceSnapshot++;
-    bytesSinceSnapshot += payload.length;
-    updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
-    CompletableFuture<R> waiter = ours ? awaited.get(serial) : null;
+    if (format == 1) {
+      return;
+    }
+    running = Digests.extend(running, machine.outcome(result));
+    checkpoints.applied(at, payload.length, checkpointAfter, running, machine);
+    agreement.applied(at.getIndex(), running, result);
+    CompletableFuture<Applied<R>> waiter = ours ? awaited.get(serial) : null;
     if (waiter != null) {
-      waiter.complete(result);
+      waiter.complete(new Applied<>(at.getIndex(), result));
     }
-    return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
-  /**
-   * Ratis calls this on the applying thread, after every entry, until it gets an index. So the file
-   * is written in the background, and a large state holds up no block.
-   */
   @Override
-  public long takeSnapshot() throws IOException {
-    if (writing == null && isSnapshotDue()) {
-      entriesSinceSnapshot = 0;
-      bytesSinceSnapshot = 0;
-      TermIndex last = getLastAppliedTermIndex();
-      File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
-      Machine.Frozen state = machine.freeze();
-      writing =
-          CompletableFuture.supplyAsync(
-              () -> new SingleFileSnapshotInfo(SnapshotFile.write(file, state), last),
-              task -> Thread.ofPlatform().daemon().name("snapshot").start(task));
-    }
-    if (writing == null || !writing.isDone()) {
-      return RaftLog.INVALID_LOG_INDEX;
-    }
-    CompletableFuture<SingleFileSnapshotInfo> written = writing;
-    writing = null;
-    if (written.isCompletedExceptionally()) {
-      throw new IOException("cannot write a snapshot", written.exceptionNow());
-    }
-    return snapshots.updateLatestSnapshot(written.resultNow()).getIndex();
+  public void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+    onCommitted.accept(index);
   }
 
-  /** Ratis counts only entries, though one may be a hundred thousand times the size of another. */
-  private boolean isSnapshotDue() {
-    if (entriesSinceSnapshot >= entriesPerSnapshot) {
-      return true;
-    }
-    if (bytesSinceSnapshot < LEAST_BYTES_PER_SNAPSHOT) {
-      return false;
-    }
-    SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
-    return latest == null || bytesSinceSnapshot >= latest.getFile().getPath().toFile().length();
+  private void halt(String what, RuntimeException cause) {
+    LOG.error("The state machine failed", cause);
+    standing.halt(what + ": " + cause.getMessage());
+  }
+
+  /** Ratis asks after every entry, and purges the log up to the index that it gets. */
+  @Override
+  public long takeSnapshot() {
+    return checkpoints.takeNewlyKept();
   }
 
   @Override
   public void close() {
-    if (writing != null) {
-      writing.handle((_, _) -> true).join();
-    }
+    agreement.close();
+    checkpoints.close();
   }
 
   @Override
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {
     super.initialize(server, group, storage);
-    snapshots.init(storage);
+    checkpoints.snapshots.init(storage);
     received = new ReceivedSnapshots(storage.getStorageDir());
     reinitialize();
   }
@@ -150,21 +160,14 @@ final class Applier<R> extends BaseStateMachine {
   /** After a failed write Ratis refuses every later one, but it goes on running. */
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
-    if (!diskFailed) {
-      diskFailed = true;
-      LOG.error("Cannot write the log", cause);
-    }
-  }
-
-  boolean hasDiskFailed() {
-    return diskFailed;
+    standing.diskFailed(cause);
   }
 
   /** Ratis calls this when it has received a snapshot, just before it puts that in place. */
   @Override
   public void pause() {
     try {
-      requireNonNull(received).syncWholeAndDeleteOthers();
+      requireNonNull(received).sync();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -180,19 +183,37 @@ final class Applier<R> extends BaseStateMachine {
 
   private void restoreLatest() throws IOException {
     requireNonNull(received).syncName();
-    SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
-    if (latest != null) {
-      SnapshotFile.restore(latest.getFile(), machine);
-      setLastAppliedTermIndex(latest.getTermIndex());
-      awaited
-          .values()
-          .forEach(
-              result -> result.completeExceptionally(new IOException("may be in the snapshot")));
+    // No snapshot of its own is put in place meanwhile.
+    synchronized (checkpoints) {
+      SingleFileSnapshotInfo latest = checkpoints.snapshots.loadLatestSnapshot();
+      if (latest != null) {
+        checkpoints.restored(latest, standing.halted() == null && restore(latest));
+        setLastAppliedTermIndex(latest.getTermIndex());
+      }
+    }
+    awaited
+        .values()
+        .forEach(result -> result.completeExceptionally(new IOException("may be in the snapshot")));
+  }
+
+  /** Returns whether the snapshot had digests. */
+  private boolean restore(SingleFileSnapshotInfo snapshot) throws IOException {
+    try {
+      SnapshotFile.Seal seal = SnapshotFile.restore(snapshot.getFile().getPath(), machine);
+      if (seal != null) {
+        running = seal.running();
+        digests.add(seal.state());
+        digests.add(snapshot.getIndex(), running);
+      }
+      return seal != null;
+    } catch (RuntimeException e) {
+      halt("it cannot read the state at entry " + snapshot.getIndex(), e);
+      return false;
     }
   }
 
   @Override
   public StateMachineStorage getStateMachineStorage() {
-    return snapshots;
+    return checkpoints.snapshots;
   }
 }

@@ -11,11 +11,20 @@ import java.util.BitSet;
  * five, to elect a leader.
  */
 final class Ballot {
+  /** What a voter knows of its disk. */
+  enum Voter {
+    SOUND,
+    IN_DOUBT,
+    /** It has lost entries. It says this only if it grants its vote, which its reply hides. */
+    DAMAGED
+  }
+
   private final long term;
   private final boolean preVote;
   private final boolean candidateInDoubt;
   private final BitSet asked = new BitSet();
   private boolean struck;
+  private boolean heardDamaged;
 
   Ballot(long term, boolean preVote, boolean candidateInDoubt) {
     this.term = term;
@@ -30,6 +39,13 @@ final class Ballot {
     }
     asked.set(voter);
     return true;
+  }
+
+  /** A damaged voter can be the one that is struck out, but no second one stands in for it. */
+  synchronized boolean countsDamaged() {
+    boolean first = !heardDamaged;
+    heardDamaged = true;
+    return first && counts(true);
   }
 
   /** Whether a granted vote counts. Ratis always counts the candidate's own, so another pays. */

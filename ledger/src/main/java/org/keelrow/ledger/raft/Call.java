@@ -6,12 +6,14 @@ import java.util.Arrays;
 enum Call {
   /** No body; the reply is the replica's current term. */
   TERM,
-  /** Ratis's request; the reply is Ratis's, after one byte that is 1 if the voter is in doubt. */
+  /** Ratis's request; the reply is Ratis's, after one byte for the {@link Ballot.Voter}. */
   VOTE,
   APPEND,
   SNAPSHOT,
   /** An entry for the leader to append; the reply is empty. */
-  PROPOSE;
+  PROPOSE,
+  /** An entry's index; the reply is a {@link Digests.Report}. */
+  DIGEST;
 
   byte[] with(byte[] body) {
     return prefixed(ordinal(), body);

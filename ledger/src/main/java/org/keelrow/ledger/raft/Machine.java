@@ -4,7 +4,8 @@ import java.util.Iterator;
 import java.util.function.Consumer;
 
 /**
- * The deterministic state that a log drives. One thread at a time calls it.
+ * The deterministic state that a log drives. One thread at a time changes it. If it throws, the
+ * replica halts, and gives the exception's message as the cause.
  *
  * @param <R> what applying an entry tells the replica that appended it
  */
@@ -13,9 +14,25 @@ public interface Machine<R> {
   @FunctionalInterface
   interface Frozen {
     void write(Consumer<byte[]> chunks);
+
+    /** Replicas in the same state write the same chunks if they have the same layout. */
+    default int layout() {
+      return 0;
+    }
   }
 
   R apply(byte[] entry);
+
+  /** What replicas compare of a result. No later release may give other bytes for that entry. */
+  default byte[] outcome(R result) {
+    return new byte[0];
+  }
+
+  /**
+   * A majority has had the same outcomes up to this result, so clients may see them. Another thread
+   * calls this, in order, and skips results.
+   */
+  default void agreed(R result) {}
 
   Frozen freeze();
 

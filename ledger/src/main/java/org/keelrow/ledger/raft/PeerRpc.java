@@ -53,6 +53,7 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    standing.checkMayStand();
     int voter = target(request.getServerRequest());
     Ballot round = roundOf(request, voter);
     if (!request.getPreVote()) {
@@ -60,9 +61,12 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
     }
     byte[] answer = call(voter, Call.VOTE.with(request.toByteArray()));
     var reply = RequestVoteReplyProto.parseFrom(Call.body(answer)).toBuilder();
-    if (reply.getServerReply().getSuccess() && !round.counts(answer[0] == 1)) {
-      reply.getServerReplyBuilder().setSuccess(false);
-    }
+    Ballot.Voter disk = Ballot.Voter.values()[answer[0]];
+    boolean counts =
+        disk == Ballot.Voter.DAMAGED
+            ? round.countsDamaged()
+            : reply.getServerReply().getSuccess() && round.counts(disk == Ballot.Voter.IN_DOUBT);
+    reply.getServerReplyBuilder().setSuccess(counts);
     // Shown an empty log, Ratis would strike that vote too, and one bad disk would cost two.
     return reply.clearLastEntry().build();
   }
@@ -78,6 +82,7 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    standing.checkMayGoOnLeading();
     int follower = target(request.getServerRequest());
     LogAppender appender = appenders.get(follower);
     var reply =
@@ -97,6 +102,16 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
       throws IOException {
     return InstallSnapshotReplyProto.parseFrom(
         call(target(request.getServerRequest()), Call.SNAPSHOT.with(request.toByteArray())));
+  }
+
+  /** Followers must apply an entry before it is agreed, so they hear of its commit at once. */
+  void announceCommit(long index) {
+    for (LogAppender appender : appenders.values()) {
+      // A later entry carries the news by itself, and a heartbeat would hold it up.
+      if (appender.isRunning() && index == appender.getRaftLog().getNextIndex() - 1) {
+        appender.triggerHeartbeat();
+      }
+    }
   }
 
   @Override

@@ -2,7 +2,9 @@ package org.keelrow.ledger.raft;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -16,14 +18,28 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 
 /** Hands other replicas' calls to Ratis, as far as this replica's {@link Standing} allows. */
 final class PeerService {
+  /** A leader sends again what had to wait longer. */
+  private static final long TURN_LIMIT_MS = 1000;
+
+  private interface Write {
+    byte[] run() throws IOException;
+  }
+
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Standing standing;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+
+  /**
+   * Ratis takes an append for a repeat of one that is still syncing if both start at the same
+   * index, and acknowledges entries that it never wrote. So it gets one call at a time.
+   */
+  private final ReentrantLock writing = new ReentrantLock(true);
 
   PeerService(RaftServer.Division division, Standing standing) {
     this.server = division.getRaftServer();
@@ -32,47 +48,81 @@ final class PeerService {
   }
 
   /** Blocks until the reply is ready. */
-  byte[] serve(byte[] request) throws IOException {
+  byte[] serve(byte[] request) throws IOException, InterruptedException {
     Call call = Call.of(request);
     byte[] body = Call.body(request);
     return switch (call) {
       case TERM -> ByteBuffer.allocate(8).putLong(division.getInfo().getCurrentTerm()).array();
       case VOTE -> vote(RequestVoteRequestProto.parseFrom(body));
-      case APPEND -> append(AppendEntriesRequestProto.parseFrom(body)).toByteArray();
-      case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(body)).toByteArray();
+      case APPEND -> inTurn(() -> append(AppendEntriesRequestProto.parseFrom(body)).toByteArray());
+      case SNAPSHOT ->
+          inTurn(() -> install(InstallSnapshotRequestProto.parseFrom(body)).toByteArray());
       case PROPOSE -> propose(body);
+      case DIGEST -> throw new IllegalArgumentException("digests are no business of Ratis");
     };
+  }
+
+  private byte[] inTurn(Write write) throws IOException, InterruptedException {
+    if (!writing.tryLock(TURN_LIMIT_MS, TimeUnit.MILLISECONDS)) {
+      throw new IOException("is still syncing an earlier append");
+    }
+    try {
+      return write.run();
+    } finally {
+      writing.unlock();
+    }
   }
 
   private byte[] vote(RequestVoteRequestProto request) throws IOException {
     // Read before the vote is decided: catching up in between must not vouch for it.
-    boolean inDoubt = standing.inDoubt();
+    boolean damaged = standing.isDamaged();
+    Ballot.Voter disk = standing.inDoubt() ? Ballot.Voter.IN_DOUBT : Ballot.Voter.SOUND;
     standing.checkMayVoteIn(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm());
-    return Call.prefixed(inDoubt ? 1 : 0, server.requestVote(request).toByteArray());
+    var reply = server.requestVote(request).toBuilder();
+    if (damaged && reply.getServerReply().getSuccess()) {
+      disk = Ballot.Voter.DAMAGED;
+      reply.getServerReplyBuilder().setSuccess(false);
+    }
+    return Call.prefixed(disk.ordinal(), reply.build().toByteArray());
   }
 
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    long floor = standing.floor();
-    return request.getLeaderTerm() >= floor
-        ? server.appendEntries(request)
-        : AppendEntriesReplyProto.newBuilder()
-            .setResult(AppendResult.NOT_LEADER)
-            .setTerm(floor)
-            .build();
+    long term = standing.floor();
+    if (request.getLeaderTerm() >= term) {
+      AppendEntriesReplyProto reply = server.appendEntries(request);
+      // Ratis checks the term before it adds the entries, and a vote in between overlooks them.
+      term = division.getInfo().getCurrentTerm();
+      if (request.getLeaderTerm() >= term) {
+        return reply;
+      }
+    }
+    return AppendEntriesReplyProto.newBuilder()
+        .setResult(AppendResult.NOT_LEADER)
+        .setTerm(term)
+        .build();
   }
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
     long floor = standing.floor();
-    return request.getLeaderTerm() >= floor
-        ? server.installSnapshot(request)
-        : InstallSnapshotReplyProto.newBuilder()
-            .setResult(InstallSnapshotResult.NOT_LEADER)
-            .setTerm(floor)
-            .build();
+    if (request.getLeaderTerm() < floor) {
+      return InstallSnapshotReplyProto.newBuilder()
+          .setResult(InstallSnapshotResult.NOT_LEADER)
+          .setTerm(floor)
+          .build();
+    }
+    // Ratis would forget to load this one once it is done with the last.
+    if (division.getStateMachine().getLifeCycleState() != LifeCycle.State.RUNNING) {
+      throw new IOException("is still loading an earlier snapshot");
+    }
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      new ReceivedSnapshots(division.getRaftStorage().getStorageDir()).deleteEarlier();
+    }
+    return server.installSnapshot(request);
   }
 
   private byte[] propose(byte[] entry) throws IOException {
+    standing.checkMayStand();
     RaftClientReply reply =
         server.submitClientRequest(
             RaftClientRequest.newBuilder()

@@ -20,7 +20,7 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties of(Path folder, int entriesPerSnapshot) {
+  static RaftProperties of(Path folder) {
     var settings = new RaftProperties();
     RaftConfigKeys.Rpc.setType(settings, new PeerRpcType());
     RaftServerConfigKeys.setStorageDir(settings, List.of(folder.toFile()));
@@ -37,7 +37,6 @@ final class RatisSettings {
     RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(1000));
 
     // Commit marks would double the entries, and a replica waits for a leader at each start anyway.
-    // Without them a follower learns of a commit only from the next entry or heartbeat.
     Log.setLogMetadataEnabled(settings, false);
     // By default an entry torn by a crash stops the replica from starting. Cutting the log there
     // leaves at worst an old disk, which every start assumes anyway.
@@ -47,10 +46,9 @@ final class RatisSettings {
     Log.Appender.setSnapshotChunkSizeMax(settings, SizeInBytes.valueOf("2MB"));
 
     Snapshot.setAutoTriggerEnabled(settings, true);
-    // From then on Ratis keeps asking, and the Applier decides.
-    Snapshot.setAutoTriggerThreshold(settings, Math.min(entriesPerSnapshot, 100));
+    // Ratis asks after every entry. Checkpoints decides, and deletes the old snapshot itself.
+    Snapshot.setAutoTriggerThreshold(settings, 1);
     Snapshot.setTriggerWhenStopEnabled(settings, false);
-    Snapshot.setRetentionFileNum(settings, 2);
     // A replica that is down must not stop the others from purging: it gets a snapshot.
     Log.setPurgeUptoSnapshotIndex(settings, true);
     Log.setPurgeGap(settings, 1);

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -25,6 +24,9 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Problem;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Writable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,11 +44,15 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private static final Duration STALL_LIMIT = Duration.ofSeconds(3);
 
   private final Peers peers;
+  private final LogFolder data;
   private final Standing standing;
+  private final Digests digests = new Digests();
+  private final Agreement<R> agreement;
   private final Applier<R> applier;
   private final RaftServer server;
   private final DivisionInfo info;
   private final PeerService service;
+  private final Loops loops = new Loops();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-", 0).factory());
 
@@ -59,12 +65,20 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       UUID network, Path folder, int entriesPerSnapshot, Peers peers, Machine<R> machine)
       throws IOException {
     long started = System.nanoTime();
-    refuseOtherLogs(folder, network);
     this.peers = peers;
+    this.data = new LogFolder(folder, network, peers.count() == 1);
     this.standing = new Standing(peers.count());
-    this.applier = new Applier<>(machine, entriesPerSnapshot);
+    if (data.isMending()) {
+      standing.damaged();
+    }
+    var rpc = new PeerRpc(peers, standing);
+    var checkpoints = new Checkpoints(data.storage(), entriesPerSnapshot, digests);
+    this.agreement =
+        new Agreement<>(peers, standing, machine, digests, checkpoints, data.storage());
+    this.applier =
+        new Applier<>(machine, standing, digests, checkpoints, agreement, rpc::announceCommit);
     var parameters = new Parameters();
-    parameters.put(PeerRpcType.PARAMETER, new PeerRpc(peers, standing), PeerRpc.class);
+    parameters.put(PeerRpcType.PARAMETER, rpc, PeerRpc.class);
     RaftGroup group =
         RaftGroup.valueOf(
             RaftGroupId.valueOf(network),
@@ -77,7 +91,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
             .setGroup(group)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(applier)
-            .setProperties(RatisSettings.of(folder, entriesPerSnapshot))
+            .setProperties(RatisSettings.of(folder))
             .setParameters(parameters)
             .build();
     server.start();
@@ -85,17 +99,10 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     this.info = division.getInfo();
     this.service = new PeerService(division, standing);
     inBackground(() -> learnTerms(started));
-  }
-
-  /** Ratis would open every log that it finds, and apply them all to the one machine. */
-  private static void refuseOtherLogs(Path folder, UUID network) throws IOException {
-    try (var logs = Files.newDirectoryStream(Files.createDirectories(folder), "*-*-*-*-*")) {
-      for (Path log : logs) {
-        if (!log.endsWith(network.toString())) {
-          throw new IOException("it holds the log of a network with another genesis");
-        }
-      }
-    }
+    var watch = new Watch(division, standing, checkpoints, new StoredLog(data.storage()));
+    loops.repeat("agreement", agreement::compareNext);
+    loops.repeat("disk", watch::glanceAtDisk);
+    loops.repeat("scrub", watch::scrub);
   }
 
   private boolean learnTerms(long started) throws InterruptedException {
@@ -116,8 +123,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   }
 
   /**
-   * Appends an entry and waits until this replica has applied it. The machine then reflects all
-   * that any replica had committed when the call began. An entry may be applied more than once.
+   * Appends an entry and waits until this replica has applied it, with the same outcomes as a
+   * majority. The machine then reflects all that any replica had committed when the call began. An
+   * entry may be applied more than once.
    *
    * @return nothing if the log stood still for too long or jumped ahead; the entry may yet be in it
    */
@@ -132,14 +140,16 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     Proposal last = null;
     try {
       while (System.nanoTime() - progressed < STALL_LIMIT.toNanos()) {
+        if (standing.halted() != null) {
+          Thread.sleep(RETRY_MS); // Callers try again at once.
+          break;
+        }
         last = proposeUnlessUnderWay(request, last);
         try {
-          R result = awaited.result().get(RETRY_MS, MILLISECONDS);
-          if (standing.inDoubt()) {
-            standing.caughtUp();
-            LOG.info("Replica {} has caught up", peers.self());
-          }
-          return Optional.of(result);
+          Applier.Applied<R> own = awaited.result().get(RETRY_MS, MILLISECONDS);
+          noteCaughtUp();
+          agreement.on(own.index()).get();
+          return Optional.of(own.result());
         } catch (TimeoutException notYet) {
           if (applied != info.getLastAppliedIndex()) {
             applied = info.getLastAppliedIndex();
@@ -148,11 +158,24 @@ public final class ReplicatedLog<R> implements AutoCloseable {
         }
       }
       return Optional.empty();
-    } catch (ExecutionException skippedBySnapshot) {
+    } catch (ExecutionException skippedOrNotAgreed) {
       return Optional.empty();
     } finally {
       awaited.result().cancel(false);
     }
+  }
+
+  private synchronized void noteCaughtUp() {
+    if (standing.inDoubt()) {
+      data.mended();
+      standing.caughtUp();
+      LOG.info("Replica {} has caught up", peers.self());
+    }
+  }
+
+  /** Completes when a majority shares all that can have been read from the machine so far. */
+  public CompletableFuture<Void> agreedSoFar() {
+    return agreement.on(applier.begun());
   }
 
   private record Proposal(long term, CompletableFuture<byte[]> reply) {}
@@ -172,6 +195,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** Answers another replica's {@link Peers#call}. */
   public CompletableFuture<byte[]> serve(byte[] request) {
+    if (Call.of(request) == Call.DIGEST) {
+      return digests.at(In.decode(Call.body(request), In::count)).thenApply(Writable::encode);
+    }
     return inBackground(() -> service.serve(request));
   }
 
@@ -190,7 +216,12 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** Whether this replica believes that it leads. One that is cut off finds out within seconds. */
   public boolean leads() {
-    return info.isLeaderReady();
+    return info.isLeaderReady() && standing.halted() == null;
+  }
+
+  /** Whether it has given up its state. Only a new start brings it back. */
+  public boolean halted() {
+    return standing.halted() != null;
   }
 
   /** Whether an {@link #append} has succeeded since this replica started. */
@@ -198,13 +229,39 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     return !standing.inDoubt();
   }
 
+  /** What keeps this replica from serving, as far as it knows. */
+  public @Nullable Problem problem() {
+    if (standing.halted() != null) {
+      return Problem.fault("halted", "has halted, since " + standing.halted());
+    }
+    if (standing.isDiskStalled()) {
+      return Problem.fault("disk_stalled", "has waited over 5 s for its disk to sync the log");
+    }
+    if (standing.isDamaged()) {
+      return Problem.waitingFor("mending", "a quorum to copy from, since its files were damaged");
+    }
+    if (standing.inDoubt()) {
+      return Problem.waitingFor("replicas", "a quorum, to catch up from");
+    }
+    if (info.getLeaderId() == null) {
+      return Problem.waitingFor("replicas", "a quorum, to elect a leader");
+    }
+    String differing = agreement.deadlock();
+    return differing == null
+        ? null
+        : Problem.fault(
+            "state_differs",
+            "has another state than replicas " + differing + ", and neither has a majority");
+  }
+
   /** False once the disk has failed, or Ratis has shut itself down after another error. */
   public boolean alive() {
-    return info.isAlive() && !applier.hasDiskFailed();
+    return info.isAlive() && !standing.hasDiskFailed();
   }
 
   @Override
   public void close() throws IOException {
+    loops.close();
     server.close();
     threads.shutdownNow();
   }

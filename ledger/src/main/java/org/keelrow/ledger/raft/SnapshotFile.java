@@ -4,49 +4,60 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.storage.FileInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 
 /**
  * A machine's state on disk: a format byte, then chunks behind their lengths, then a length of -1.
+ * From format 2 on, the digests at that entry follow.
  */
 final class SnapshotFile {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int END = -1;
+
+  /** The digests with which a replica goes on from a snapshot. */
+  record Seal(Hash running, StateDigest state) {}
+
+  record Written(FileInfo file, StateDigest state) {}
 
   private SnapshotFile() {}
 
-  /** Writes the file and its checksum. After a crash or an error it is whole or absent. */
-  static FileInfo write(File file, Machine.Frozen state) {
-    try {
-      var atomic = new AtomicFileOutputStream(file);
-      try {
-        var out = new DataOutputStream(new BufferedOutputStream(atomic));
-        out.writeByte(FORMAT);
-        state.write(chunk -> writeChunk(out, chunk));
-        out.writeInt(END);
-        out.close();
-      } catch (IOException | RuntimeException e) {
-        atomic.abort();
-        throw e;
-      }
-      var written = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-      // The log is purged next, so the file's name must survive a power cut too.
-      sync(file.getParentFile().toPath());
-      return written;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /** Writes and syncs the file, hashing the state on the way. */
+  static Written write(Path file, long index, Hash running, Machine.Frozen state)
+      throws IOException {
+    MessageDigest md5 = MD5FileUtil.newMD5();
+    Hash[] hash = {Hash.ZERO};
+    StateDigest digest;
+    try (var out =
+        new DataOutputStream(
+            new BufferedOutputStream(new DigestOutputStream(Files.newOutputStream(file), md5)))) {
+      out.writeByte(FORMAT);
+      state.write(
+          chunk -> {
+            writeChunk(out, chunk);
+            hash[0] = Digests.extend(hash[0], chunk);
+          });
+      out.writeInt(END);
+      digest = new StateDigest(index, state.layout(), hash[0]);
+      out.write(new Out().put(running).put(digest).toBytes());
     }
+    sync(file);
+    return new Written(new FileInfo(file, MD5Hash.newInstance(md5.digest())), digest);
   }
 
   static void sync(Path fileOrFolder) throws IOException {
@@ -55,18 +66,26 @@ final class SnapshotFile {
     }
   }
 
-  static void restore(FileInfo saved, Machine<?> machine) throws IOException {
-    File file = saved.getPath().toFile();
-    if (saved.getFileDigest() != null) {
-      MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
-    }
-    try (var in =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(saved.getPath())))) {
+  /** Throws unless the file has the checksum that is saved beside it. */
+  static void verify(Path file) throws IOException {
+    MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+  }
+
+  /** Returns nothing for a file of format 1. */
+  static @Nullable Seal restore(Path file, Machine<?> machine) throws IOException {
+    verify(file);
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       int format = in.readUnsignedByte();
-      if (format != FORMAT) {
+      if (format > FORMAT) {
         throw new IOException(file + " has format " + format + ", which needs a newer release");
       }
-      machine.restore(Stream.generate(() -> readChunk(in)).takeWhile(Objects::nonNull).iterator());
+      Iterator<byte[]> chunks =
+          Stream.generate(() -> readChunk(in)).takeWhile(Objects::nonNull).iterator();
+      machine.restore(chunks);
+      chunks.forEachRemaining(_ -> {});
+      return format == 1
+          ? null
+          : In.decode(in.readAllBytes(), end -> new Seal(Hash.read(end), StateDigest.read(end)));
     }
   }
 

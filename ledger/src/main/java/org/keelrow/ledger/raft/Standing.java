@@ -1,7 +1,11 @@
 package org.keelrow.ledger.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How far this replica may trust its own disk since it started.
@@ -11,12 +15,25 @@ import java.util.BitSet;
  * helped to win has a voter among them. It then follows no leader below the highest of those terms
  * and votes only above it. It stays in doubt (see {@link Ballot}) until it has applied an entry
  * that it appended after starting, and so holds everything that was committed before.
+ *
+ * <p>A replica that cannot trust its state halts: it applies nothing, answers no client and does
+ * not lead. Its log is as good as any, so it still stores entries and votes.
  */
 final class Standing {
+  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
+
+  /** A leader that halts first passes on its log, lest it refuse its vote to shorter ones. */
+  private static final Duration HAND_OVER = Duration.ofSeconds(1);
+
   private final int othersNeeded;
   private final BitSet heard = new BitSet();
   private long highestTerm;
   private volatile boolean caughtUp;
+  private volatile boolean damaged;
+  private volatile boolean diskStalled;
+  private volatile boolean diskFailed;
+  private volatile long haltedNanos;
+  private volatile @Nullable String halted;
 
   Standing(int replicas) {
     this.othersNeeded = Math.min(replicas / 2 + 1, replicas - 1);
@@ -47,8 +64,62 @@ final class Standing {
     }
   }
 
+  void checkMayStand() throws IOException {
+    if (damaged || halted != null || diskStalled) {
+      throw new IOException("is not fit to lead");
+    }
+  }
+
+  void checkMayGoOnLeading() throws IOException {
+    if (diskStalled || (halted != null && System.nanoTime() - haltedNanos > HAND_OVER.toNanos())) {
+      throw new IOException("is no longer fit to lead");
+    }
+  }
+
+  /** It has lost entries that it may have acknowledged, until it has caught up. */
+  void damaged() {
+    damaged = true;
+  }
+
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  synchronized void halt(String cause) {
+    if (halted == null) {
+      haltedNanos = System.nanoTime();
+      halted = cause;
+      LOG.error("This replica has halted, since {}", cause);
+    }
+  }
+
+  /** Why it has halted, if it has. */
+  @Nullable String halted() {
+    return halted;
+  }
+
+  void diskStalled(boolean stalled) {
+    diskStalled = stalled;
+  }
+
+  boolean isDiskStalled() {
+    return diskStalled;
+  }
+
+  void diskFailed(Throwable cause) {
+    if (!diskFailed) {
+      diskFailed = true;
+      LOG.error("Cannot write the log", cause);
+    }
+  }
+
+  boolean hasDiskFailed() {
+    return diskFailed;
+  }
+
   void caughtUp() {
     caughtUp = true;
+    damaged = false;
   }
 
   boolean inDoubt() {

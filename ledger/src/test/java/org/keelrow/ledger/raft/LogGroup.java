@@ -4,17 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.keelrow.ledger.Await;
+import org.keelrow.net.Problem;
 
 /** Real Ratis replicas on real disks, joined by calls that a test can cut. They log words. */
 final class LogGroup implements AutoCloseable {
@@ -24,11 +27,16 @@ final class LogGroup implements AutoCloseable {
   private final int entriesPerSnapshot;
   private final Map<Integer, ReplicatedLog<List<String>>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, CompletableFuture<Boolean>> stalls = new ConcurrentHashMap<>();
+  private final Map<Integer, Words> machines = new ConcurrentHashMap<>();
+  private volatile int longestDelayMs;
 
   LogGroup(Path folder, int size, int entriesPerSnapshot) throws IOException {
     this.folder = folder;
     this.size = size;
     this.entriesPerSnapshot = entriesPerSnapshot;
+    SlowDisk.install();
     start(all());
   }
 
@@ -42,16 +50,27 @@ final class LogGroup implements AutoCloseable {
 
   void start(int... replicas) throws IOException {
     for (int replica : replicas) {
-      running.put(
-          replica,
-          new ReplicatedLog<>(
-              network, data(replica), entriesPerSnapshot, new Wires(replica), new Words()));
+      start(replica, new Words());
     }
+  }
+
+  void start(int replica, Words machine) throws IOException {
+    machines.put(replica, machine);
+    running.put(
+        replica,
+        new ReplicatedLog<>(
+            network, data(replica), entriesPerSnapshot, new Wires(replica), machine));
+  }
+
+  Words machine(int replica) {
+    return Objects.requireNonNull(machines.get(replica));
   }
 
   void stop(int... replicas) throws IOException {
     for (int replica : replicas) {
-      Objects.requireNonNull(running.remove(replica)).close();
+      ReplicatedLog<?> log = Objects.requireNonNull(running.remove(replica));
+      resumeDisk(replica);
+      log.close();
     }
   }
 
@@ -59,8 +78,36 @@ final class LogGroup implements AutoCloseable {
     cutOff.add(replica);
   }
 
+  /** Loses the requests and replies that go one way. */
+  void cut(int from, int to) {
+    cutLinks.add(List.of(from, to));
+  }
+
   void heal() {
     cutOff.clear();
+    cutLinks.clear();
+  }
+
+  /** Holds each request and reply for up to so long, so that they pass each other. */
+  void delay(int longestMs) {
+    longestDelayMs = longestMs;
+  }
+
+  void stallDisk(int replica) {
+    stalls.computeIfAbsent(replica, _ -> SlowDisk.stall(network, replica));
+  }
+
+  void resumeDisk(int replica) {
+    Optional.ofNullable(stalls.remove(replica)).ifPresent(stall -> stall.complete(true));
+  }
+
+  /** The name of what keeps a replica from serving, or nothing. */
+  String cause(int replica) {
+    return Optional.ofNullable(log(replica).problem()).map(Problem::cause).orElse("");
+  }
+
+  UUID network() {
+    return network;
   }
 
   /** Appends a word at a replica, however long that takes, and returns all its words. */
@@ -82,8 +129,9 @@ final class LogGroup implements AutoCloseable {
   }
 
   /** Makes one attempt to append a word. */
-  void offer(int replica, String word) throws InterruptedException {
-    var _ = log(replica).append(word.getBytes(UTF_8));
+  Optional<List<String>> offer(int replica, String word) throws InterruptedException {
+    ReplicatedLog<List<String>> log = running.get(replica);
+    return log == null ? Optional.empty() : log.append(word.getBytes(UTF_8));
   }
 
   boolean alive(int replica) {
@@ -107,7 +155,7 @@ final class LogGroup implements AutoCloseable {
     return leader.get();
   }
 
-  private ReplicatedLog<List<String>> log(int replica) {
+  ReplicatedLog<List<String>> log(int replica) {
     return Objects.requireNonNull(running.get(replica));
   }
 
@@ -135,34 +183,20 @@ final class LogGroup implements AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> call(int peer, byte[] request) {
-      ReplicatedLog<?> target = running.get(peer);
-      return target == null || cutOff.contains(self) || cutOff.contains(peer)
-          ? CompletableFuture.failedFuture(new IOException("no connection"))
-          : target.serve(request);
+      return carry(self, peer, request)
+          .thenCompose(arrived -> log(peer).serve(arrived))
+          .thenCompose(reply -> carry(peer, self, reply))
+          .orTimeout(5, TimeUnit.SECONDS);
     }
-  }
 
-  private static final class Words implements Machine<List<String>> {
-    private final Set<String> words = new CopyOnWriteArraySet<>();
-
-    @Override
-    public List<String> apply(byte[] entry) {
-      if (entry.length > 0) {
-        words.add(new String(entry, UTF_8));
+    private CompletableFuture<byte[]> carry(int from, int to, byte[] bytes) {
+      if (cutOff.contains(from) || cutOff.contains(to) || cutLinks.contains(List.of(from, to))) {
+        return CompletableFuture.failedFuture(new IOException("no connection"));
       }
-      return List.copyOf(words);
-    }
-
-    @Override
-    public Frozen freeze() {
-      List<byte[]> chunks = words.stream().map(word -> word.getBytes(UTF_8)).toList();
-      return chunks::forEach;
-    }
-
-    @Override
-    public void restore(Iterator<byte[]> chunks) {
-      words.clear();
-      chunks.forEachRemaining(this::apply);
+      int delay = ThreadLocalRandom.current().nextInt(longestDelayMs + 1);
+      return delay == 0
+          ? CompletableFuture.completedFuture(bytes)
+          : new CompletableFuture<byte[]>().completeOnTimeout(bytes, delay, TimeUnit.MILLISECONDS);
     }
   }
 }

@@ -11,9 +11,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.protocol.crypto.Hash;
 
 class SnapshotFileTest {
   private static final class Chunks implements Machine<Boolean> {
@@ -45,7 +46,9 @@ class SnapshotFileTest {
       written.apply(chunk);
     }
     Path file = folder.resolve("snapshot");
-    FileInfo saved = SnapshotFile.write(file.toFile(), written.freeze());
+    Hash running = new Hash(1, 2, 3, 4);
+    SnapshotFile.Written saved = SnapshotFile.write(file, 7, running, written.freeze());
+    MD5FileUtil.saveMD5File(file.toFile(), saved.file().getFileDigest());
     byte[] whole = Files.readAllBytes(file);
     Chunks read = new Chunks();
     for (int at = 0; at < whole.length; at++) {
@@ -53,12 +56,13 @@ class SnapshotFileTest {
       changed[at] ^= (byte) random.nextInt(1, 256);
       for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, at))) {
         Files.write(file, damaged);
-        assertThatIOException().isThrownBy(() -> SnapshotFile.restore(saved, read));
+        assertThatIOException().isThrownBy(() -> SnapshotFile.restore(file, read));
       }
     }
     assertThat(read.all).isEmpty();
     Files.write(file, whole);
-    SnapshotFile.restore(saved, read);
+    assertThat(SnapshotFile.restore(file, read))
+        .isEqualTo(new SnapshotFile.Seal(running, saved.state()));
     assertThat(read.all).containsExactlyElementsOf(written.all);
   }
 }

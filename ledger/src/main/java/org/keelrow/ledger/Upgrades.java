@@ -1,0 +1,49 @@
+package org.keelrow.ledger;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Editions;
+import org.keelrow.ledger.raft.ReplicatedLog;
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Puts the edition of this replica's program in force, once every replica's program has it. */
+record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
+  /** Gives the rules in force afterwards. A repeat changes nothing. */
+  CompletableFuture<Status.Rules> upgrade() {
+    Edition wanted = chain.editions().supported();
+    return CompletableFuture.allOf(
+            IntStream.range(0, links.count())
+                .filter(seat -> seat != links.self())
+                .mapToObj(
+                    seat ->
+                        links.editionsAt(seat).handle((theirs, _) -> require(seat, theirs, wanted)))
+                .toArray(CompletableFuture[]::new))
+        .thenApplyAsync(_ -> adopt(wanted), Thread::startVirtualThread);
+  }
+
+  private static Editions require(int seat, @Nullable Editions theirs, Edition wanted) {
+    if (theirs == null) {
+      throw Refusal.WRONG_STATE.because(
+          "replica " + seat + " does not say which rules it has; start it with this release");
+    }
+    if (!theirs.supported().includes(wanted)) {
+      throw Refusal.WRONG_STATE.because(
+          "replica " + seat + " has only " + theirs.supported() + ", and not " + wanted);
+    }
+    return theirs;
+  }
+
+  private Status.Rules adopt(Edition wanted) {
+    try {
+      if (log.append(new Entry.Adopt(wanted).encode()).isPresent()) {
+        return chain.rules();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw Refusal.OVERLOADED.because("this replica cannot reach a quorum");
+  }
+}

@@ -1,0 +1,76 @@
+package org.keelrow.ledger.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's folder. A log that is damaged is moved to {@code damaged}, and the replica starts
+ * empty. While that folder exists, the replica knows that it has lost entries.
+ */
+final class LogFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+
+  private final Path storage;
+  private final Path damaged;
+
+  /**
+   * @param alone whether there is no other replica to mend a damaged log from
+   */
+  LogFolder(Path folder, UUID network, boolean alone) throws IOException {
+    this.storage = folder.resolve(network.toString());
+    this.damaged = folder.resolve("damaged");
+    refuseOtherLogs(folder);
+    prepare(folder, alone);
+  }
+
+  /** Ratis would open every log that it finds, and apply them all to the one machine. */
+  private void refuseOtherLogs(Path folder) throws IOException {
+    try (var logs = Files.newDirectoryStream(Files.createDirectories(folder), "*-*-*-*-*")) {
+      for (Path log : logs) {
+        if (!log.equals(storage)) {
+          throw new IOException("it holds the log of a network with another genesis");
+        }
+      }
+    }
+  }
+
+  private void prepare(Path folder, boolean alone) throws IOException {
+    try {
+      new StoredLog(storage).prepare();
+    } catch (StoredLog.Damage damage) {
+      if (alone) {
+        throw new IOException(damage.getMessage() + ", and no other replica has a copy", damage);
+      }
+      LOG.error("Its files are damaged, so it copies the others': {}", damage.getMessage());
+      if (isMending()) {
+        FileUtils.deleteFully(storage);
+      } else {
+        Files.move(storage, damaged);
+      }
+      SnapshotFile.sync(folder);
+    }
+  }
+
+  /** Ratis's folder. */
+  Path storage() {
+    return storage;
+  }
+
+  boolean isMending() {
+    return Files.exists(damaged);
+  }
+
+  /** The replica again holds everything that it can have acknowledged. */
+  void mended() {
+    try {
+      FileUtils.deleteFully(damaged);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}", damaged, e);
+    }
+  }
+}

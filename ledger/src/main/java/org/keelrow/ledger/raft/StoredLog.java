@@ -1,0 +1,220 @@
+package org.keelrow.ledger.raft;
+
+import static org.apache.ratis.server.RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT;
+import static org.apache.ratis.statemachine.impl.SimpleStateMachineStorage.SNAPSHOT_REGEX;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.MD5FileUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ratis's files for one log. Ratis opens them with gaps and with unreadable snapshots, and then
+ * runs without being able to apply anything, so they are checked here first.
+ */
+record StoredLog(Path storage) {
+  static final String SNAPSHOTS = "sm";
+
+  private static final Logger LOG = LoggerFactory.getLogger(StoredLog.class);
+  private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
+  private static final long OPEN = Long.MAX_VALUE;
+
+  /** Something is missing or changed that the replica may have acknowledged. */
+  static final class Damage extends Exception {
+    Damage(String what) {
+      super(what);
+    }
+  }
+
+  private record Segment(Path file, long start, long end) {
+    /** The open file is read up to a torn entry. */
+    List<TermIndex> read() throws Damage {
+      List<TermIndex> entries = new ArrayList<>();
+      try {
+        LogSegment.readSegmentFile(
+            file.toFile(),
+            LogSegmentPath.matchLogSegment(file).getStartEnd(),
+            BUFFER_BYTE_LIMIT_DEFAULT,
+            end == OPEN ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
+            null,
+            entry -> entries.add(TermIndex.valueOf(entry)));
+      } catch (IOException | RuntimeException e) {
+        throw new Damage(file + " cannot be read (" + e.getMessage() + ")");
+      }
+      if (end != OPEN && entries.size() != end - start + 1) {
+        throw new Damage(file + " is cut short");
+      }
+      return entries;
+    }
+  }
+
+  /**
+   * Checks that a snapshot and the log after it hold all that the replica had, and deletes what
+   * they make needless. If it throws, it has changed nothing.
+   */
+  void prepare() throws IOException, Damage {
+    List<Segment> segments = segments();
+    List<Path> snapshots = snapshots();
+    if (!segments.isEmpty() || !snapshots.isEmpty() || Files.exists(current("raft-meta"))) {
+      checkTermAndVote();
+    }
+    List<String> notes = new ArrayList<>();
+    List<Path> needless = new ArrayList<>(list(storage.resolve(SNAPSHOTS)));
+    TermIndex base = TermIndex.valueOf(0, -1);
+    for (Path snapshot : snapshots) {
+      try {
+        SnapshotFile.verify(snapshot);
+        base = position(snapshot);
+        needless.removeAll(List.of(snapshot, checksumOf(snapshot)));
+        break;
+      } catch (IOException e) {
+        notes.add(snapshot + " does not match its checksum");
+      }
+    }
+    long reach = follow(base, segments, needless, notes);
+    long had = LastAgreed.read(storage).index();
+    had = snapshots.isEmpty() ? had : Math.max(had, position(snapshots.getFirst()).getIndex());
+    if (reach < had) {
+      notes.add("the log in " + storage + " ends at entry " + reach + ", though it had " + had);
+      throw new Damage(String.join("; ", notes));
+    }
+    notes.forEach(note -> LOG.warn("{}, but the other files hold the same", note));
+    // The list of replicas has no checksum there, and is fixed anyway.
+    needless.add(current("raft-meta.conf"));
+    for (Path file : needless) {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Returns the last index that the segments reach from a snapshot. */
+  private static long follow(
+      TermIndex base, List<Segment> segments, List<Path> needless, List<String> notes)
+      throws Damage {
+    long reach = base.getIndex();
+    boolean superseded = false;
+    for (Segment segment : segments) {
+      if (superseded || segment.end <= base.getIndex()) {
+        needless.add(segment.file);
+        continue;
+      }
+      if (segment.start > reach + 1 || (segment.start <= reach && reach > base.getIndex())) {
+        notes.add(segment.file + " does not follow from entry " + reach);
+        throw new Damage(String.join("; ", notes));
+      }
+      List<TermIndex> entries = segment.read();
+      // A snapshot from the leader may go beyond this log, or overrule its end.
+      superseded = segment.start <= base.getIndex() && !entries.contains(base);
+      if (superseded) {
+        needless.add(segment.file);
+      } else {
+        reach = segment.start + entries.size() - 1;
+      }
+    }
+    return reach;
+  }
+
+  /** Reads the files of a running replica that it may need again. */
+  void scrub() throws IOException, Damage {
+    List<Path> snapshots = snapshots();
+    try {
+      if (!snapshots.isEmpty()) {
+        SnapshotFile.verify(snapshots.getFirst());
+      }
+    } catch (IOException e) {
+      if (Files.exists(snapshots.getFirst())) {
+        throw new Damage(snapshots.getFirst() + " does not match its checksum");
+      }
+    }
+    for (Segment segment : segments()) {
+      try {
+        if (segment.end != OPEN) {
+          segment.read();
+        }
+      } catch (Damage damage) {
+        if (Files.exists(segment.file)) { // Or else it was purged meanwhile.
+          throw damage;
+        }
+      }
+    }
+  }
+
+  void deleteSnapshotsBefore(long index) throws IOException {
+    for (Path snapshot : snapshots()) {
+      if (position(snapshot).getIndex() < index) {
+        Files.deleteIfExists(snapshot);
+        Files.deleteIfExists(checksumOf(snapshot));
+      }
+    }
+  }
+
+  /** A wrong number there does no harm, since every start distrusts it. */
+  private void checkTermAndVote() throws Damage {
+    Path file = current("raft-meta");
+    try (var reader = Files.newBufferedReader(file)) {
+      var saved = new Properties();
+      saved.load(reader);
+      Objects.checkIndex(Long.parseLong(saved.getProperty("term")), Long.MAX_VALUE);
+      Objects.requireNonNull(saved.getProperty("votedFor"), "no vote");
+    } catch (IOException | RuntimeException e) {
+      throw new Damage(file + " cannot be read (" + e + ")");
+    }
+  }
+
+  /** Oldest first. */
+  private List<Segment> segments() throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (Path file : list(storage.resolve("current"))) {
+      Matcher name = SEGMENT.matcher(file.toFile().getName());
+      if (name.matches()) {
+        long end = name.group(2) == null ? OPEN : Long.parseLong(name.group(2));
+        segments.add(new Segment(file, Long.parseLong(name.group(1)), end));
+      }
+    }
+    segments.sort(Comparator.comparingLong(Segment::start));
+    return segments;
+  }
+
+  /** Newest first. */
+  private List<Path> snapshots() throws IOException {
+    return list(storage.resolve(SNAPSHOTS)).stream()
+        .filter(file -> SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches())
+        .sorted(Comparator.comparingLong(file -> -position(file).getIndex()))
+        .toList();
+  }
+
+  private Path current(String name) {
+    return storage.resolve("current").resolve(name);
+  }
+
+  private static TermIndex position(Path snapshot) {
+    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
+  }
+
+  private static Path checksumOf(Path snapshot) {
+    return MD5FileUtil.getDigestFileForFile(snapshot.toFile()).toPath();
+  }
+
+  static List<Path> list(Path folder) throws IOException {
+    if (!Files.exists(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.toList();
+    }
+  }
+}
