@@ -52,7 +52,11 @@ class WithoutANetworkTest {
     Files.writeString(file, "Index;Date;Value\r\nC5;24.03.2027;24,55\r\n");
     assertThat(Outcome.of("fixings post " + file).failed(2)).contains("no unit");
     assertThat(Outcome.of("fixings post --dry-run --unit tonne " + file).done())
-        .containsPattern("C5 +2027-03-24 +\\$24,550.00");
+        .containsPattern("C5 +2027-03-24 +tonne +\\$24,550.00");
+
+    Files.writeString(file, "index,date,value\nC5,2027-03-26,Holiday\n");
+    assertThat(Outcome.of("fixings post --dry-run " + file).done())
+        .containsPattern("C5 +2027-03-26 +holiday");
   }
 
   @Test

@@ -55,6 +55,8 @@ final class Archive {
   private final Map<Integer, Set<ChannelVersion>> channelVersions = new HashMap<>();
   private final Map<Hash, Set<ContractVersion>> contractVersions = new HashMap<>();
 
+  private final Map<Hash, Set<Step>> asked = new HashMap<>();
+
   Archive(Genesis genesis, Hash network) {
     this.genesis = genesis;
     this.network = network;
@@ -74,6 +76,11 @@ final class Archive {
 
   Set<ContractVersion> versionsOfContract(Hash contract) {
     return contractVersions.computeIfAbsent(contract, _ -> new LinkedHashSet<>());
+  }
+
+  /** What either end has asked the other for. */
+  Set<Step> asked(Hash contract) {
+    return asked.computeIfAbsent(contract, _ -> new LinkedHashSet<>());
   }
 
   List<Integer> partiesOf(int channel) {
@@ -112,7 +119,10 @@ final class Archive {
         steps.computeIfAbsent(p.version(), _ -> new LinkedHashSet<>()).add(p.changes());
       }
       case ContractMessage.Accept m -> note(m.version(), m.signature());
-      case ContractMessage.Request m -> note(m.terms());
+      case ContractMessage.Request m -> {
+        note(m.terms());
+        asked(m.terms().address()).add(m.ask().step());
+      }
       case LeaseMessage.Offer m -> note(note(m.terms()), new SignedLease(m.draft(), List.of()));
       case LeaseMessage.Signatures m -> note(note(m.terms()), m.signed());
       case LeaseMessage.Complete m -> note(note(m.terms()), m.signed());

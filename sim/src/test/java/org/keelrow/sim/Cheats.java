@@ -35,6 +35,7 @@ final class Cheats {
   private final Plots plots;
   private final Replays replays;
   private final Underpayments underpayments;
+  private final EarlySettlements earlySettlements;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -67,6 +68,7 @@ final class Cheats {
     plots = new Plots(world, loot, claims, forgeries, quietAt);
     replays = new Replays(world, forgeries);
     underpayments = new Underpayments(world, loot, forgeries);
+    earlySettlements = new EarlySettlements(world, loot, forgeries, dice.fork());
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
     sabotagePercent = world.plan.weather() == Plan.Weather.STORMY ? dice.oneOf(0, 5, 20) : 0;
@@ -106,6 +108,9 @@ final class Cheats {
     }
     if (dice.percent(forgePercent)) {
       soon(forgeries::any);
+    }
+    if (forgePercent > 0) {
+      soon(earlySettlements::propose);
     }
     if (dice.percent(20)) {
       soon(claims::collect);

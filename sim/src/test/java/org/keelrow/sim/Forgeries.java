@@ -355,7 +355,7 @@ final class Forgeries {
   }
 
   /** Mostly the side's next number, and sometimes one that it has used. */
-  private long nextNumber(Set<? extends Cosigned.Version> versions, Side side) {
+  long nextNumber(Set<? extends Cosigned.Version> versions, Side side) {
     long highest = versions.stream().mapToLong(Cosigned.Version::number).max().orElse(0);
     long next = Side.proposerOf(highest + 1) == side ? highest + 1 : highest + 2;
     return next > 2 && dice.percent(15) ? next - 2 : next;

@@ -22,6 +22,7 @@ final class Schedule {
     cheats.schedule();
     new Exits(world, clients).watch();
     new ExitCosts(world).watch();
+    new PayoutAudit(world, clients).watch();
     workload.schedule();
     world.run(world.plan.blocks());
     faults.heal();
@@ -39,6 +40,7 @@ final class Schedule {
     // With no more blocks, every party catches up with the last one.
     world.chain.pause(9 * Clock.BLOCK);
     world.run(1);
+    new PayoutAudit(world, clients).run();
     new Audit(world, clients).run();
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.keelrow.rules.Waits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,13 +42,14 @@ final class Workload {
   private final List<ContractTerms> contracts = new ArrayList<>();
   private final List<Integer> kinds;
   private final int withdrawPercent;
-  private long revision;
+  private final Publisher publisher;
 
   Workload(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
     dice = world.dice.fork();
     kinds = dice.some(IntStream.range(0, 14).boxed().toList());
+    publisher = new Publisher(world);
     withdrawPercent = dice.oneOf(0, 0, 50);
   }
 
@@ -65,9 +67,7 @@ final class Workload {
     if (dice.percent(15)) {
       world.clock.at(dice.between(3 * Clock.BLOCK, end / 2), this::flurry);
     }
-    for (int i = dice.below(5); i > 0; i--) {
-      world.clock.at(dice.between(0, end), this::publishFixing);
-    }
+    publisher.schedule();
     boolean large = world.plan.seed() / 10 % 3 == 1;
     if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT && dice.percent(large ? 30 : 8)) {
       world.clock.at(dice.between(0, end / 4), () -> crowd(large ? 56 : 34));
@@ -122,27 +122,38 @@ final class Workload {
             world.height() + 8, world.plan.blocks() + (long) dice.oneOf(1, 3, 6) * world.window());
     long own = dice.percent(10) ? 0 : dice.between(1_000_00, 60_000_00);
     long other = dice.between(1_000_00, 60_000_00);
-    boolean forward = dice.percent(50);
-    Blob params =
-        forward
-            ? new ForwardTerms(
-                    dice.pick(List.of(Side.values())),
-                    INDEX,
-                    world.plan.outsider(),
-                    DATES,
-                    maturity,
-                    dice.between(10, 100),
-                    LotUnit.DAY,
-                    PRICE,
-                    1,
-                    own,
-                    other)
-                .toBlob()
-            : new BalanceTerms(new Amounts(own, other), maturity).toBlob();
+    String rules = BalanceRules.NAME;
+    Blob params = new BalanceTerms(new Amounts(own, other), maturity).toBlob();
+    if (dice.percent(50)) {
+      ForwardTerms forward = forward(first, maturity, own, other);
+      publisher.onOpen(forward);
+      rules = forward.rules();
+      params = forward.toBlob();
+    }
     Command.Open open =
-        new Command.Open(
-            second, forward ? ForwardRules.NAME : BalanceRules.NAME, params, "", route());
+        new Command.Open(second, rules, params, "", route(), Ask.Scope.USUAL, dice.percent(90));
     contracts.add(open.terms(first, clients.ask(first, open).id));
+  }
+
+  /** A cheat likes the old rules, and a spelling or unit that its publisher does not use. */
+  private ForwardTerms forward(int first, long cutOff, long own, long other) {
+    int oddPercent = world.plan.isHonest(first) ? 15 : 40;
+    ForwardTerms old =
+        new ForwardTerms(
+            dice.pick(List.of(Side.values())),
+            dice.percent(oddPercent) ? "MADE-up " : INDEX,
+            world.plan.outsider(),
+            DATES,
+            cutOff,
+            dice.between(10, 100),
+            dice.percent(oddPercent / 2) ? LotUnit.TONNE : LotUnit.DAY,
+            PRICE,
+            1,
+            own,
+            other);
+    long correction = dice.between(2, world.window());
+    long longStop = cutOff + correction + dice.between(0, 4L * world.window());
+    return dice.percent(oddPercent + 10) ? old : old.with(new Waits(correction, longStop));
   }
 
   /**
@@ -280,11 +291,6 @@ final class Workload {
           }
           return world.clock.now() < world.plan.blocks() * Clock.BLOCK;
         });
-  }
-
-  private void publishFixing() {
-    Item fixing = new Item.PostFixing(INDEX, dice.pick(DATES.all()), ++revision, price());
-    world.chain.submitNow(world.plan.outsider(), fixing);
   }
 
   private long price() {

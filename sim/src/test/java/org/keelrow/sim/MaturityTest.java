@@ -1,0 +1,235 @@
+package org.keelrow.sim;
+
+import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.PRICE;
+import static org.keelrow.sim.Scene.STAKE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Command.PostFixings.Value;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.Waits;
+
+/** Alice buys ten lots, and a hub off her path publishes the index. */
+class MaturityTest {
+  private static final int PUBLISHER = Scene.SPARE_HUB;
+  private static final int TODAY = 103;
+  private static final long CUT_OFF = 30;
+  private static final Waits WAITS = Waits.usual(CUT_OFF, LEASE);
+
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+
+  @BeforeEach
+  void acceptThePublisher() {
+    Policy usual = world.host(BOB).policy;
+    Policy.TrustLimits limits = Policy.TrustLimits.none(List.of(PUBLISHER));
+    Policy policy = new Policy(usual.trading(), usual.lending(), usual.rebalancing(), limits);
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(policy)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void maturityWaitsForLateValuesAndBothEndsAreToldOnce(boolean alone) {
+    Hash contract = open(terms("c 7", LotUnit.DAY).with(WAITS));
+    scene.done(post(false, day(100, 2_900_00)));
+    if (alone) {
+      scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    }
+    runTo(CUT_OFF + 2);
+    scene.restart(BOB);
+    runTo(CUT_OFF + 2 * LEASE);
+    for (int end : List.of(ALICE, BOB)) {
+      assertThat(scene.view(end, contract).phase())
+          .isEqualTo(alone ? ContractView.Phase.FROZEN : ContractView.Phase.LIVE);
+      assertThat(events(end, Event.Kind.MATURITY_DELAYED))
+          .singleElement()
+          .returns(WAITS.longStop(), Event::amount)
+          .returns("c 7 has no value by the day for 1970-04-12, 1970-04-14", Event::text);
+    }
+    assertThat(events(ALICE, Event.Kind.HANDED_OFF)).hasSize(alone ? 1 : 0);
+
+    scene.done(post(false, day(101, 1_500_00), new Value("C7", 103, 0, "", true)));
+    world.run(WAITS.correction() + 2 * WINDOW);
+    assertAliceGained(contract, 2_000_00);
+  }
+
+  @Test
+  void aSlipInTheLastBlockIsNotFinal() {
+    Hash contract = open(terms("C7", LotUnit.DAY).with(WAITS));
+    scene.done(post(false, day(100, 2_100_00), day(101, 2_100_00)));
+    runTo(CUT_OFF - 2);
+    scene.done(post(true, day(103, 210_00)));
+    runTo(CUT_OFF);
+    scene.done(post(false, day(103, 2_100_00)));
+    world.run(WAITS.correction() + 2 * WINDOW);
+    assertAliceGained(contract, 1_000_00);
+  }
+
+  @Test
+  void withNoValueInItsUnitTheStakesComeBackAtTheLongStopWhateverTheMark() {
+    Hash contract = open(terms("C7", LotUnit.TONNE).with(WAITS));
+    scene.done(mark(contract));
+    scene.done(post(false, day(100, 20_00), day(101, 20_00), day(103, 20_00)));
+    runTo(WAITS.longStop() - 1);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(ContractView.Phase.LIVE);
+    world.run(2 * WINDOW);
+    assertAliceGained(contract, 0);
+  }
+
+  @Test
+  void theEndsMayAgreeOnAPriceWhileItWaitsButNothingOpensThen() {
+    Hash contract = open(terms("C7", LotUnit.DAY).with(WAITS));
+    runTo(CUT_OFF + 1);
+    assertRefused(ask(terms("C7", LotUnit.DAY).with(WAITS), false), "has matured");
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 700_00L)));
+    world.run(WINDOW);
+    assertAliceGained(contract, 700_00);
+  }
+
+  @Test
+  void anOpenOnWhatThePublisherDoesNotPostMustBeConfirmed() {
+    scene.done(post(false, day(100, PRICE)));
+    assertRefused(ask(terms("C5", LotUnit.DAY).with(WAITS), false), "does not post C5; it posts C7");
+    assertRefused(ask(terms("c7", LotUnit.TONNE).with(WAITS), false), "by the day, not by the tonne");
+    scene.done(ask(terms("C5", LotUnit.DAY).with(WAITS), true));
+  }
+
+  @Test
+  void aPostThatLooksLikeASlipMustBeConfirmed() {
+    assertRefused(post(true, new Value("C7", 100, PRICE, "", false)), "C7 needs a unit");
+    assertRefused(post(false, day(100, PRICE), day(101, PRICE / 10)), "is $200.00 a lot, but");
+    scene.done(post(false, day(100, PRICE)));
+    for (Value slip :
+        List.of(
+            day(101, 100 * PRICE),
+            day(100, PRICE / 10),
+            day(TODAY + 1, PRICE),
+            new Value("c7", 101, PRICE, "day", false),
+            new Value("C-7", 101, PRICE, "day", false),
+            new Value("C7", 101, PRICE, "tonne", false))) {
+      assertRefused(post(false, slip), "If that is right, confirm it");
+    }
+    assertThat(world.chain.fixings.size()).isEqualTo(1);
+    scene.done(post(false, new Value("C7", 101, PRICE, "", false)));
+    assertThat(world.chain.fixings.postings(PUBLISHER, "C7", "day", 101)).hasSize(1);
+    scene.done(post(false, new Value("C7", TODAY + 1, 0, "", true)));
+    scene.done(post(true, day(103, 100 * PRICE)));
+  }
+
+  @Test
+  void underTheOldRulesAMarkThatCouldBeThePayoutWaitsForAPerson() {
+    Hash contract = open(terms("C7", LotUnit.DAY));
+    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(Policy.DEFAULT)));
+    Clients.Request mark = mark(contract);
+    runTo(CUT_OFF + 2 * WINDOW);
+    assertThat(mark.isDone()).isFalse();
+    assertThat(events(ALICE, Event.Kind.APPROVAL_NEEDED)).hasSize(1);
+    assertAliceGained(contract, 0);
+  }
+
+  @Test
+  void trustOpensNoContractUnderTheOldRules() {
+    Policy.Trading trading = new Policy.Trading(false, List.of(ALICE), 100_000, 250_000, true);
+    Policy.TrustLimits limits = Policy.DEFAULT.trustLimits();
+    Policy trusting =
+        new Policy(
+            trading,
+            Policy.DEFAULT.lending(),
+            Policy.DEFAULT.rebalancing(),
+            new Policy.TrustLimits(10 * STAKE, List.of(PUBLISHER), limits.days(), false));
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(trusting)));
+    Clients.Request old = ask(terms("C7", LotUnit.DAY), false);
+    open(terms("C7", LotUnit.DAY).with(WAITS));
+    assertThat(scene.view(BOB, old.contract()).phase()).isEqualTo(ContractView.Phase.INVITED);
+  }
+
+  @Test
+  void aSettlementAtMaturityIsPricedOnTheUpdateThatWasStillOnItsWay() {
+    long maturity = world.height() + CUT_OFF;
+    Hash contract = scene.open(CUT_OFF);
+    runTo(maturity - 2);
+    world.wires.gates.add(
+        letter ->
+            world.height() > maturity || !(letter.message() instanceof ContractMessage.Accept));
+    scene.done(scene.pay(ALICE, contract, 500));
+    world.run(2 * WINDOW);
+    assertThat(world.archive.versionsOfContract(contract))
+        .filteredOn(ContractVersion::settled)
+        .extracting(ContractVersion::gain)
+        .containsOnly(-500L);
+  }
+
+  private static ForwardTerms terms(String index, LotUnit unit) {
+    return new ForwardTerms(
+        Side.FIRST, index, PUBLISHER, Workload.DATES, CUT_OFF, 10, unit, PRICE, 1, STAKE, STAKE);
+  }
+
+  private Hash open(ForwardTerms terms) {
+    return scene.done(ask(terms, false)).contract();
+  }
+
+  private Clients.Request ask(ForwardTerms terms, boolean confirmed) {
+    return scene.clients.ask(
+        ALICE,
+        new Command.Open(
+            BOB, terms.rules(), terms.toBlob(), "", Route.via(PATH), Ask.Scope.USUAL, confirmed));
+  }
+
+  private Clients.Request mark(Hash contract) {
+    ForwardOperation mark = new ForwardOperation.Mark(PRICE * 9 / 10);
+    return scene.clients.ask(BOB, new Command.Update(contract, mark.toBlob()));
+  }
+
+  private static Value day(int date, long value) {
+    return new Value("C7", date, value, "day", false);
+  }
+
+  private Clients.Request post(boolean confirmed, Value... values) {
+    return scene.clients.ask(PUBLISHER, new Command.PostFixings(List.of(values), confirmed, TODAY));
+  }
+
+  private void runTo(long height) {
+    world.run(height - world.height());
+  }
+
+  private List<Event> events(int account, Event.Kind kind) {
+    List<Event> all = new ArrayList<>();
+    world.host(account).views().events(0, all::add);
+    return all.stream().filter(event -> event.kind() == kind).toList();
+  }
+
+  private void assertRefused(Clients.Request request, String words) {
+    assertThat(scene.ended(request).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.detail()).contains(words));
+  }
+
+  private void assertAliceGained(Hash contract, long gain) {
+    assertThat(scene.view(ALICE, contract).payout()).isEqualTo(STAKE + gain);
+    assertThat(scene.view(BOB, contract).payout()).isEqualTo(STAKE - gain);
+    scene.audit();
+  }
+}

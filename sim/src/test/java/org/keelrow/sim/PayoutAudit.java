@@ -1,0 +1,145 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardState;
+import org.keelrow.rules.ForwardTerms;
+
+/** Promise 9: a forward pays a gain that was asked for, or the one that its publisher set. */
+final class PayoutAudit {
+  private final World world;
+  private final Clients clients;
+
+  /** The versions that may have reached an end while it still took marks at any price. */
+  private final Set<ContractVersion> trusted = new HashSet<>();
+
+  PayoutAudit(World world, Clients clients) {
+    this.world = world;
+    this.clients = clients;
+  }
+
+  void watch() {
+    world.wires.gates.add(
+        letter -> {
+          if (letter.message() instanceof ContractMessage.Propose propose
+              && !isCareful(letter.to())) {
+            trusted.add(propose.proposal().version());
+          } else if (letter.message() instanceof ContractMessage.Accept accept
+              && isCareful(letter.from())
+              && !trusted.contains(accept.version())) {
+            checkMarks(letter.from(), accept.version());
+          }
+          return true;
+        });
+  }
+
+  /** Once everything has ended. */
+  void run() {
+    for (ContractTerms terms : world.archive.contracts.values()) {
+      List<Integer> ends =
+          List.of(terms.first(), terms.second()).stream().filter(world.plan::isHonest).toList();
+      if (ForwardModel.termsOf(terms).isPresent() && !ends.isEmpty()) {
+        ForwardModel model = new ForwardModel(world, ForwardTerms.of(terms.params()));
+        for (ContractVersion version : world.archive.versionsOfContract(terms.address())) {
+          if (version.settled()
+              && ends.stream().anyMatch(end -> world.archive.hasSigned(end, version))) {
+            checkSettlement(model, version);
+          }
+        }
+        checkPot(model, terms.address());
+      }
+    }
+  }
+
+  private void checkSettlement(ForwardModel model, ContractVersion version) {
+    long due = due(model, version);
+    Check.PAYOUT_SET.that(
+        version.gain() == due
+            || world.archive.asked(version.contract()).stream()
+                .anyMatch(step -> step.kind() == Step.Kind.SETTLE && step.gain() == version.gain()),
+        "an honest end signed %s unasked, and the fixings give %d",
+        version,
+        due);
+  }
+
+  private void checkPot(ForwardModel model, Hash contract) {
+    Status.Contract frozen = world.chain.ledger.contract(contract);
+    if (frozen == null || frozen.shown().settled()) {
+      return;
+    }
+    Hash lease = frozen.shown().lease();
+    Status.Lease status = world.chain.ledger.lease(lease);
+    if (status == null
+        || status.potPaid() == null
+        || world.archive.releases.stream().anyMatch(release -> release.lease().equals(lease))) {
+      return;
+    }
+    Amounts due = world.archive.terms(lease).splitByGain(due(model, frozen.shown()));
+    long paidAt = requireNonNull(world.defences.potPaidAt.get(lease));
+    Check.PAYOUT_SET.that(
+        due.equals(status.potPaid()) && paidAt >= model.maturity(),
+        "the ledger paid %s at %d, and the fixings give %s at %d",
+        status,
+        paidAt,
+        due,
+        model.maturity());
+  }
+
+  private long due(ForwardModel model, ContractVersion version) {
+    LeaseTerms lease = world.archive.terms(version.lease());
+    long gain = model.gain(ForwardState.of(version.state()));
+    return Math.clamp(gain, -lease.stakes().first(), lease.stakes().second());
+  }
+
+  /** Under the old rules, a mark is the payout until the first value is posted. */
+  private void checkMarks(int end, ContractVersion version) {
+    ContractTerms terms = world.archive.contracts.get(version.contract());
+    if (terms != null
+        && terms.rules().equals(ForwardRules.NAME)
+        && new ForwardModel(world, ForwardTerms.of(terms.params())).price().isEmpty()) {
+      Check.PAYOUT_SET.that(
+          requireNonNull(world.archive.steps.get(version)).stream()
+              .anyMatch(steps -> steps.stream().noneMatch(step -> isUnseenMark(end, step))),
+          "%s took a mark unasked that could be its payout: %s",
+          world.host(end),
+          version);
+    }
+  }
+
+  private boolean isUnseenMark(int end, Step step) {
+    return step.kind() == Step.Kind.APPLY
+        && ForwardOperation.of(step.operation()) instanceof ForwardOperation.Mark
+        && clients.requests.stream()
+            .noneMatch(
+                request ->
+                    request.account == end
+                        && request.command instanceof Command.Decide decide
+                        && decide.approve()
+                        && decide.ask() == step.id());
+  }
+
+  /** Whether its owner has set the default policy, and asked for no other since. */
+  private boolean isCareful(int account) {
+    for (Clients.Request request : clients.requests.reversed()) {
+      if (request.account == account && request.command instanceof Command.SetPolicy set) {
+        return request.isDone() && set.policy().equals(Policy.DEFAULT);
+      }
+    }
+    return false;
+  }
+}
