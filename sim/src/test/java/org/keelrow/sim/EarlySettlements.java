@@ -11,7 +11,6 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 
@@ -35,7 +34,8 @@ record EarlySettlements(World world, Loot loot, Forgeries forgeries, Dice dice) 
   }
 
   private void propose(ContractTerms terms, ForwardTerms forward, ContractVersion base) {
-    if (base.lease().isZero()) {
+    if (base.lease().isZero()
+        || world.plan.isHonest(terms.first()) == world.plan.isHonest(terms.second())) {
       return;
     }
     Side side = world.plan.isHonest(terms.first()) ? Side.SECOND : Side.FIRST;

@@ -1,14 +1,14 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.doc.ContractTerms;
-import org.keelrow.protocol.rules.Refused;
-import org.keelrow.protocol.codec.Malformed;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.Waits;
@@ -34,7 +34,8 @@ record ForwardModel(ForwardTerms terms, List<Status.Fixing> posted) {
   }
 
   long gain(ForwardState state) {
-    return state.gainAt(terms, price().orElse(terms.waits() == null ? state.mark() : terms.price()));
+    return state.gainAt(
+        terms, price().orElse(terms.waits() == null ? state.mark() : terms.price()));
   }
 
   OptionalLong price() {

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -12,6 +11,7 @@ import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,8 +112,10 @@ class MaturityTest {
   @Test
   void anOpenOnWhatThePublisherDoesNotPostMustBeConfirmed() {
     scene.done(post(false, day(100, PRICE)));
-    assertRefused(ask(terms("C5", LotUnit.DAY).with(WAITS), false), "does not post C5; it posts C7");
-    assertRefused(ask(terms("c7", LotUnit.TONNE).with(WAITS), false), "by the day, not by the tonne");
+    assertRefused(
+        ask(terms("C5", LotUnit.DAY).with(WAITS), false), "does not post C5; it posts C7");
+    assertRefused(
+        ask(terms("c7", LotUnit.TONNE).with(WAITS), false), "by the day, not by the tonne");
     scene.done(ask(terms("C5", LotUnit.DAY).with(WAITS), true));
   }
 

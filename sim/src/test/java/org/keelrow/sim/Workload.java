@@ -1,10 +1,8 @@
 package org.keelrow.sim;
 
-import org.keelrow.rules.Waits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -24,10 +22,10 @@ import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.ForwardOperation;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.Waits;
 
 /** Random commands from the parties' owners, and index values from the outsider. */
 final class Workload {

@@ -94,8 +94,9 @@ final class ContractVersions {
     for (Step step : versions.mustProposeNothing() ? List.<Step>of() : queued) {
       try {
         if (!contract.doomed.containsKey(ContractState.StepId.of(step))) {
-          next.apply(step);
-          steps.add(step);
+          Step priced = Maturities.repriced(step, next);
+          next.apply(priced);
+          steps.add(priced);
         }
       } catch (Refused refused) {
         ContractOutcomes.drop(c, contract, step, Reply.Failed.of(refused));

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party;
 
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -11,8 +10,6 @@ import org.keelrow.protocol.message.ContractMessage;
 
 /** Takes a contract as far as its stored facts allow, and settles it at maturity. */
 final class Contracts {
-  private static final long AT_MATURITY = Requests.idOf("maturity", Hash.ZERO);
-
   private Contracts() {}
 
   static void onMessage(Context c, int from, ContractMessage message) {
@@ -82,7 +79,7 @@ final class Contracts {
   }
 
   static boolean isAtMaturity(Step step) {
-    return step.kind() == Step.Kind.SETTLE && step.id() == AT_MATURITY;
+    return step.kind() == Step.Kind.SETTLE && step.id() == Maturities.STEP_ID;
   }
 
   /** The first end proposes at once, and the second only if that has come to nothing. */
@@ -97,9 +94,7 @@ final class Contracts {
         contract.wakeBy(c.margins.nextTurn(c.height, contract.address));
         return;
       }
-      long gain = new ContractSteps(c, contract).outcome();
-      Step step =
-          new Step(contract.side, AT_MATURITY, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO);
+      Step step = Maturities.settlement(contract.side, new ContractSteps(c, contract));
       contract.queue.putIfAbsent(ContractState.StepId.of(step), step);
     }
     contract.wakeBy(c.margins.retry(maturity, c.height));
@@ -111,7 +106,7 @@ final class Contracts {
   /** It waits for the node's pace only so long that the other end will not lose patience. */
   private static boolean mayBeginSettling(Context c, ContractState contract, long maturity) {
     return c.height >= maturity + c.margins.patience() / 2
-        || contract.queue.containsKey(new ContractState.StepId(contract.side, AT_MATURITY))
+        || contract.queue.containsKey(new ContractState.StepId(contract.side, Maturities.STEP_ID))
         || c.setup.pace().tryBegin(c.height);
   }
 

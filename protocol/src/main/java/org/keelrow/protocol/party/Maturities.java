@@ -3,11 +3,28 @@ package org.keelrow.protocol.party;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 
 /** When a contract matures, which may wait for its publisher. */
 final class Maturities {
+  /** Of the step by which an end settles at maturity. */
+  static final long STEP_ID = Requests.idOf("maturity", Hash.ZERO);
+
   private Maturities() {}
+
+  static Step settlement(Side by, ContractSteps before) {
+    return new Step(by, STEP_ID, Step.Kind.SETTLE, Blob.EMPTY, before.outcome(), Hash.ZERO);
+  }
+
+  /** Other steps may have changed the outcome since a settlement at maturity was queued. */
+  static Step repriced(Step queued, ContractSteps before) {
+    return queued.id() == STEP_ID && queued.kind() == Step.Kind.SETTLE
+        ? settlement(queued.by(), before)
+        : queued;
+  }
 
   /** Its maturity if that has come, and otherwise the next height at which it could. */
   static long of(Context c, ContractState contract) {
