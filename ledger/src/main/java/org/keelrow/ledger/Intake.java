@@ -36,7 +36,9 @@ final class Intake {
   Intake(Chain chain, Batcher batcher, int threads) {
     this.chain = chain;
     this.batcher = batcher;
-    this.room = new WaitingRoom((long) threads * BYTES_PER_THREAD);
+    this.room =
+        new WaitingRoom(
+            Math.min((long) threads * BYTES_PER_THREAD, Runtime.getRuntime().maxMemory() / 64));
   }
 
   /** Fails as a whole if any part finds no room, so that the client tries another replica. */

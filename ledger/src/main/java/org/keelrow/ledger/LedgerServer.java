@@ -84,10 +84,11 @@ public final class LedgerServer implements AutoCloseable {
     var figures = new Figures(chain, intake);
     problems.watch(this::problem).watch(this::oldEdition);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
+    var allowances = new Allowances(Runtime.getRuntime().maxMemory());
     transport.listen(
         config.listen(),
         _ -> true,
-        new Port(links, from -> new Session(from, network, links, desk)));
+        new Port(links, from -> new Session(from, network, links, desk, allowances)));
     loops.repeat("batches", batcher::appendNext);
     for (int i = 0; i < config.threads(); i++) {
       loops.repeat("intake-" + i, intake::checkNext);

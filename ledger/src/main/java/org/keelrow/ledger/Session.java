@@ -31,13 +31,16 @@ final class Session {
   private final Hash network;
   private final ReplicaLinks links;
   private final Desk desk;
+  private final Allowances allowances;
   private final AtomicInteger openRequests = new AtomicInteger();
 
   // Used on the connection's thread only.
-  private boolean follows;
+  private @Nullable Runnable endStream;
   private @Nullable Subscription subscription;
 
-  Session(Connection connection, Hash network, ReplicaLinks links, Desk desk) {
+  Session(
+      Connection connection, Hash network, ReplicaLinks links, Desk desk, Allowances allowances) {
+    this.allowances = allowances;
     this.connection = connection;
     this.network = network;
     this.links = links;
@@ -60,28 +63,32 @@ final class Session {
           "only the operator may upgrade the ledger, with this replica's own identity");
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
-        follow(id, follow);
+        follow(id, follow, frame.length);
       } else {
-        answer(id, request);
+        answer(id, request, frame.length);
       }
     } catch (Refused | Malformed e) {
       refuse(id, e);
     }
   }
 
-  private void answer(long id, Request request) {
+  private void answer(long id, Request request, int frameBytes) {
+    Runnable done = allowances.admit(connection.host(), request, frameBytes);
     CompletableFuture<? extends Writable> reply = desk.answer(Client.on(connection), request);
     openRequests.incrementAndGet();
     reply
         .thenAccept(result -> send(Frames.reply(id, result)))
         .exceptionally(thrown -> refuse(id, thrown))
-        .thenRun(openRequests::decrementAndGet);
+        .thenRun(openRequests::decrementAndGet)
+        .thenRun(done);
   }
 
-  private void follow(long id, Request.Follow request) {
-    Refusal.WRONG_STATE.unless(!follows, "this connection already follows");
-    follows = true;
-    desk.sync()
+  private void follow(long id, Request.Follow request, int frameBytes) {
+    Refusal.WRONG_STATE.unless(endStream == null, "this connection already follows");
+    Runnable done = allowances.admit(connection.host(), request, frameBytes);
+    CompletableFuture<Void> synced = desk.sync();
+    endStream = () -> synced.whenComplete((_, _) -> done.run());
+    synced
         .thenRunAsync(
             () -> {
               if (connection.isOpen()) {
@@ -126,6 +133,9 @@ final class Session {
   void close() {
     if (subscription != null) {
       subscription.close();
+    }
+    if (endStream != null) {
+      endStream.run();
     }
   }
 }

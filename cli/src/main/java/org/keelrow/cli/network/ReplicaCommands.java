@@ -3,19 +3,28 @@ package org.keelrow.cli.network;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
+import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Rewiring;
 import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Replacing a replica of the ledger while the network runs. */
-@Command(name = "replica", description = "Replace a replica of the ledger")
+/** Replacing a replica, and upgrading the ledger's rules, while the network runs. */
+@Command(name = "replica", description = "Replace a replica of the ledger, or upgrade its rules")
 public final class ReplicaCommands {
   @Command(description = "Make a replica on this machine, and print its card")
   void add(
@@ -46,6 +55,39 @@ public final class ReplicaCommands {
       throw Failure.refused("The ledger has no such replica. See 'keelrow cards'.");
     }
     swap(site, old, next, screen);
+  }
+
+  @Command(
+      description =
+          "Put this release's ledger rules in force, for good. Run it on a replica's machine,"
+              + " once every replica and node has this release")
+  void upgrade(@Mixin SiteOption folder, @Mixin Screen screen) {
+    Site site = folder.existing();
+    ProcessConfig replica =
+        site.homes().stream()
+            .map(Home::config)
+            .filter(config -> config.role() == ProcessConfig.Role.LEDGER)
+            .findFirst()
+            .orElseThrow(
+                () -> Failure.refused(site.folder() + " has no replica. Run it where one is."));
+    Identity identity = Identity.read(replica.identity());
+    List<Endpoint> itself = List.of(new Endpoint(replica.listen(), identity.fingerprint()));
+    try (var transport = new Transport(identity, null, 1);
+        var ledger = new LedgerClient(transport, itself, site.genesis().network())) {
+      Status.Rules rules = ledger.upgrade().join();
+      screen.say(
+          "The ledger follows %s from block %s on."
+              .formatted(rules.edition(), Words.number(rules.from())));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Refused why) {
+        throw why.code() == Refusal.OVERLOADED
+            ? new Failure(
+                Failure.Exit.UNAVAILABLE,
+                replica.name() + " is down or has no quorum. It is safe to run this again.")
+            : Failure.refused("Nothing was changed, since " + why.detail() + ".");
+      }
+      throw e;
+    }
   }
 
   /** Returns the processes whose configs changed. */

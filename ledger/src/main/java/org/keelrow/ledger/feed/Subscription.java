@@ -51,6 +51,11 @@ public final class Subscription implements AutoCloseable {
   }
 
   private void pump() {
+    if (sending != null && !sending.header().snapshot() && feed.at(sent + 1) == null) {
+      // Each follower that stopped reading would otherwise keep a block of its own alive.
+      connection.close();
+      return;
+    }
     while (connection.isWritable()) {
       if (sending == null) {
         sending = nextBlock();

@@ -7,13 +7,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
 
 /**
@@ -30,6 +34,7 @@ class RandomFaultsTest {
   private record Acknowledged(String word, List<String> words) {}
 
   private final Queue<Acknowledged> acknowledged = new ConcurrentLinkedQueue<>();
+  private final Set<Integer> served = ConcurrentHashMap.newKeySet();
   private final List<String> story = new ArrayList<>();
 
   /** The one replica whose disk may be bad, until it has caught up. */
@@ -55,13 +60,15 @@ class RandomFaultsTest {
           strike(group, random);
           Thread.sleep(random.nextInt(1200));
         }
+        mend(group);
+        served.clear();
+        Await.until("every writer is served again", () -> served.size() == writers.size());
       } finally {
         writers.forEach(Thread::interrupt);
       }
       for (Thread writer : writers) {
         writer.join();
       }
-      mend(group);
       verify(group);
     } catch (AssertionError | Exception e) {
       throw new AssertionError("seed " + seed + " after " + story + ": " + e, e);
@@ -89,7 +96,11 @@ class RandomFaultsTest {
     try {
       for (int i = 0; ; i++) {
         String word = replica + "-" + i;
-        group.offer(replica, word).ifPresent(all -> acknowledged.add(new Acknowledged(word, all)));
+        Optional<List<String>> all = group.offer(replica, word);
+        if (all.isPresent()) {
+          acknowledged.add(new Acknowledged(word, all.get()));
+          served.add(replica);
+        }
         Thread.sleep(20);
       }
     } catch (InterruptedException done) {
