@@ -8,54 +8,80 @@ import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
-import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.wire.Source;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches what a replica lacks from a keeper that is ahead. It blocks, so it has its own thread.
+ * Fetches what a replica lacks from a keeper that is ahead, or takes a copy from its node. It keeps
+ * only what the node is proven to have written. It blocks, so it has its own thread.
  */
-record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Download peer) {
+record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
   /** The other keeper is busy saving, so one full copy takes at most 50 MB a second from it. */
   private static final long COPY_NANOS_PER_BYTE = 20;
 
   void run() throws IOException, InterruptedException {
+    Proofs proofs = proofs();
     List<Position> after = loop.call(() -> replica().fetchAfter(null));
     while (!after.isEmpty()) {
       after =
           switch (peer.fetch(after)) {
-            case Message.Entries entries -> loop.call(() -> take(entries));
-            case Message.Copy first -> copy(first);
+            case Message.Entries claimed -> take(claimed, after, proofs);
+            case Message.Copy first ->
+                copy(first) ? loop.call(() -> replica().fetchAfter(null)) : List.of();
             default -> throw new IOException("the keeper sent something else than was asked");
           };
     }
   }
 
-  private List<Position> take(Message.Entries fetched) {
-    boolean wasInStep = replica().isInStep();
-    if (!replica().onEntries(fetched) || wasInStep) {
-      return List.of();
+  /** Returns whether the copy has replaced the replica's records. */
+  boolean copy(Message.Copy first) throws IOException, InterruptedException {
+    if (!loop.call(() -> replica().wantsCopy(first.position()))) {
+      return false;
     }
-    return replica().fetchAfter(fetched.entries().getLast().position());
+    LOG.info("Copying all records of node {}", node.brief());
+    try (IncomingCopy copy = vault.beginCopy()) {
+      if (!first.position().isSealed() && loop.call(() -> replica().takesUnsealed())) {
+        peer.readCopy(first, run -> add(copy, run));
+      } else {
+        proofs().readCopy(peer, first, records -> add(copy, Writes.encode(records)));
+      }
+      copy.finish();
+      return loop.call(() -> vault.install(node, copy, first.position()));
+    }
   }
 
-  private List<Position> copy(Message.Copy first) throws IOException, InterruptedException {
-    LOG.info("Copying all records of node {} from another keeper", node.brief());
-    try (IncomingCopy copy = vault.beginCopy()) {
-      peer.readCopy(
-          first,
-          writes -> {
-            copy.add(writes);
-            Thread.sleep(Duration.ofNanos(writes.length * COPY_NANOS_PER_BYTE));
-          });
-      copy.finish();
-      return loop.call(
-          () ->
-              vault.install(node, copy, first.position()) ? replica().fetchAfter(null) : List.of());
+  Proofs proofs() {
+    return new Proofs(
+        node, loop.call(() -> replica().promise()), loop.call(() -> replica().takesUnsealed()));
+  }
+
+  private List<Position> take(Message.Entries claimed, List<Position> asked, Proofs proofs)
+      throws IOException {
+    if (claimed.entries().isEmpty()) {
+      return List.of();
     }
+    Message.Entries fetched = proofs.proven(claimed);
+    if (fetched.entries().isEmpty() || !asked.contains(fetched.entries().getFirst().previous())) {
+      throw new IOException("the keeper sent entries that are not the node's next ones");
+    }
+    return loop.call(
+        () -> {
+          boolean wasInStep = replica().isInStep();
+          return !replica().onEntries(fetched) || wasInStep
+              ? List.of()
+              : replica().fetchAfter(fetched.entries().getLast().position());
+        });
+  }
+
+  private static void add(IncomingCopy copy, byte[] run) throws InterruptedException {
+    copy.add(run);
+    Thread.sleep(Duration.ofNanos(run.length * COPY_NANOS_PER_BYTE));
   }
 
   private Replica replica() {

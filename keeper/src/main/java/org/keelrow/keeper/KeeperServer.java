@@ -19,6 +19,7 @@ public final class KeeperServer implements AutoCloseable {
   private final SyncLoop loop;
   private final Peers peers;
   private final Quotas quotas;
+  private final Refills refills;
   private final Uploads uploads = new Uploads();
   private final Transport.Listener listener;
 
@@ -38,12 +39,13 @@ public final class KeeperServer implements AutoCloseable {
     peers = new Peers(transport, vault, loop);
     peers.use(roster);
     quotas = new Quotas(vault, loop, peers::roster, data);
+    refills = new Refills(vault, loop, quotas);
     listener =
         loop.transport()
             .listen(
                 listen,
                 peer -> peers.roster().admitted().contains(peer),
-                new Requests(vault, loop, peers, uploads, quotas));
+                new Requests(vault, loop, peers, uploads, refills, quotas));
     loop.start(peers::tick);
   }
 
@@ -66,6 +68,7 @@ public final class KeeperServer implements AutoCloseable {
   public void close() throws IOException {
     listener.close();
     quotas.close();
+    refills.close();
     peers.close();
     loop.close();
     transport.close();

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Connection;
@@ -20,6 +21,7 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
+import org.keelrow.net.Warnings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final Warnings WARNINGS = new Warnings(LOG);
   private static final int TICKS_A_SECOND = 10;
   private static final int MAX_CATCH_UPS = 3;
 
@@ -119,6 +122,7 @@ final class Peers implements AutoCloseable {
   private void tick(Fingerprint node, Node known) {
     Replica replica = vault.replica(node);
     known.age++;
+    replica.tick();
     if (replica.counts() && !known.counted) {
       known.counted = true;
       LOG.info("Caught up for node {}, at entry {}", node.brief(), replica.head().seq());
@@ -129,7 +133,7 @@ final class Peers implements AutoCloseable {
       replica.onWriterSilent();
     }
     if (!inStep && !closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
-      replica.source().ifPresent(peer -> catchUp(node, known, roster.peers(node).get(peer)));
+      replica.nextSource().ifPresent(peer -> catchUp(node, known, roster.peers(node).get(peer)));
     }
     boolean settled =
         fed
@@ -157,7 +161,7 @@ final class Peers implements AutoCloseable {
         () -> {
           int peer = roster.peerIndex(packet.node(), from.peer());
           if (peer != Roster.NOT_A_PEER && packet.message() instanceof Message.Summary summary) {
-            vault.replica(packet.node()).onSummary(peer, summary);
+            vault.replica(packet.node()).onSummary(peer, summary, new Proofs(packet.node()));
           }
         });
   }
@@ -170,7 +174,11 @@ final class Peers implements AutoCloseable {
           try (Download peer = new Download(transport, source, node)) {
             new CatchUp(vault, loop, node, peer).run();
           } catch (IOException e) {
-            LOG.warn("Catching up for node {} will be retried: {}", node.brief(), e.getMessage());
+            WARNINGS.warn(
+                "Catching up for node {} from keeper {} will be retried: {}",
+                node.brief(),
+                source,
+                e.getMessage());
           } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();
           }

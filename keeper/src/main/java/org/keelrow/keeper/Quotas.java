@@ -75,6 +75,12 @@ final class Quotas implements AutoCloseable {
     return untold.remove(node) ? excess(node) : null;
   }
 
+  /** Whether a full copy of this size would leave the node able to save. From any thread. */
+  boolean hasRoomFor(Fingerprint node, long bytes) {
+    Excess excess = judge(bytes, roster.get().quotasMb().get(node), freeBytes() - bytes);
+    return excess == null || !excess.refused();
+  }
+
   long freeBytes() {
     return data.getUsableSpace();
   }

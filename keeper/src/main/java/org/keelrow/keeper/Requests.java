@@ -5,6 +5,8 @@ import java.util.Map;
 import org.keelrow.keeper.disk.Upload;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Fingerprint;
@@ -22,16 +24,19 @@ final class Requests implements FrameHandler {
   private final SyncLoop loop;
   private final Peers peers;
   private final Uploads uploads;
+  private final Refills refills;
   private final Quotas quotas;
 
   /** A later state says all that an earlier one did, so one a sync is enough. */
   private final Map<Connection, Message.State> states = new HashMap<>();
 
-  Requests(Vault vault, SyncLoop loop, Peers peers, Uploads uploads, Quotas quotas) {
+  Requests(
+      Vault vault, SyncLoop loop, Peers peers, Uploads uploads, Refills refills, Quotas quotas) {
     this.vault = vault;
     this.loop = loop;
     this.peers = peers;
     this.uploads = uploads;
+    this.refills = refills;
     this.quotas = quotas;
   }
 
@@ -47,6 +52,7 @@ final class Requests implements FrameHandler {
     loop.execute(
         () -> {
           vault.forgetReader(connection);
+          refills.onClose(connection);
           peers.onConnectionClosed(connection.peer());
         });
   }
@@ -57,16 +63,21 @@ final class Requests implements FrameHandler {
     int peer = isNode ? Roster.NOT_A_PEER : roster.peerIndex(node, from.peer());
     boolean isPeer = peer != Roster.NOT_A_PEER;
     switch (message) {
-      case Message.Fence fence when isNode -> reply(from, vault.replica(node).onFence(fence));
-      case Message.Append append when isNode -> {
+      case Message.Fence fence when isNode && mayPromise(node, fence.promise()) ->
+          reply(from, vault.replica(node).onFence(fence));
+      case Message.Append append
+          when isNode && mayPromise(node, Promise.unproven(append.epoch())) -> {
         peers.onWriterHeard(node);
         reply(from, vault.replica(node).onAppend(append));
       }
       case Message.Sent sent when isNode -> vault.replica(node).onSent(sent);
       case Message.Probe probe when isPeer -> {
-        Packet summary = new Packet(node, vault.replica(node).onProbe(peer, probe));
-        loop.afterSync(() -> from.send(summary.encode()));
+        Message.Summary summary = vault.replica(node).onProbe(peer, probe);
+        if (summary != null) {
+          loop.afterSync(() -> from.send(new Packet(node, summary).encode()));
+        }
       }
+      case Message.Copy part when isNode -> refills.onPart(from, part);
       // One connection carries the probes for many nodes, and configs do not change all at once.
       case Message.Probe _ -> LOG.debug("{} is not a keeper of node {}", from, node.brief());
       case Message.Fetch fetch when isNode || isPeer -> {
@@ -83,6 +94,12 @@ final class Requests implements FrameHandler {
         from.close();
       }
     }
+  }
+
+  /** A promise must be one that its peers will believe. This also stops a node of release 0.4. */
+  private boolean mayPromise(Fingerprint node, Promise promise) {
+    return promise.epoch() <= vault.replica(node).promise().epoch()
+        || new Proofs(node).isGenuine(promise);
   }
 
   private void reply(Connection to, Message.State state) {

@@ -10,8 +10,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
-import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -133,16 +131,19 @@ final class BenchLoad implements AutoCloseable {
     latencies[finished++] = nanos;
   }
 
-  private final class Node implements KeeperLog.Listener, Cache {
+  private final class Node implements KeeperLog.Listener {
+    final MapCache cache = new MapCache();
+    final Queue<Write> unsaved = new ConcurrentLinkedQueue<>();
     final Transport transport;
     final KeeperLog log;
     final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
     long saved;
-    long restored;
+    final long restored;
 
     Node(Identity identity) throws InterruptedException {
       transport = new Transport(identity, null, 1);
-      log = KeeperLog.open(transport, keepers, this, this, PACE, Duration.ZERO);
+      log = KeeperLog.open(transport, keepers, cache, cache, this, PACE, Duration.ZERO);
+      restored = cache.records.size();
     }
 
     void save(int record, Runnable then) {
@@ -154,7 +155,9 @@ final class BenchLoad implements AutoCloseable {
       byte[] key =
           Records.key(record % 7500, isContract ? Records.Kind.CONTRACT : Records.Kind.LEASE, id);
       waiting.add(then);
-      log.append(List.of(new Write(key, Arrays.copyOfRange(noise, from, from + length))));
+      Write write = new Write(key, Arrays.copyOfRange(noise, from, from + length));
+      unsaved.add(write);
+      log.append(List.of(write));
     }
 
     void close() {
@@ -165,6 +168,7 @@ final class BenchLoad implements AutoCloseable {
     @Override
     public void onSaved(long ticket, byte[] watermark) {
       for (; saved < ticket; saved++) {
+        cache.apply(List.of(unsaved.remove()), watermark);
         steps.add(waiting.remove());
       }
     }
@@ -172,21 +176,6 @@ final class BenchLoad implements AutoCloseable {
     @Override
     public void onFenced() {
       throw new IllegalStateException("no other copy runs");
-    }
-
-    @Override
-    public byte @Nullable [] watermark() {
-      return null;
-    }
-
-    @Override
-    public void clear() {
-      restored = 0;
-    }
-
-    @Override
-    public void apply(List<Write> writes, byte @Nullable [] watermark) {
-      restored += writes.size();
     }
   }
 }

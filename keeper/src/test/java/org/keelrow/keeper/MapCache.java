@@ -1,8 +1,14 @@
 package org.keelrow.keeper;
 
-import java.util.HashMap;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.protocol.codec.Blob;
@@ -10,7 +16,10 @@ import org.keelrow.protocol.store.Write;
 
 /** A node's cache in memory. */
 final class MapCache implements Cache {
-  final Map<Blob, Blob> records = new HashMap<>();
+  final NavigableMap<Blob, Blob> records =
+      new ConcurrentSkipListMap<>(Comparator.comparing(Blob::bytes, Arrays::compareUnsigned));
+  private final Path spareFile =
+      Path.of(System.getProperty("java.io.tmpdir"), "copy-" + UUID.randomUUID());
   int fullCopies;
   private byte @Nullable [] watermark;
 
@@ -24,6 +33,27 @@ final class MapCache implements Cache {
   @Override
   public byte @Nullable [] watermark() {
     return watermark;
+  }
+
+  @Override
+  public Path spareFile() {
+    return spareFile;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    Blob value = records.get(new Blob(key));
+    return value == null ? null : value.bytes();
+  }
+
+  /** The log only ever scans all records. */
+  @Override
+  public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+    for (Map.Entry<Blob, Blob> record : records.entrySet()) {
+      if (!visitor.test(record.getKey().bytes(), record.getValue().bytes())) {
+        return;
+      }
+    }
   }
 
   @Override

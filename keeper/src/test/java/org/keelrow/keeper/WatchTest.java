@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
@@ -107,6 +108,7 @@ class WatchTest {
   private static List<Long> tailOf(KeeperServer server, Keepers keepers) {
     return server.vault().replica(keepers.node.fingerprint()).stored().tail().stream()
         .flatMap(entry -> Writes.decode(entry.writes()).stream())
+        .filter(write -> !Seal.isKey(write.key()))
         .map(write -> (Answer.OnChannel) Records.answer(requireNonNull(write.value())))
         .map(answer -> requireNonNull(answer).version().body().number())
         .toList();

@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.node.store.WriteBehindStore;
@@ -43,6 +44,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   // Guarded by this.
   private List<Write> group = new ArrayList<>();
+  private final List<Sealer.Batch> sealedGroup = new ArrayList<>();
   private long groupBytes;
   private long groupSinceNanos;
   private long committed;
@@ -66,11 +68,17 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   /** Fences earlier copies of the node, and blocks until the cache has caught up. */
   void open(Transport transport, List<Endpoint> keepers, Cache cache) throws InterruptedException {
-    log = KeeperLog.open(transport, keepers, cache, this, PACE, beat.hold());
+    log = KeeperLog.open(transport, keepers, cache, store, this, PACE, beat.hold());
   }
 
   /** Adds a batch, to be saved whole or not at all by a later commit, and returns its ticket. */
-  synchronized long append(List<Write> batch, long bytes) {
+  long append(List<Write> batch) {
+    // Shards share no key, so each seals its own batches while the others go on.
+    return add(batch, Objects.requireNonNull(log).seal(batch));
+  }
+
+  private synchronized long add(List<Write> batch, Sealer.Batch sealed) {
+    long bytes = sealed.run().length;
     tally.recordsWritten.add(batch.size());
     tally.bytesWritten.add(bytes);
     if (groupBytes + bytes > GROUP_BYTES) {
@@ -80,6 +88,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
       groupSinceNanos = System.nanoTime();
     }
     group.addAll(batch);
+    sealedGroup.add(sealed);
     groupBytes += bytes;
     return committed + 1;
   }
@@ -103,7 +112,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   private void send() {
     if (!group.isEmpty()) {
       unsaved.add(new Sent(group, System.nanoTime()));
-      committed = Objects.requireNonNull(log).append(group);
+      committed = Objects.requireNonNull(log).appendSealed(sealedGroup);
+      sealedGroup.clear();
       group = new ArrayList<>();
       groupBytes = 0;
     }

@@ -55,7 +55,7 @@ final class Unsaved<T> {
       return;
     }
     if (!nextWrites.isEmpty()) {
-      lastTicket = saver.append(nextWrites, nextBytes);
+      lastTicket = saver.append(nextWrites);
       nextWrites = new ArrayList<>();
       nextBytes = 0;
     }

@@ -30,6 +30,10 @@ final class Disk implements Store {
     }
   }
 
+  List<Write> all() {
+    return records.entrySet().stream().map(one -> new Write(one.getKey(), one.getValue())).toList();
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     return records.get(key);

@@ -1,22 +1,28 @@
 package org.keelrow.sim;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.seal.Seal;
+import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.store.Write;
 
 /**
  * One keeper: the production replica and watchtower, hosted by the same contract as in a server.
  */
-final class KeeperProcess implements Replica.Storage {
+final class KeeperProcess implements Replica.Storage, Source {
   /** The disk after one sync. Its committed entries are the first of that log. */
   private record Image(Replica.Stored stored, List<Entry> log) {}
 
@@ -34,6 +40,7 @@ final class KeeperProcess implements Replica.Storage {
   private final List<Image> images = new ArrayList<>();
   private final List<Runnable> afterSync = new ArrayList<>();
   private final List<Pipe> toPeers;
+  private final UnaryOperator<Message> told;
   private Replica replica;
   private Lookout lookout;
   private List<Entry> log = new ArrayList<>();
@@ -41,13 +48,14 @@ final class KeeperProcess implements Replica.Storage {
   private long writerHeardAt = -Clock.BLOCK;
   private long age;
 
-  KeeperProcess(World world, Host host, Quorum quorum, int index) {
+  KeeperProcess(World world, Host host, Quorum quorum, int index, boolean lies) {
     this.world = world;
     this.host = host;
     this.quorum = quorum;
     this.index = index;
     name = "keeper" + host.account + (char) ('a' + index);
     dice = world.dice.fork();
+    told = lies ? new KeeperLies(dice, this::entries)::told : UnaryOperator.identity();
     toPeers = List.of(new Pipe(world.clock), new Pipe(world.clock));
     images.add(new Image(Replica.Stored.EMPTY, log));
     replica = new Replica(0, Replica.Stored.EMPTY, this);
@@ -92,13 +100,30 @@ final class KeeperProcess implements Replica.Storage {
     lookout.read(world.chain.ledger.snapshot(List.of(host.account)));
   }
 
-  /** The records as of this keeper's last entry, for a node that starts. */
-  Disk download() {
-    return replay(entries());
+  /** For a node that starts. */
+  @Override
+  public Message fetch(List<Position> after) throws IOException {
+    if (!up) {
+      throw new IOException("it is down");
+    }
+    if (!after.isEmpty()) {
+      return told.apply(upload(new Message.Fetch(after)));
+    }
+    List<Write> sealFirst =
+        records.all().stream().sorted(Comparator.comparing(one -> !Seal.isKey(one.key()))).toList();
+    return told.apply(new Message.Copy(replica.committed(), 0, true, Writes.encode(sealFirst)));
   }
 
-  boolean endsAt(Position position) {
-    return up && replica.head().equals(position);
+  @Override
+  public void readCopy(Message.Copy first, PartSink sink) throws IOException, InterruptedException {
+    sink.accept(first.writes());
+  }
+
+  /** It keeps entries and no copies, so this stands in for a refill by its node. */
+  void refill(Position upTo) {
+    if (up) {
+      replica.onEntries(new Message.Entries(upTo, 0, quorum.logUpTo(upTo)));
+    }
   }
 
   void fromNode(Message message, Consumer<Message.State> reply) {
@@ -111,7 +136,7 @@ final class KeeperProcess implements Replica.Storage {
         message instanceof Message.Fence fence
             ? replica.onFence(fence)
             : replica.onAppend((Message.Append) message);
-    whenSynced(() -> reply.accept(state));
+    whenSynced(() -> reply.accept((Message.State) told.apply(state)));
   }
 
   void onNodeGone() {
@@ -119,10 +144,12 @@ final class KeeperProcess implements Replica.Storage {
   }
 
   @Override
-  public void promise(long epoch) {}
+  public void promise(Promise promise) {}
 
   @Override
-  public void append(Entry entry, long committed) {}
+  public void append(Entry entry, long committed) {
+    quorum.requireWritten(entry);
+  }
 
   @Override
   public void commit(Entry entry) {
@@ -149,12 +176,15 @@ final class KeeperProcess implements Replica.Storage {
     if (!up) {
       return true;
     }
+    replica.tick();
     boolean fed = world.clock.now() - writerHeardAt <= Clock.BLOCK;
     if (!fed) {
       replica.onWriterSilent();
     }
     if (!replica.isInStep()) {
-      replica.source().ifPresent(peer -> send(peer, new Message.Fetch(replica.fetchAfter(null))));
+      replica
+          .nextSource()
+          .ifPresent(peer -> send(peer, new Message.Fetch(replica.fetchAfter(null))));
     }
     boolean settled =
         fed
@@ -171,15 +201,19 @@ final class KeeperProcess implements Replica.Storage {
 
   private void fromPeer(int peer, Message message) {
     switch (message) {
-      case Message.Probe probe -> send(peer, replica.onProbe(peer, probe));
-      case Message.Summary summary -> replica.onSummary(peer, summary);
+      case Message.Probe probe -> {
+        if (replica.onProbe(peer, probe) instanceof Message.Summary summary) {
+          send(peer, summary);
+        }
+      }
+      case Message.Summary summary -> replica.onSummary(peer, summary, Quorum.PROOFS);
       case Message.Fetch fetch -> send(peer, upload(fetch));
-      case Message.Entries entries -> replica.onEntries(entries);
+      case Message.Entries entries -> replica.onEntries(Quorum.PROOFS.proven(entries));
       default -> throw new AssertionError(message);
     }
   }
 
-  /** It retains its whole log, so it never has to send a copy. */
+  /** It retains its whole log, so it never has to send a peer a copy. */
   private Message.Entries upload(Message.Fetch fetch) {
     List<Entry> all = entries();
     List<Entry> next = List.of();
@@ -198,7 +232,7 @@ final class KeeperProcess implements Replica.Storage {
     Runnable arrival =
         () -> {
           if (to.up && to.life == addressed) {
-            to.fromPeer(1 - peer, message);
+            to.fromPeer(1 - peer, told.apply(message));
           }
         };
     whenSynced(() -> toPeers.get(peer).deliver(world.clock.now() + dice.between(1, 5), arrival));

@@ -1,17 +1,25 @@
 package org.keelrow.sim;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Writer;
-import org.keelrow.keeper.wire.Writes;
+import org.keelrow.keeper.seal.Sealer;
+import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.protocol.store.Write;
 
-/** One life of a node's log: the production writer, and its connections to a {@link Quorum}. */
+/**
+ * One life of a node's log: the production writer, sealer and restore, and its connections to a
+ * {@link Quorum}.
+ */
 final class NodeLog {
   private static final int WINDOW_BYTES = 1 << 20;
   private static final int START_BITS = 20;
@@ -27,6 +35,11 @@ final class NodeLog {
   private final Quorum quorum;
   private final Dice dice;
   private final Writer writer;
+  private final NodeDisk disk = new NodeDisk();
+  private final Restore restore = new Restore(Quorum.NODE, disk);
+  private final Sealer sealer = new Sealer(Quorum.NODE, disk);
+  private StateDigest digest = new StateDigest();
+  private long origin;
   private final List<@Nullable Connection> connections = new ArrayList<>();
   private final NavigableMap<Long, Runnable> whenSaved = new TreeMap<>();
   private @Nullable Consumer<NodeLog> whenRestored;
@@ -43,8 +56,14 @@ final class NodeLog {
     writer =
         new Writer(
             this::send,
-            floor -> Math.max((floor >> START_BITS) + 1, world.clock.now()) << START_BITS | start,
-            WINDOW_BYTES);
+            floor -> {
+              long now = (Position.FIRST_SEALED_EPOCH >> START_BITS) + world.clock.now();
+              return Quorum.NOTARY.promise(
+                  Math.max((floor >> START_BITS) + 1, now) << START_BITS | start);
+            },
+            Quorum.PROOFS,
+            WINDOW_BYTES,
+            Position.START);
     quorum.keepers.forEach(_ -> connections.add(null));
     world.clock.after(1, this::tick);
     world.clock.every(Quorum.TICK, this::tick);
@@ -53,10 +72,13 @@ final class NodeLog {
   /** A copy that has been fenced saves nothing, and is not told. */
   void save(List<Write> writes, Runnable saved) {
     if (writer.phase() == Writer.Phase.WRITING) {
+      Sealer.Batch batch = sealer.seal(writes);
       whenSaved.put(
-          writer.append(Writes.encode(writes)),
+          writer.append(
+              Quorum.NOTARY.entry(writer, origin, batch.run(), digest.add(batch.change()))),
           () -> {
             cache.apply(writes);
+            sealer.onStored(batch);
             saved.run();
           });
     }
@@ -82,8 +104,34 @@ final class NodeLog {
     }
     if (!closed) {
       writer.tick();
+      goOnStarting();
     }
     return !closed;
+  }
+
+  private void goOnStarting() {
+    writer.nextSource().ifPresent(this::read);
+    if (writer.mayAdopt()) {
+      digest = restore.digest();
+      origin = restore.originOr(writer.epoch());
+      writer.adopt(Quorum.NOTARY.entry(writer, origin, new byte[0], digest));
+    }
+    for (int index = 0; index < Writer.KEEPERS; index++) {
+      if (writer.needsRefill(index)) {
+        quorum.keepers.get(index).refill(restore.reached());
+      }
+    }
+  }
+
+  private void read(int index) {
+    try {
+      restore.from(quorum.keepers.get(index), Objects.requireNonNull(writer.claimOf(index)));
+    } catch (IOException e) {
+      world.trace.log("node" + host.account, "cannot restore:", String.valueOf(e.getMessage()));
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("nothing here waits", e);
+    }
+    writer.onRead(index, restore.reached());
   }
 
   private void send(int index, Message message) {
@@ -116,14 +164,15 @@ final class NodeLog {
     }
     writer.onState(index, state);
     if (writer.phase() != Writer.Phase.WRITING) {
+      goOnStarting();
       return;
     }
     quorum.onSaved(writer.saved());
-    KeeperProcess keeper = quorum.keepers.get(index);
-    if (whenRestored != null && keeper.endsAt(writer.saved())) {
+    if (whenRestored != null) {
       Consumer<NodeLog> start = whenRestored;
       whenRestored = null;
-      cache = keeper.download();
+      cache = disk.records;
+      quorum.requireWhole(cache);
       start.accept(this);
     }
     while (!closed && !whenSaved.isEmpty() && whenSaved.firstKey() <= writer.saved().seq()) {

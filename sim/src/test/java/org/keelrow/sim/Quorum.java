@@ -3,6 +3,7 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +11,26 @@ import java.util.stream.IntStream;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.RecordCipher;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Identity;
 
 /**
  * One party's three keepers, each with the production replica, and the referee of their log: all
- * that anyone takes to be saved must be one history.
+ * that anyone takes to be saved must be one history. In some schedules one of them lies.
  */
 final class Quorum {
   /** Clock ticks between the timers of a node or a keeper. */
   static final long TICK = Clock.BLOCK / 10;
+
+  /** No schedule depends on which key it is. */
+  static final Identity NODE = Identity.generate();
+
+  static final Notary NOTARY = new Notary(NODE);
+  static final Proofs PROOFS = new Proofs(NODE.fingerprint(), NOTARY.promise(0), false);
 
   final List<KeeperProcess> keepers;
 
@@ -30,6 +42,7 @@ final class Quorum {
   private final World world;
   private final Host host;
   private final Dice dice;
+  private final RecordCipher cipher = new RecordCipher(NODE);
   private final Map<Position, Entry> written = new HashMap<>();
   private final List<Position> saved = new ArrayList<>(List.of(Position.START));
 
@@ -37,9 +50,10 @@ final class Quorum {
     this.world = world;
     this.host = host;
     dice = world.dice.fork();
+    int liar = dice.below(2 * Writer.KEEPERS);
     keepers =
         IntStream.range(0, Writer.KEEPERS)
-            .mapToObj(index -> new KeeperProcess(world, host, this, index))
+            .mapToObj(index -> new KeeperProcess(world, host, this, index, index == liar))
             .toList();
   }
 
@@ -72,9 +86,39 @@ final class Quorum {
       Entry entry = requireNonNull(written.get(position));
       onSaved(entry.previous());
       saved.add(position);
-      host.keepers.save(Writes.decode(entry.writes()));
+      host.keepers.save(
+          Writes.decode(entry.writes()).stream()
+              .filter(write -> !Seal.isKey(write.key()))
+              .map(cipher::open)
+              .toList());
     }
     requireSaved(position);
+  }
+
+  /** The entries that lead to a position. */
+  List<Entry> logUpTo(Position end) {
+    List<Entry> log = new ArrayList<>();
+    for (Position at = end; !at.equals(Position.START); at = log.getLast().previous()) {
+      log.add(requireNonNull(written.get(at)));
+    }
+    return log.reversed();
+  }
+
+  void requireWritten(Entry entry) {
+    Entry real = written.get(entry.position());
+    Check.SAVES_KEPT.that(
+        real != null && Arrays.equals(real.writes(), entry.writes()),
+        "a keeper of %s took a forged entry at %s",
+        host,
+        entry.position());
+  }
+
+  /** A node that has restored must hold all that is saved, and nothing else. */
+  void requireWhole(Disk restored) {
+    Check.SAVES_KEPT.that(
+        Arrays.equals(Writes.encode(restored.all()), Writes.encode(host.keepers.disk.all())),
+        "%s restored records that it never had together",
+        host);
   }
 
   void requireSaved(Position position) {

@@ -1,19 +1,25 @@
 package org.keelrow.keeper.client;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
- * A node's local copy of its records, which the log brings up to date at every start.
+ * A node's local copy of its records, in clear. At every start the log brings it up to date, or
+ * refills the keepers from it.
  *
  * <p>It needs no sync, but a crash may only lose its latest changes, never earlier ones. While the
  * node runs it must store only writes that are saved, and a watermark only with or after the last
  * write that the watermark covers.
  */
-public interface Cache {
+public interface Cache extends Store {
   /** The last watermark stored, or null if there is none. */
   byte @Nullable [] watermark();
+
+  /** Where a full copy may wait, on the same disk and as private as the records. */
+  Path spareFile();
 
   /** Removes the watermark and all records. A full copy follows. */
   void clear();

@@ -2,18 +2,23 @@ package org.keelrow.keeper.client;
 
 import java.time.Duration;
 import java.util.List;
+import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
  * The one log of a node process. A batch is <em>saved</em> once it and every earlier batch are
  * synced to disk at two of the node's three keepers. All methods may be called from any thread and
- * none blocks.
+ * none waits for a keeper.
  */
 public interface KeeperLog extends AutoCloseable {
   /** The most that one batch may hold, counting keys, values and six bytes a write. */
   int MAX_BATCH_BYTES = 12 << 20;
+
+  /** The same once it is sealed, which adds up to 56 bytes a write. */
+  int MAX_SEALED_BYTES = 15 << 20;
 
   /** The least time between two group commits, unless a group grows large. */
   Duration PACE = Duration.ofMillis(3);
@@ -21,31 +26,35 @@ public interface KeeperLog extends AutoCloseable {
   /**
    * Fences earlier copies of this node and brings the cache up to date. Blocks for as long as that
    * takes, which needs two keepers that have caught up. The node is known to its keepers by the
-   * transport's identity.
+   * transport's identity, from which its records' keys are derived.
    *
-   * @throws IllegalStateException if a newer copy of the node starts meanwhile
+   * @throws IllegalStateException if a newer copy of the node starts meanwhile, or the keepers hold
+   *     a later log that was begun without the cache's records
    */
   static KeeperLog open(Transport transport, List<Endpoint> keepers, Cache cache, Listener listener)
       throws InterruptedException {
-    return open(transport, keepers, cache, listener, PACE, Duration.ZERO);
+    return open(transport, keepers, cache, cache, listener, PACE, Duration.ZERO);
   }
 
   /**
    * Opens the log with another {@link #PACE}: a longer one trades latency for CPU.
    *
+   * @param saved the cache's records and every batch that the listener has been told of
    * @param hold about how long the slowest keeper's entries are gathered, while the others save
    */
   static KeeperLog open(
       Transport transport,
       List<Endpoint> keepers,
       Cache cache,
+      Store saved,
       Listener listener,
       Duration pace,
       Duration hold)
       throws InterruptedException {
-    ReplicatedLog log = new ReplicatedLog(transport, listener, pace, hold);
+    Restore restore = new Restore(transport.identity(), cache);
+    ReplicatedLog log = new ReplicatedLog(transport, restore, saved, listener, pace, hold);
     try {
-      log.start(keepers, cache);
+      log.start(keepers, cache, restore);
       return log;
     } catch (InterruptedException | RuntimeException e) {
       log.close();
@@ -54,12 +63,25 @@ public interface KeeperLog extends AutoCloseable {
   }
 
   /**
-   * Adds a batch, which is kept whole or not at all. The writes are copied.
+   * Seals a batch, on the caller's thread. It must then be appended, and before any batch that was
+   * sealed later and shares a key with it.
    *
-   * @return the batch's ticket: 1 for the first after a start, then one more each time
-   * @throws IllegalArgumentException if the batch is over {@link #MAX_BATCH_BYTES}
+   * @throws IllegalArgumentException if it is over {@link #MAX_BATCH_BYTES} or {@link
+   *     #MAX_SEALED_BYTES}
    */
-  long append(List<Write> batch);
+  Sealer.Batch seal(List<Write> batch);
+
+  /**
+   * Adds batches, which are kept together or not at all and are within the limit of one together.
+   *
+   * @return their ticket: 1 for the first after a start, then one more each time
+   */
+  long appendSealed(List<Sealer.Batch> batches);
+
+  /** Seals and appends one batch. */
+  default long append(List<Write> batch) {
+    return appendSealed(List.of(seal(batch)));
+  }
 
   /** Whether so much waits to be saved that the node must refuse new work for now. */
   boolean isFull();
@@ -82,7 +104,7 @@ public interface KeeperLog extends AutoCloseable {
   /** Called one at a time on a network thread, so it must only hand the news on. */
   interface Listener {
     /**
-     * Every batch up to {@code ticket} is saved.
+     * Every batch up to {@code ticket} is saved. The saved records must show them on return.
      *
      * @param watermark for the {@link Cache} to store once it holds all those batches
      */

@@ -3,7 +3,6 @@ package org.keelrow.keeper.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -18,7 +17,11 @@ import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Writer;
 import org.keelrow.keeper.quorum.Writer.Phase;
-import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.RecordCipher;
+import org.keelrow.keeper.seal.Sealer;
+import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Connection;
@@ -28,6 +31,7 @@ import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.net.Warnings;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +43,6 @@ final class ReplicatedLog implements KeeperLog {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private static final long TICK_MILLIS = 100;
-  private static final long COMPLAIN_MILLIS = 5000;
   private static final int WINDOW_BYTES = 2 << 20;
   private static final int FULL_BYTES = 32 << 20;
 
@@ -52,20 +55,27 @@ final class ReplicatedLog implements KeeperLog {
   /** A keeper repeats its notice every second or two. */
   private static final long NOTICE_NANOS = 4_000_000_000L;
 
-  private record Unsaved(long seq, long lastTicket) {}
+  /** Epochs count milliseconds from here, in 2023, and have room until 2093. */
+  private static final long ERA_MILLIS = 1_700_000_000_000L;
+
+  private record Unsaved(long lastTicket, Watermark after, List<Sealer.Batch> batches) {}
 
   private final Transport transport;
   private final Listener listener;
   private final long paceNanos;
+  private final Notary notary;
+  private final Sealer sealer;
 
   // All that follows is guarded by this.
-  private final Writer writer = new Writer(this::send, ReplicatedLog::epochAbove, WINDOW_BYTES);
+  private final Writer writer;
   private final Thrift thrift;
   private final List<KeeperLink> keepers = new ArrayList<>();
-  private final List<byte[]> group = new ArrayList<>();
+  private final List<Sealer.Batch> group = new ArrayList<>();
   private final Queue<Unsaved> unsaved = new ArrayDeque<>();
 
   private @Nullable Future<?> ticker;
+  private StateDigest digest = new StateDigest();
+  private long origin;
   private int groupBytes;
   private long lastTicket;
   private long nextCommitNanos = System.nanoTime();
@@ -74,33 +84,45 @@ final class ReplicatedLog implements KeeperLog {
   private boolean closed;
   private volatile boolean full;
 
-  ReplicatedLog(Transport transport, Listener listener, Duration pace, Duration hold) {
+  ReplicatedLog(
+      Transport transport,
+      Restore restore,
+      Store saved,
+      Listener listener,
+      Duration pace,
+      Duration hold) {
     this.transport = transport;
     this.listener = listener;
     this.paceNanos = pace.toNanos();
     this.thrift = new Thrift(hold, System.nanoTime());
+    this.notary = new Notary(transport.identity());
+    this.sealer = new Sealer(transport.identity(), saved);
+    this.writer =
+        new Writer(
+            this::send,
+            floor -> notary.promise(epochAbove(floor)),
+            new Proofs(transport.identity().fingerprint()),
+            WINDOW_BYTES,
+            restore.reached());
   }
 
-  void start(List<Endpoint> endpoints, Cache cache) throws InterruptedException {
-    Restore restore = new Restore(cache, fence(endpoints));
-    for (int attempt = 0; ; attempt++) {
-      try (Download keeper = new Download(transport, source(attempt), self())) {
-        restore.from(keeper);
-        return;
-      } catch (IOException e) {
-        LOG.warn("Restoring will go on from another keeper: {}", e.getMessage());
-        Thread.sleep(TICK_MILLIS);
-      }
+  void start(List<Endpoint> endpoints, Cache cache, Restore restore) throws InterruptedException {
+    connect(checked(endpoints));
+    new Start(this, writer, transport, endpoints, cache, restore).run(this::adopt);
+    synchronized (this) {
+      restore.reach(new Watermark(writer.saved(), origin, digest.copy()), List.of());
     }
   }
 
   @Override
-  public long append(List<Write> batch) {
+  public Sealer.Batch seal(List<Write> batch) {
     long size = Writes.size(batch);
-    if (size > MAX_BATCH_BYTES) {
-      throw new IllegalArgumentException("a batch of " + size + " bytes is over the limit");
+    if (size > MAX_BATCH_BYTES
+        || size + (long) RecordCipher.OVERHEAD * batch.size() > MAX_SEALED_BYTES) {
+      throw new IllegalArgumentException(
+          "a batch of " + size + " bytes in " + batch.size() + " writes is over the limit");
     }
-    return add(Writes.encode(batch));
+    return sealer.seal(batch);
   }
 
   @Override
@@ -151,7 +173,9 @@ final class ReplicatedLog implements KeeperLog {
    */
   private static long epochAbove(long floor) {
     int randomBits = 20;
-    long base = Math.max((floor >> randomBits) + 1, System.currentTimeMillis());
+    long byClock =
+        (Position.FIRST_SEALED_EPOCH >> randomBits) + System.currentTimeMillis() - ERA_MILLIS;
+    long base = Math.max((Math.max(floor, Position.FIRST_SEALED_EPOCH) >> randomBits) + 1, byClock);
     return base << randomBits | RANDOM.nextInt(1 << randomBits);
   }
 
@@ -163,51 +187,36 @@ final class ReplicatedLog implements KeeperLog {
     return endpoints;
   }
 
-  private synchronized Position fence(List<Endpoint> endpoints) throws InterruptedException {
-    for (Endpoint endpoint : checked(endpoints)) {
+  private synchronized void connect(List<Endpoint> endpoints) {
+    for (Endpoint endpoint : endpoints) {
       keepers.add(new KeeperLink(keepers.size(), endpoint));
     }
     ticker =
         transport
             .scheduler()
             .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
-    while (isStarting()) {
-      wait(COMPLAIN_MILLIS);
-      if (isStarting()) {
-        LOG.warn("Waiting for two keepers that are up and have caught up, of {}", endpoints);
-      }
-    }
-    return writer.saved();
   }
 
-  private boolean isStarting() {
-    return writer.phase() == Phase.FENCING || writer.phase() == Phase.ADOPTING;
-  }
-
-  /** Goes round the keepers that hold the adopted log. */
-  private synchronized Endpoint source(int attempt) throws InterruptedException {
-    while (writer.phase() != Phase.FENCED) {
-      List<KeeperLink> ready =
-          keepers.stream().filter(each -> writer.holdsSaved(each.index)).toList();
-      if (!ready.isEmpty()) {
-        return ready.get(attempt % ready.size()).link.endpoint();
-      }
-      wait(TICK_MILLIS);
-    }
-    throw new IllegalStateException("a newer copy of this node has started");
+  private void adopt(Restore restore) {
+    digest = restore.digest();
+    origin = restore.originOr(writer.epoch());
+    writer.adopt(notary.entry(writer, origin, new byte[0], digest));
   }
 
   private Fingerprint self() {
     return transport.identity().fingerprint();
   }
 
-  private synchronized long add(byte[] batch) {
+  @Override
+  public synchronized long appendSealed(List<Sealer.Batch> batches) {
     lastTicket++;
     if (closed) {
       return lastTicket;
     }
-    group.add(batch);
-    groupBytes += batch.length;
+    for (Sealer.Batch batch : batches) {
+      group.add(batch);
+      groupBytes += batch.run().length;
+    }
     if (groupBytes >= GROUP_BYTES) {
       commit();
     } else if (!commitScheduled) {
@@ -231,14 +240,19 @@ final class ReplicatedLog implements KeeperLog {
 
   private void commit() {
     ByteBuffer writes = ByteBuffer.allocate(groupBytes);
-    group.forEach(writes::put);
+    List<Sealer.Batch> batches = List.copyOf(group);
+    for (Sealer.Batch batch : batches) {
+      writes.put(batch.run());
+      digest.add(batch.change());
+    }
     group.clear();
     groupBytes = 0;
     long now = System.nanoTime();
     nextCommitNanos = now + paceNanos;
     int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), now);
-    long seq = writer.append(writes.array(), spared);
-    unsaved.add(new Unsaved(seq, lastTicket));
+    long seq = writer.append(notary.entry(writer, origin, writes.array(), digest), spared);
+    unsaved.add(
+        new Unsaved(lastTicket, new Watermark(writer.head(), origin, digest.copy()), batches));
     full = writer.unsavedBytes() > FULL_BYTES;
     if (spared != Writer.NOBODY) {
       var _ = transport.scheduler().schedule(() -> hedge(seq), HEDGE_MILLIS, MILLISECONDS);
@@ -267,7 +281,7 @@ final class ReplicatedLog implements KeeperLog {
     Phase before = writer.phase();
     writer.onState(index, state);
     thrift.onMatched(index, state.matched(), System.nanoTime());
-    if (writer.phase() != before && !isStarting()) {
+    if (before != Phase.WRITING) {
       notifyAll();
     }
     if (writer.phase() == Phase.FENCED) {
@@ -276,13 +290,14 @@ final class ReplicatedLog implements KeeperLog {
       listener.onFenced();
       return;
     }
-    Unsaved last = null;
-    while (!unsaved.isEmpty() && unsaved.element().seq() <= writer.saved().seq()) {
-      last = unsaved.remove();
+    List<Unsaved> done = new ArrayList<>();
+    while (!unsaved.isEmpty() && !unsaved.element().after().position().isAfter(writer.saved())) {
+      done.add(unsaved.remove());
     }
-    if (last != null) {
+    if (!done.isEmpty()) {
       full = writer.unsavedBytes() > FULL_BYTES;
-      listener.onSaved(last.lastTicket(), Watermark.of(writer.saved()));
+      listener.onSaved(done.getLast().lastTicket(), done.getLast().after().encode());
+      done.forEach(entry -> entry.batches().forEach(sealer::onStored));
     }
   }
 

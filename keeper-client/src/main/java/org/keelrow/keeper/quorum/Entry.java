@@ -1,6 +1,8 @@
 package org.keelrow.keeper.quorum;
 
-/** One group commit. Each epoch starts with an empty entry, which adopts the log before it. */
+/**
+ * One group commit. Each epoch starts with an entry of no records, which adopts the log before it.
+ */
 @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never changed.
 public record Entry(Position previous, long epoch, byte[] writes) {
   public long seq() {

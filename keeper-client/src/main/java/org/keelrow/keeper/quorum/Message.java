@@ -7,8 +7,8 @@ import java.util.List;
  * has taken in is on its disk.
  */
 public sealed interface Message {
-  /** Node to keeper: take nothing more from an epoch below this one. */
-  record Fence(long round, long epoch) implements Message {}
+  /** Node to keeper: take nothing more from an epoch below this one. First on a connection. */
+  record Fence(long round, Promise promise) implements Message {}
 
   /**
    * Node to keeper: more of the log. With no entries it only asks for a {@link State}.
@@ -27,9 +27,10 @@ public sealed interface Message {
    * @param round the round of the request
    * @param view changes when this keeper restarts or learns that another has
    * @param counts whether this keeper has caught up since it started
+   * @param promise has its proof only if it is above the sender's epoch
    * @param matched the last entry that it shares with the sender, or {@link #NO_MATCH}
    */
-  record State(long round, long view, boolean counts, long promised, Position head, long matched)
+  record State(long round, long view, boolean counts, Promise promise, Position head, long matched)
       implements Message {
     public static final long NO_MATCH = -1;
   }
@@ -53,12 +54,13 @@ public sealed interface Message {
    *
    * @param confirmed the head in the probe, if this keeper holds it and has promised no later
    *     epoch; else the start
-   * @param holdsPledge whether this keeper holds a pledge of the one that asked
+   * @param holdsPledge whether this keeper holds a pledge that the one that asked gave, in this
+   *     life or the one before
    * @param pledgedToThird whether this keeper still has a pledge out to the third
    * @param view this keeper's view, or 0 if no pledge is in question
    */
   record Summary(
-      long promised,
+      Promise promise,
       Position head,
       Position confirmed,
       boolean holdsPledge,
@@ -79,9 +81,14 @@ public sealed interface Message {
   record Fetch(List<Position> after) implements Message {}
 
   /** The next entries of a log that ends at {@code head} and is saved up to {@code committed}. */
-  record Entries(Position head, long committed, List<Entry> entries) implements Message {}
+  record Entries(Position head, long committed, List<Entry> entries) implements Message {
+    public static final Entries NONE = new Entries(Position.START, 0, List.of());
+  }
 
-  /** One part of all the records as they were at a saved position. Parts count from 0. */
+  /**
+   * One part of all the records as they were at a position. Parts count from 0. A node sends it
+   * unasked to a keeper that it refills.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never changed.
   record Copy(Position position, int part, boolean last, byte[] writes) implements Message {}
 

@@ -12,7 +12,8 @@ import org.keelrow.keeper.quorum.Message.Summary;
  * keeper may be the only other one that knows. So it would have to wait for the third, even if that
  * is dead. To avoid this, a keeper that misses the third gives this peer a <em>pledge</em>: it will
  * count for no epoch that the peer has not promised too. While the peer holds the pledge it knows
- * of every fencing, and after a restart its word alone is enough.
+ * of every fencing, and after a restart its word alone is enough. A pledge serves for one restart,
+ * and binds only the life that gave it, so a peer that falsely claims one binds nobody.
  */
 final class Peer {
   /** After this many unanswered probes it is taken to be away. */
@@ -28,6 +29,14 @@ final class Peer {
   /** Whether we hold a pledge of its. */
   boolean hasPledged;
 
+  /** Whether we held one when it last restarted. */
+  boolean hadPledged;
+
+  /** Whether it says that it holds a pledge from this life of ours or the one before. */
+  boolean vouches;
+
+  final Allowance viewChanges = new Allowance();
+
   /** Whether it would still need the third keeper to let a node start. */
   boolean pledgedToThird;
 
@@ -42,9 +51,10 @@ final class Peer {
 
   void onSummary(Summary summary) {
     unanswered = 0;
-    promised = summary.promised();
+    promised = summary.promise().epoch();
     head = summary.head();
-    holdsOurPledge = summary.holdsPledge();
+    vouches = summary.holdsPledge();
+    holdsOurPledge = vouches && mayHoldOurPledge();
     pledgedToThird = summary.pledgedToThird();
     if (summary.view() != 0 && summary.view() != view) {
       view = summary.view();

@@ -9,6 +9,13 @@ public record Position(long epoch, long seq) implements Comparable<Position> {
   /** The end of an empty log. */
   public static final Position START = new Position(0, 0);
 
+  /** Epochs from here on have sealed records and signed entries. Release 0.4 stayed below it. */
+  public static final long FIRST_SEALED_EPOCH = 1L << 61;
+
+  public boolean isSealed() {
+    return epoch >= FIRST_SEALED_EPOCH;
+  }
+
   public boolean isAfter(Position other) {
     return compareTo(other) > 0;
   }

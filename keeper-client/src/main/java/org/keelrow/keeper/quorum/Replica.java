@@ -1,6 +1,5 @@
 package org.keelrow.keeper.quorum;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -21,6 +20,9 @@ import org.keelrow.keeper.quorum.Message.Summary;
  * <p>A replica cannot tell whether its disk is old, so after every start it does not <em>count</em>
  * until it has merged with both other keepers, or one of them holds its pledge (see {@link Peer})
  * and it has all that its running node has sent.
+ *
+ * <p>A peer may lie. Its promises, entries and copies are taken only with the node's proof, and
+ * replace nothing until they reach beyond this replica's head.
  */
 public final class Replica {
   /** The other keepers of the node, numbered 0 and 1. */
@@ -28,7 +30,7 @@ public final class Replica {
 
   /** Takes the changes. They must be on disk before anything returned afterwards is sent. */
   public interface Storage {
-    void promise(long epoch);
+    void promise(Promise promise);
 
     /** Stores an entry in place of any with this or a later number. */
     void append(Entry entry, long committed);
@@ -41,15 +43,18 @@ public final class Replica {
   }
 
   /** All that a replica has to find again after a restart. */
-  public record Stored(long promised, Position committed, List<Entry> tail) {
-    public static final Stored EMPTY = new Stored(0, Position.START, List.of());
+  public record Stored(Promise promise, Position committed, List<Entry> tail) {
+    public static final Stored EMPTY = new Stored(Promise.NONE, Position.START, List.of());
   }
 
   private final Storage storage;
-  private final List<Entry> tail;
-  private long promised;
-  private Position committed;
+  private Tail tail;
+  private Promise promise;
 
+  /** Fetched entries that would replace some of the tail, but do not yet reach beyond it. */
+  private Tail detour = new Tail(Position.START, List.of());
+
+  private int lastSource;
   private Position sharedUpTo = Position.START;
   private Position sent = Position.START;
   private long view;
@@ -64,21 +69,24 @@ public final class Replica {
     this.incarnation = incarnation;
     this.view = incarnation;
     this.storage = storage;
-    this.promised = stored.promised();
-    this.committed = stored.committed();
-    this.tail = new ArrayList<>(stored.tail());
+    this.promise = stored.promise();
+    this.tail = new Tail(stored.committed(), stored.tail());
   }
 
   public Stored stored() {
-    return new Stored(promised, committed, List.copyOf(tail));
+    return new Stored(promise, committed(), tail.all());
+  }
+
+  public Promise promise() {
+    return promise;
   }
 
   public Position committed() {
-    return committed;
+    return tail.base();
   }
 
   public Position head() {
-    return tail.isEmpty() ? committed : tail.getLast().position();
+    return tail.head();
   }
 
   /**
@@ -86,9 +94,7 @@ public final class Replica {
    * find it. An entry may carry the node's own signature, which must not be shown before that.
    */
   public List<Entry> shared() {
-    return holds(sharedUpTo)
-        ? List.copyOf(tail.subList(0, (int) (sharedUpTo.seq() - committed.seq())))
-        : List.of();
+    return holds(sharedUpTo) ? tail.upTo(sharedUpTo.seq()) : List.of();
   }
 
   public boolean counts() {
@@ -107,32 +113,35 @@ public final class Replica {
 
   /** Whether this is the committed position or one in the tail. */
   public boolean holds(Position position) {
-    long index = position.seq() - committed.seq() - 1;
-    return index < 0
-        ? position.equals(committed)
-        : index < tail.size() && tail.get((int) index).epoch() == position.epoch();
+    return tail.holds(position);
+  }
+
+  /** Whether no keeper of the node has a sealed log yet, so that an unsigned one may be fetched. */
+  public boolean takesUnsealed() {
+    return !head().isSealed()
+        && peers.stream().allMatch(peer -> peer.lowestHead != null && !peer.lowestHead.isSealed());
   }
 
   public State onFence(Fence fence) {
-    promise(fence.epoch());
-    return state(fence.round(), State.NO_MATCH);
+    promise(fence.promise());
+    return state(fence.round(), fence.promise().epoch(), State.NO_MATCH);
   }
 
   public State onAppend(Append append) {
-    promise(append.epoch());
-    if (append.epoch() < promised || !takesEntries()) {
+    promise(Promise.unproven(append.epoch()));
+    if (append.epoch() < promise.epoch() || !takesEntries()) {
       inStep &= takesEntries();
-      return state(append.round(), State.NO_MATCH);
+      return state(append.round(), append.epoch(), State.NO_MATCH);
     }
-    append.entries().forEach(this::accept);
+    append.entries().forEach(this::acceptIfRoom);
     long matched = matched(append);
     inStep = matched + 1 >= append.oldest();
     // Until an entry of its own epoch is saved, what the node adopted may still be replaced.
     if (append.saved() > append.adopted().seq()) {
       commitUpTo(Math.min(append.saved(), matched));
-      counts |= isVouchedFor() && sent.epoch() == append.epoch() && matched >= sent.seq();
+      counts |= sent.epoch() == append.epoch() && matched >= sent.seq();
     }
-    return state(append.round(), matched);
+    return state(append.round(), append.epoch(), matched);
   }
 
   /** This covers all that it may have forgotten, even what it only confirmed to a peer. */
@@ -147,12 +156,24 @@ public final class Replica {
     this.refusing = refusing;
   }
 
-  public Summary onProbe(int peer, Probe probe) {
+  /** To be called about ten times a second. */
+  public void tick() {
+    peers.forEach(peer -> peer.viewChanges.tick());
+  }
+
+  /** Returns null if the probe is to go unanswered. */
+  public @Nullable Summary onProbe(int peer, Probe probe) {
+    Peer sender = peers.get(peer);
+    boolean restarted = sender.incarnation != probe.incarnation();
+    if ((restarted || probe.pledge() == Pledge.TAKE_BACK) && !sender.viewChanges.take()) {
+      return null;
+    }
     // The peer may have forgotten an answer that it gave the node. If ours completed that quorum
     // only after this summary, the peer would never get it back, so the node has to ask again.
-    Peer sender = peers.get(peer);
-    if (sender.incarnation != probe.incarnation()) {
+    if (restarted) {
       sender.incarnation = probe.incarnation();
+      sender.hadPledged = sender.hasPledged;
+      sender.hasPledged = false;
       view++;
     }
     switch (probe.pledge()) {
@@ -160,23 +181,27 @@ public final class Replica {
       case GIVE -> sender.hasPledged |= counts && probe.view() == view;
       case TAKE_BACK -> {
         sender.hasPledged = false;
+        sender.hadPledged = false;
         view++; // So that a pledge which this overtook is void.
       }
     }
     return new Summary(
-        promised,
+        promise,
         head(),
         confirms(probe.head()) ? probe.head() : Position.START,
-        sender.hasPledged,
+        sender.hasPledged || sender.hadPledged,
         peers.get(1 - peer).mayHoldOurPledge(),
         probe.pledge() == Pledge.KEEP ? 0 : view);
   }
 
-  public void onSummary(int peer, Summary summary) {
-    promise(summary.promised());
+  public void onSummary(int peer, Summary summary, Witness witness) {
+    if (summary.promise().epoch() > promise.epoch() && !witness.isGenuine(summary.promise())) {
+      return;
+    }
+    promise(summary.promise());
     peers.get(peer).onSummary(summary);
     Position common = summary.confirmed();
-    if (confirms(common) && common.isAfter(committed) && common.isAfter(sharedUpTo)) {
+    if (confirms(common) && common.isAfter(committed()) && common.isAfter(sharedUpTo)) {
       sharedUpTo = common;
       storage.share();
     }
@@ -213,18 +238,15 @@ public final class Replica {
     inStep = false;
   }
 
-  /** The peer to fetch from: the one that is furthest ahead of this replica, if any is. */
-  public OptionalInt source() {
-    OptionalInt source = OptionalInt.empty();
-    Position best = head();
-    for (int peer = 0; peer < PEERS && takesEntries(); peer++) {
-      Position theirs = peers.get(peer).head;
-      if (theirs != null && theirs.isAfter(best)) {
-        best = theirs;
-        source = OptionalInt.of(peer);
+  /** The next peer to fetch from. Those that are ahead take turns, since one may only say so. */
+  public OptionalInt nextSource() {
+    for (int turn = 0; turn < PEERS && takesEntries(); turn++) {
+      lastSource = (lastSource + 1) % PEERS;
+      if (peers.get(lastSource).head instanceof Position theirs && theirs.isAfter(head())) {
+        return OptionalInt.of(lastSource);
       }
     }
-    return source;
+    return OptionalInt.empty();
   }
 
   /**
@@ -233,17 +255,23 @@ public final class Replica {
    * @param fetched the last entry that this peer has sent, if any
    */
   public List<Position> fetchAfter(@Nullable Position fetched) {
-    return List.of(head(), fetched != null && holds(fetched) ? fetched : committed);
+    boolean goesOn = fetched != null && (holds(fetched) || fetched.equals(detour.head()));
+    return List.of(head(), fetched != null && goesOn ? fetched : committed());
   }
 
-  /** Takes entries fetched from a peer, and says whether that peer is still ahead. */
+  /**
+   * Takes entries that a peer sent and the {@link Witness} proved, and says whether that peer is
+   * still ahead.
+   */
   public boolean onEntries(Entries fetched) {
-    // Only a later log may replace our tail, and we may have overtaken it since we asked.
-    if (!fetched.head().isAfter(head()) || fetched.entries().isEmpty() || !takesEntries()) {
+    if (fetched.entries().isEmpty() || !takesEntries()) {
       return false;
     }
-    promise(fetched.head().epoch());
-    fetched.entries().forEach(this::accept);
+    for (Entry entry : fetched.entries()) {
+      if (!holds(entry.position()) && !fetch(entry)) {
+        return false;
+      }
+    }
     Position last = fetched.entries().getLast().position();
     if (holds(last)) {
       commitUpTo(Math.min(fetched.committed(), last.seq()));
@@ -252,21 +280,21 @@ public final class Replica {
     return fetched.head().isAfter(head());
   }
 
+  /** Whether it would take a full copy as of this position. */
+  public boolean wantsCopy(Position position) {
+    return !refusing && position.isAfter(head()) && position.epoch() <= promise.epoch();
+  }
+
   /**
-   * A full copy of a peer's records, as they were at a saved position, is on disk.
+   * A full copy of the node's records is on disk, and proven to be as they were at this position.
    *
    * @return whether it replaces this replica's records; if not it is to be thrown away
    */
   public boolean onCopy(Position position) {
-    if (holds(position)) {
-      commitUpTo(position.seq());
-    }
-    if (!position.isAfter(committed)) {
+    if (!position.isAfter(head())) {
       return false;
     }
-    promise(position.epoch());
-    tail.clear();
-    committed = position;
+    tail = new Tail(position, List.of());
     checkMerged();
     return true;
   }
@@ -279,11 +307,35 @@ public final class Replica {
   }
 
   /** Raises the promise, and ignores an epoch that would not. */
-  public void promise(long epoch) {
-    if (epoch > promised) {
-      promised = epoch;
+  public void promise(Promise next) {
+    if (next.epoch() > promise.epoch()) {
+      promise = next;
       inStep = false;
-      storage.promise(epoch);
+      storage.promise(next);
+    }
+  }
+
+  /** Only a later log may replace our tail, and a peer's word that its log is later won't do. */
+  private boolean fetch(Entry entry) {
+    if (holds(entry.previous())) {
+      detour = new Tail(entry.previous(), List.of());
+    }
+    if (entry.epoch() > promise.epoch()
+        || !detour.holds(entry.previous())
+        || !detour.hasRoomFor(entry)) {
+      return false;
+    }
+    detour.put(entry);
+    if (entry.position().isAfter(head())) {
+      detour.all().forEach(this::acceptIfRoom);
+      detour = new Tail(Position.START, List.of());
+    }
+    return true;
+  }
+
+  private void acceptIfRoom(Entry entry) {
+    if (tail.hasRoomFor(entry)) {
+      accept(entry);
     }
   }
 
@@ -291,9 +343,8 @@ public final class Replica {
     if (!holds(entry.previous()) || holds(entry.position())) {
       return false;
     }
-    tail.subList((int) (entry.previous().seq() - committed.seq()), tail.size()).clear();
-    tail.add(entry);
-    storage.append(entry, committed.seq());
+    tail.put(entry);
+    storage.append(entry, committed().seq());
     return true;
   }
 
@@ -301,7 +352,7 @@ public final class Replica {
    * Whether it holds the position, and has promised no later epoch that could have passed it by.
    */
   private boolean confirms(Position position) {
-    return promised == position.epoch() && !position.isAfter(head());
+    return promise.epoch() == position.epoch() && !position.isAfter(head());
   }
 
   private long matched(Append append) {
@@ -312,11 +363,8 @@ public final class Replica {
   }
 
   private void commitUpTo(long seq) {
-    if (seq > committed.seq()) {
-      List<Entry> saved = tail.subList(0, (int) (seq - committed.seq()));
-      committed = saved.getLast().position();
-      saved.forEach(storage::commit);
-      saved.clear();
+    if (seq > committed().seq()) {
+      tail.advanceTo(seq).forEach(storage::commit);
     }
   }
 
@@ -337,19 +385,22 @@ public final class Replica {
    */
   private boolean takesEntries() {
     return !refusing
-        && (counts || isVouchedFor() || peers.stream().allMatch(peer -> peer.lowestHead != null));
+        && (counts
+            || peers.stream().anyMatch(peer -> peer.vouches)
+            || peers.stream().allMatch(peer -> peer.lowestHead != null));
   }
 
   private boolean votes() {
-    return counts && peers.get(0).allows(promised) && peers.get(1).allows(promised);
+    return counts && peers.get(0).allows(promise.epoch()) && peers.get(1).allows(promise.epoch());
   }
 
   private Pledge pledgeDue(int peer) {
-    Pledge due = peers.get(peer).pledgeDue(peers.get(1 - peer), promised);
+    Pledge due = peers.get(peer).pledgeDue(peers.get(1 - peer), promise.epoch());
     return due == Pledge.GIVE && !counts ? Pledge.KEEP : due;
   }
 
-  private State state(long round, long matched) {
-    return new State(round, view, votes(), promised, head(), matched);
+  private State state(long round, long askersEpoch, long matched) {
+    Promise shown = promise.epoch() > askersEpoch ? promise : Promise.unproven(promise.epoch());
+    return new State(round, view, votes(), shown, head(), matched);
   }
 }

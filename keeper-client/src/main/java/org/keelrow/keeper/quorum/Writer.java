@@ -2,17 +2,23 @@ package org.keelrow.keeper.quorum;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import java.util.OptionalInt;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.State;
 
 /**
- * A node's side of its log: fences earlier copies of the node, adopts what they left, then appends.
+ * A node's side of its log: fences earlier copies of the node, reads and adopts what they left,
+ * then appends.
  *
  * <p>Every decision takes two keepers that count, answering in the same <em>round</em>. A new round
  * begins whenever any keeper's view changes, so an answer from a keeper that has since lost its
  * disk is never joined with one given after that keeper merged.
+ *
+ * <p>One keeper may lie. The node believes a later epoch only with its own proof, and adopts only
+ * what its own disk holds, so it can always refill keepers that lack it.
  */
 public final class Writer {
   public static final int KEEPERS = 3;
@@ -28,8 +34,14 @@ public final class Writer {
   /** How many windows of saved entries are held for a keeper that lags. */
   private static final int HELD_WINDOWS = 8;
 
+  /** How long a keeper is left to catch up from its peers before the node helps it. */
+  private static final int HELP_TICKS = 30;
+
+  /** After this long a start begins again, since a keeper may have come by a later log. */
+  private static final int ADOPTING_TICKS = 100;
+
   public enum Phase {
-    /** Waits for two keepers to promise this epoch. */
+    /** Waits for the keepers to promise this epoch, and for the node to read what they hold. */
     FENCING,
     /** Waits for the adopted log and this epoch's first entry to be on two keepers. */
     ADOPTING,
@@ -46,21 +58,32 @@ public final class Writer {
   /** What is known of a keeper on its current connection. */
   private static final class Keeper {
     boolean connected;
-    State state = new State(0, 0, false, 0, Position.START, State.NO_MATCH);
+    State state = new State(0, 0, false, Promise.NONE, Position.START, State.NO_MATCH);
     long sent = State.NO_MATCH;
     long toldSaved;
     int silentTicks;
+    int ticks;
+
+    /** Its view has changed since this round began. */
+    boolean needsRound;
   }
 
   private final Keeper[] keepers = {new Keeper(), new Keeper(), new Keeper()};
+  private final Allowance[] viewChanges = {new Allowance(), new Allowance(), new Allowance()};
+  private final Hearing hearing = new Hearing();
   private final Network network;
-  private final LongUnaryOperator epochAbove;
+  private final LongFunction<Promise> epochAbove;
+  private final Witness witness;
   private final long windowBytes;
 
   private Phase phase = Phase.FENCING;
-  private long epoch;
+  private Promise promise;
+  private int adoptingTicks;
   private long round = 1;
-  private Position adopted = Position.START;
+
+  /** Where the log on the node's own disk ends, which is all that it ever adopts. */
+  private Position adopted;
+
   private Backlog backlog = new Backlog(0, Position.START);
   private long saved;
   private long furthestSent;
@@ -72,12 +95,82 @@ public final class Writer {
    * @param epochAbove gives an epoch above its argument that no other writer will choose
    * @param windowBytes how much a keeper may be sent beyond what it has confirmed or what is saved.
    *     This bounds the keeper's memory.
+   * @param onDisk where the log on the node's own disk ends
    */
-  public Writer(Network network, LongUnaryOperator epochAbove, long windowBytes) {
+  public Writer(
+      Network network,
+      LongFunction<Promise> epochAbove,
+      Witness witness,
+      long windowBytes,
+      Position onDisk) {
     this.network = network;
     this.epochAbove = epochAbove;
+    this.witness = witness;
     this.windowBytes = windowBytes;
-    this.epoch = epochAbove.applyAsLong(0);
+    this.adopted = onDisk;
+    this.promise = epochAbove.apply(onDisk.epoch());
+  }
+
+  public long epoch() {
+    return promise.epoch();
+  }
+
+  /** What the next entry will follow. */
+  public Position head() {
+    return phase == Phase.FENCING ? adopted : backlog.head();
+  }
+
+  /** The keeper to read from next, while fencing: one that says that it has more than the node. */
+  public OptionalInt nextSource() {
+    return phase == Phase.FENCING ? hearing.nextAhead(adopted) : OptionalInt.empty();
+  }
+
+  /** Where a keeper says that its log ends, if it has promised this epoch. */
+  public @Nullable Position claimOf(int index) {
+    return hearing.headOf(index);
+  }
+
+  /** The node has tried to read from a keeper, or {@link #NOBODY}, and its disk now ends here. */
+  public void onRead(int index, Position onDisk) {
+    if (index != NOBODY) {
+      hearing.onRead(index, onDisk.isAfter(adopted));
+    }
+    adopted = onDisk;
+    if (onDisk.epoch() >= epoch()) {
+      fenceAbove(onDisk.epoch());
+    }
+  }
+
+  /** Whether the node's disk holds all that two keepers do, and the third has had its say. */
+  public boolean mayAdopt() {
+    return phase == Phase.FENCING
+        && hearing.isOver(adopted)
+        && Arrays.stream(keepers)
+                .filter(keeper -> votes(keeper) && !keeper.state.head().isAfter(adopted))
+                .count()
+            >= QUORUM;
+  }
+
+  /** Continues the log on the node's disk with this entry, once {@link #mayAdopt}. */
+  public void adopt(byte[] writes) {
+    phase = Phase.ADOPTING;
+    adoptingTicks = 0;
+    saved = adopted.seq();
+    furthestSent = saved;
+    backlog = new Backlog(epoch(), adopted);
+    backlog.add(writes);
+    newRound();
+  }
+
+  /** Whether the node is to send this keeper a full copy of what it adopted. */
+  public boolean needsRefill(int index) {
+    Keeper keeper = keepers[index];
+    return phase == Phase.ADOPTING
+        && keeper.silentTicks < SILENT_TICKS
+        && keeper.state.promise().epoch() == epoch()
+        && adopted.isAfter(keeper.state.head())
+        && (adoptingTicks >= HELP_TICKS
+            || Arrays.stream(keepers).allMatch(each -> adopted.isAfter(each.state.head())));
   }
 
   public Phase phase() {
@@ -86,7 +179,7 @@ public final class Writer {
 
   /** The last position that is saved, once the phase has been {@link Phase#WRITING}. */
   public Position saved() {
-    return new Position(epoch, saved);
+    return new Position(epoch(), saved);
   }
 
   public long unsavedBytes() {
@@ -99,7 +192,7 @@ public final class Writer {
   }
 
   /** Whether the keeper answers and holds all that is saved. */
-  public boolean holdsSaved(int index) {
+  private boolean holdsSaved(int index) {
     return keepers[index].silentTicks < SILENT_TICKS && keepers[index].state.matched() >= saved;
   }
 
@@ -137,6 +230,9 @@ public final class Writer {
   public void onConnected(int index) {
     keepers[index] = new Keeper();
     keepers[index].connected = true;
+    if (phase == Phase.ADOPTING || phase == Phase.WRITING) {
+      network.send(index, new Fence(round, promise)); // For its proof.
+    }
     ask(index);
   }
 
@@ -150,27 +246,32 @@ public final class Writer {
     }
     Keeper keeper = keepers[index];
     boolean sameView = state.view() == keeper.state.view();
+    if (isImpossible(state)) {
+      return; // It is as if the keeper had said nothing.
+    }
     keeper.silentTicks = 0;
-    if (state.promised() > epoch) {
+    if (state.promise().epoch() > epoch()) {
       if (phase == Phase.WRITING) {
         phase = Phase.FENCED;
       } else {
-        fenceAbove(state.promised());
+        fenceAbove(state.promise().epoch());
       }
       return;
     }
-    if (state.promised() < epoch) {
+    if (state.promise().epoch() < epoch()) {
       return; // It answers an earlier attempt to fence.
     }
     keeper.state = state;
     // A keeper can lose its match, by fetching from a peer before this epoch has an entry there.
     keeper.sent =
         state.matched() == State.NO_MATCH ? State.NO_MATCH : Math.max(keeper.sent, state.matched());
-    if (!sameView) {
+    keeper.needsRound |= !sameView;
+    if (phase == Phase.FENCING) {
+      hearing.onHead(index, state.head());
+    }
+    if (keeper.needsRound && viewChanges[index].take()) {
       newRound();
-    } else if (phase == Phase.FENCING) {
-      adopt();
-    } else {
+    } else if (phase != Phase.FENCING) {
       advance();
       streamToAll();
     }
@@ -181,6 +282,8 @@ public final class Writer {
     spareNobody();
     for (int index = 0; index < KEEPERS; index++) {
       Keeper keeper = keepers[index];
+      viewChanges[index].tick();
+      keeper.ticks++;
       int silent = ++keeper.silentTicks;
       boolean settled = phase == Phase.WRITING && isInStep(index) && keeper.toldSaved == saved;
       // The first tick is skipped since under load the next entry carries the news anyway.
@@ -188,15 +291,27 @@ public final class Writer {
         ask(index);
       }
     }
-    // All who held the adopted log may be gone, while two others hold all that was ever saved.
-    if (phase == Phase.ADOPTING && Arrays.stream(keepers).noneMatch(this::holdsAdopted)) {
-      fenceAbove(epoch);
+    if (phase == Phase.FENCING && Arrays.stream(keepers).filter(this::counts).count() >= QUORUM) {
+      hearing.tick();
     }
+    if (phase == Phase.ADOPTING && ++adoptingTicks >= ADOPTING_TICKS) {
+      fenceAbove(epoch());
+    }
+  }
+
+  private boolean isImpossible(State state) {
+    if (state.promise().epoch() > epoch()) {
+      return !witness.isGenuine(state.promise());
+    }
+    return state.promise().epoch() == epoch()
+        && (state.matched() < State.NO_MATCH
+            || state.matched() > (phase == Phase.FENCING ? State.NO_MATCH : head().seq()));
   }
 
   private void fenceAbove(long floor) {
     phase = Phase.FENCING;
-    epoch = epochAbove.applyAsLong(floor);
+    promise = epochAbove.apply(Math.max(floor, epoch()));
+    hearing.onNewEpoch();
     for (Keeper keeper : keepers) {
       keeper.sent = State.NO_MATCH;
     }
@@ -206,21 +321,8 @@ public final class Writer {
   private void newRound() {
     round++;
     for (int index = 0; index < KEEPERS; index++) {
+      keepers[index].needsRound = false;
       ask(index);
-    }
-  }
-
-  private void adopt() {
-    List<Position> heads =
-        Arrays.stream(keepers).filter(this::votes).map(keeper -> keeper.state.head()).toList();
-    if (heads.size() >= QUORUM) {
-      phase = Phase.ADOPTING;
-      adopted = heads.stream().max(Position::compareTo).orElseThrow();
-      saved = adopted.seq();
-      furthestSent = saved;
-      backlog = new Backlog(epoch, adopted);
-      backlog.add(new byte[0]);
-      newRound();
     }
   }
 
@@ -245,16 +347,15 @@ public final class Writer {
   }
 
   private boolean votes(Keeper keeper) {
-    return keeper.state.counts() && keeper.state.round() == round;
+    return counts(keeper) && keeper.state.round() == round && !keeper.needsRound;
+  }
+
+  private boolean counts(Keeper keeper) {
+    return keeper.state.counts() && keeper.state.promise().epoch() == epoch();
   }
 
   private boolean canFollow(Keeper keeper) {
     return keeper.silentTicks < SILENT_TICKS && keeper.sent + 1 >= backlog.oldest();
-  }
-
-  private boolean holdsAdopted(Keeper keeper) {
-    return keeper.silentTicks < SILENT_TICKS
-        && (keeper.sent >= adopted.seq() || keeper.state.head().equals(adopted));
   }
 
   private void streamToAll() {
@@ -288,18 +389,22 @@ public final class Writer {
       return;
     }
     if (phase == Phase.FENCING) {
-      network.send(index, new Fence(round, epoch));
+      network.send(index, new Fence(round, promise));
       return;
     }
-    boolean isNeeded = !isInStep((index + 1) % KEEPERS) || !isInStep((index + 2) % KEEPERS);
+    // A keeper that lies about its head would keep this one from ever merging.
+    boolean isNeeded =
+        !isInStep((index + 1) % KEEPERS)
+            || !isInStep((index + 2) % KEEPERS)
+            || keepers[index].ticks >= HELP_TICKS;
     if (phase == Phase.WRITING && isNeeded && !keepers[index].state.counts()) {
-      network.send(index, new Message.Sent(new Position(epoch, furthestSent)));
+      network.send(index, new Message.Sent(new Position(epoch(), furthestSent)));
     }
     send(index, List.of());
   }
 
   private void send(int index, List<Entry> entries) {
     keepers[index].toldSaved = saved;
-    network.send(index, new Append(round, epoch, adopted, backlog.oldest(), saved, entries));
+    network.send(index, new Append(round, epoch(), adopted, backlog.oldest(), saved, entries));
   }
 }

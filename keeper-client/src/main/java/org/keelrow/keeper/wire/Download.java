@@ -1,12 +1,14 @@
 package org.keelrow.keeper.wire;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Fetch;
@@ -20,74 +22,114 @@ import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 
 /**
- * Reads a node's log from one keeper, with blocking calls. It has a connection of its own, so bulk
- * data never queues ahead of a save.
+ * Bulk transfer of a node's log, with blocking calls. It has a connection of its own, so bulk data
+ * never queues ahead of a save. It fails if the other end is silent, or is slow on purpose.
  */
-public final class Download implements AutoCloseable {
-  private static final int TIMEOUT_SECONDS = 5;
+public final class Download implements Source, AutoCloseable {
+  private static final long TIMEOUT_NANOS = 5_000_000_000L;
 
-  /** Takes each part of a full copy. */
-  public interface PartSink {
-    void accept(byte[] writes) throws InterruptedException;
-  }
+  /** It waits ten seconds in all, and one more for each 250 kB that moves. */
+  private static final long NANOS_PER_BYTE = 4000;
 
   private final Fingerprint node;
-  private final Link link;
+  private final String other;
+  private final Consumer<byte[]> sender;
+  private final Runnable closer;
 
   /** At most one reply is due at a time; an empty value says that the connection closed. */
   private final BlockingQueue<Optional<Message>> replies = new ArrayBlockingQueue<>(2);
 
+  private long patienceNanos = 2 * TIMEOUT_NANOS;
+
   public Download(Transport transport, Endpoint keeper, Fingerprint node) {
+    Link link = transport.connectOnDemand(keeper, new Handler());
     this.node = node;
-    this.link = transport.connectOnDemand(keeper, new Handler());
+    this.other = "keeper " + keeper;
+    this.sender = link::send;
+    this.closer = link::close;
   }
 
-  /** Returns the next entries, or the first part of a copy for {@link #readCopy}. */
+  /** Reads from a node that has connected. Its messages are to be passed to {@link #onMessage}. */
+  public Download(Connection fromNode) {
+    this.node = fromNode.peer();
+    this.other = "node " + node.brief();
+    this.sender = fromNode::send;
+    this.closer = fromNode::close;
+  }
+
+  /** Takes a reply, or null when the connection has closed. From any thread. */
+  public void onMessage(@Nullable Message reply) {
+    if (!replies.offer(Optional.ofNullable(reply)) && reply != null) {
+      close();
+    }
+  }
+
+  @Override
   public Message fetch(List<Position> after) throws IOException, InterruptedException {
     send(new Fetch(after));
     return receive();
   }
 
-  /** Passes on this first part of a copy, and all the others. */
+  @Override
   public void readCopy(Copy first, PartSink sink) throws IOException, InterruptedException {
     Copy part = first;
     while (!part.last()) {
       send(new NextPart()); // The keeper reads the next part while we store this one.
       sink.accept(part.writes());
       if (!(receive() instanceof Copy next) || next.part() != part.part() + 1) {
-        throw new IOException("keeper " + link.endpoint() + " broke off a copy");
+        throw new IOException(other + " broke off a copy");
       }
       part = next;
     }
     sink.accept(part.writes());
   }
 
-  @Override
-  public void close() {
-    link.close();
+  /** Sends a part of a copy to a keeper, and returns when it wants the next or has them all. */
+  public void push(Copy part) throws IOException, InterruptedException {
+    send(part);
+    patienceNanos += bytesIn(part) * NANOS_PER_BYTE;
+    if (!(receive() instanceof NextPart)) {
+      throw new IOException(other + " refused a copy");
+    }
   }
 
-  private void send(Message message) {
-    link.send(new Packet(node, message).encode());
+  public void send(Message message) {
+    sender.accept(new Packet(node, message).encode());
+  }
+
+  @Override
+  public void close() {
+    closer.run();
   }
 
   private Message receive() throws IOException, InterruptedException {
-    Optional<Message> reply = replies.poll(TIMEOUT_SECONDS, SECONDS);
+    long began = System.nanoTime();
+    Optional<Message> reply = replies.poll(Math.min(patienceNanos, TIMEOUT_NANOS), NANOSECONDS);
     if (reply == null || reply.isEmpty()) {
-      throw new IOException("keeper " + link.endpoint() + " does not answer");
+      throw new IOException(other + " does not answer, or is too slow");
     }
+    patienceNanos += bytesIn(reply.get()) * NANOS_PER_BYTE - (System.nanoTime() - began);
     return reply.get();
+  }
+
+  private static long bytesIn(Message message) {
+    return switch (message) {
+      case Copy part -> part.writes().length;
+      case Message.Entries next ->
+          next.entries().stream().mapToLong(entry -> entry.writes().length).sum();
+      default -> 0;
+    };
   }
 
   private final class Handler implements FrameHandler {
     @Override
     public void onFrame(Connection connection, byte[] frame) {
-      replies.add(Optional.of(Packet.decode(frame).message()));
+      onMessage(Packet.decode(frame).message());
     }
 
     @Override
     public void onClose(Connection connection) {
-      replies.offer(Optional.empty());
+      onMessage(null);
     }
   }
 }

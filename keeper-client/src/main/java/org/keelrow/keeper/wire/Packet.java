@@ -16,7 +16,9 @@ import org.keelrow.keeper.quorum.Message.Sent;
 import org.keelrow.keeper.quorum.Message.State;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -28,6 +30,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   private static final int MAX_RUN_BYTES = 16 << 20;
   private static final int MAX_FETCH_POSITIONS = 2;
   private static final int MAX_REASON = 400;
+  private static final int MAX_PROOF = 4096;
 
   /** Reads a frame, or throws {@link Malformed}. */
   public static Packet decode(byte[] frame) {
@@ -44,6 +47,21 @@ public record Packet(Fingerprint node, Message message) implements Writable {
 
   public static Out put(Out out, Position position) {
     return out.count(position.epoch()).count(position.seq());
+  }
+
+  /** Reads a promise whose proof, if it has one, is the last thing in the input. */
+  public static Promise readProof(In in, long epoch) {
+    if (in.isDone()) {
+      return Promise.unproven(epoch);
+    }
+    Blob proof = Blob.read(in, MAX_PROOF);
+    Malformed.unless(proof.size() > 0, "a proof is empty");
+    return new Promise(epoch, proof);
+  }
+
+  /** Comes last and may be absent, so that what has no proof reads as it did in release 0.4. */
+  public static Out putProof(Out out, Promise promise) {
+    return promise.proof().size() == 0 ? out : out.put(promise.proof());
   }
 
   public static Entry readEntry(In in) {
@@ -70,14 +88,16 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   public void write(Out out) {
     out.u8(FORMAT).raw(node.bytes());
     switch (message) {
-      case Fence fence -> out.u8(1).count(fence.round()).count(fence.epoch());
+      case Fence fence ->
+          putProof(out.u8(1).count(fence.round()).count(fence.promise().epoch()), fence.promise());
       case Append append -> {
         put(out.u8(2).count(append.round()).count(append.epoch()), append.adopted());
         put(out.count(append.oldest()).count(append.saved()), append.entries());
       }
       case State state -> {
         out.u8(3).count(state.round()).i64(state.view()).flag(state.counts());
-        put(out.count(state.promised()), state.head()).signed(state.matched());
+        put(out.count(state.promise().epoch()), state.head()).signed(state.matched());
+        putProof(out, state.promise());
       }
       // The short forms let keepers that know no pledges merge with these during an upgrade.
       case Probe probe -> {
@@ -90,11 +110,12 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case Summary summary -> {
         boolean plain = isPlain(summary);
         put(
-            put(out.u8(plain ? 5 : 11).count(summary.promised()), summary.head()),
+            put(out.u8(plain ? 5 : 11).count(summary.promise().epoch()), summary.head()),
             summary.confirmed());
         if (!plain) {
           out.flag(summary.holdsPledge()).flag(summary.pledgedToThird()).i64(summary.view());
         }
+        putProof(out, summary.promise());
       }
       case OverQuota notice -> out.u8(12).text(notice.reason());
       case Sent sent -> put(out.u8(13), sent.last());
@@ -111,20 +132,19 @@ public record Packet(Fingerprint node, Message message) implements Writable {
 
   private static Message readMessage(In in) {
     return switch (in.u8()) {
-      case 1 -> new Fence(in.count(), in.count());
+      case 1 -> new Fence(in.count(), readProof(in, in.count()));
       case 2 ->
           new Append(
               in.count(), in.count(), readPosition(in), in.count(), in.count(), readEntries(in));
-      case 3 ->
-          new State(in.count(), in.i64(), in.flag(), in.count(), readPosition(in), in.signed());
+      case 3 -> readState(in);
       case 4 -> new Probe(in.i64(), readPosition(in), Pledge.KEEP, 0);
-      case 5 -> new Summary(in.count(), readPosition(in), readPosition(in), false, false, 0);
+      case 5 -> readSummary(in, true);
       case 6 -> new Fetch(in.list(MAX_FETCH_POSITIONS, Packet::readPosition));
       case 7 -> new Entries(readPosition(in), in.count(), readEntries(in));
       case 8 -> new Copy(readPosition(in), in.id(), in.flag(), readRun(in));
       case 9 -> new NextPart();
       case 10 -> readLongProbe(in);
-      case 11 -> readLongSummary(in);
+      case 11 -> readSummary(in, false);
       case 12 -> new OverQuota(in.text(MAX_REASON));
       case 13 -> new Sent(readPosition(in));
       default -> throw new Malformed("unknown message");
@@ -145,10 +165,26 @@ public record Packet(Fingerprint node, Message message) implements Writable {
     return probe;
   }
 
-  private static Summary readLongSummary(In in) {
+  private static State readState(In in) {
+    long round = in.count();
+    long view = in.i64();
+    boolean counts = in.flag();
+    long epoch = in.count();
+    Position head = readPosition(in);
+    long matched = in.signed();
+    return new State(round, view, counts, readProof(in, epoch), head, matched);
+  }
+
+  private static Summary readSummary(In in, boolean plain) {
+    long epoch = in.count();
+    Position head = readPosition(in);
+    Position confirmed = readPosition(in);
+    boolean holdsPledge = !plain && in.flag();
+    boolean pledgedToThird = !plain && in.flag();
+    long view = plain ? 0 : in.i64();
     Summary summary =
-        new Summary(in.count(), readPosition(in), readPosition(in), in.flag(), in.flag(), in.i64());
-    Malformed.unless(!isPlain(summary), "a summary is too long");
+        new Summary(readProof(in, epoch), head, confirmed, holdsPledge, pledgedToThird, view);
+    Malformed.unless(isPlain(summary) == plain, "a summary is too long");
     return summary;
   }
 

@@ -14,7 +14,12 @@ import org.keelrow.protocol.store.Write;
  * delete), the key and the value, so two runs joined are one run.
  */
 public final class Writes {
-  private static final int HEADER = Short.BYTES + Integer.BYTES;
+  /** The longest key, once it is sealed. */
+  public static final int MAX_KEY = Records.MAX_KEY + 16;
+
+  /** What a write takes beside its key and value. */
+  public static final int HEADER = Short.BYTES + Integer.BYTES;
+
   private static final int DELETE = -1;
 
   /** An account and a kind. */
@@ -115,6 +120,6 @@ public final class Writes {
   }
 
   private static boolean isKeyLength(int length) {
-    return length >= MIN_KEY && length <= Records.MAX_KEY;
+    return length >= MIN_KEY && length <= MAX_KEY;
   }
 }

@@ -3,6 +3,7 @@ package org.keelrow.keeper.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.keeper.quorum.Message.Append;
@@ -22,8 +23,12 @@ class PledgeTest {
   /** In the order A, B, C. Each one's peer 0 is the next, and its peer 1 the one before. */
   private final Replica[] keepers = {started(100), started(200), started(300)};
 
+  private final SavedLog referee = new SavedLog();
+
   @BeforeEach
   void saveAnEntry() {
+    referee.promise(OLD);
+    referee.promise(NEW);
     for (int keeper = 0; keeper < 3; keeper++) {
       probe(keeper, 0, 1);
     }
@@ -34,8 +39,8 @@ class PledgeTest {
 
   @Test
   void aKeeperThatForgotANewerCopyDoesNotCountForTheOldOne() {
-    assertThat(keepers[0].onFence(new Fence(1, NEW)).counts()).isTrue();
-    assertThat(keepers[2].onFence(new Fence(1, NEW)).counts()).isTrue();
+    assertThat(keepers[0].onFence(new Fence(1, Promise.unproven(NEW))).counts()).isTrue();
+    assertThat(keepers[2].onFence(new Fence(1, Promise.unproven(NEW))).counts()).isTrue();
 
     State state = restartAndHearOldCopy();
 
@@ -54,11 +59,11 @@ class PledgeTest {
   void afterAPledgeANewerCopyCannotStartBehindThatPeersBack() {
     missC();
 
-    assertThat(keepers[0].onFence(new Fence(1, NEW)).counts()).isFalse();
-    keepers[1].onFence(new Fence(1, NEW));
+    assertThat(keepers[0].onFence(new Fence(1, Promise.unproven(NEW))).counts()).isFalse();
+    keepers[1].onFence(new Fence(1, Promise.unproven(NEW)));
     probe(0, 0);
-    assertThat(keepers[0].onFence(new Fence(1, NEW)).counts()).isTrue();
-    assertThat(restartAndHearOldCopy().promised()).isEqualTo(NEW);
+    assertThat(keepers[0].onFence(new Fence(1, Promise.unproven(NEW))).counts()).isTrue();
+    assertThat(restartAndHearOldCopy().promise().epoch()).isEqualTo(NEW);
   }
 
   @Test
@@ -67,7 +72,7 @@ class PledgeTest {
     probe(0, 0, 1);
     probe(0, 0, 1);
 
-    assertThat(keepers[0].onFence(new Fence(1, NEW)).counts()).isTrue();
+    assertThat(keepers[0].onFence(new Fence(1, Promise.unproven(NEW))).counts()).isTrue();
     assertThat(restartAndHearOldCopy().counts()).isFalse();
   }
 
@@ -88,7 +93,10 @@ class PledgeTest {
     List<Probe> probes = keepers[keeper].probes();
     for (int peer : reachedPeers) {
       keepers[keeper].onSummary(
-          peer, keepers[(keeper + peer + 1) % 3].onProbe(1 - peer, probes.get(peer)));
+          peer,
+          Objects.requireNonNull(
+              keepers[(keeper + peer + 1) % 3].onProbe(1 - peer, probes.get(peer))),
+          referee);
     }
   }
 
@@ -98,7 +106,7 @@ class PledgeTest {
 
   private static final class NoDisk implements Replica.Storage {
     @Override
-    public void promise(long epoch) {}
+    public void promise(Promise promise) {}
 
     @Override
     public void append(Entry entry, long committed) {}

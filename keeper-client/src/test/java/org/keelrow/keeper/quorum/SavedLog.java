@@ -6,26 +6,57 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 
-/** The simulation's referee: all that anyone ever took to be saved must be one log. */
-final class SavedLog {
+/**
+ * The simulation's referee: all that anyone ever took to be saved must be one log. It also stands
+ * in for signatures, since it knows what nodes really wrote.
+ */
+final class SavedLog implements Witness {
   private final Map<Position, Entry> written = new HashMap<>();
   private final List<Position> saved = new ArrayList<>(List.of(Position.START));
 
+  private final List<Entry> all = new ArrayList<>();
   private final Set<Position> shown = new HashSet<>();
 
-  void onWritten(Entry entry) {
+  private final Set<Long> epochs = new HashSet<>();
+  private final Map<Position, Long> savedThen = new HashMap<>();
+
+  Promise promise(long epoch) {
+    epochs.add(epoch);
+    return Promise.unproven(epoch);
+  }
+
+  void onWritten(Entry entry, long savedBefore) {
     written.put(entry.position(), entry);
+    savedThen.put(entry.position(), savedBefore);
+    all.add(entry);
+  }
+
+  /** Every entry that a node wrote, saved or not. */
+  List<Entry> all() {
+    return all;
+  }
+
+  @Override
+  public boolean isGenuine(Promise promise) {
+    return epochs.contains(promise.epoch());
+  }
+
+  @Override
+  public OptionalLong savedBefore(Entry entry) {
+    return entry.equals(written.get(entry.position()))
+        ? OptionalLong.of(savedThen.getOrDefault(entry.position(), 0L))
+        : OptionalLong.empty();
+  }
+
+  boolean wasWritten(Position position) {
+    return written.containsKey(position);
   }
 
   Entry entry(Position position) {
     return Objects.requireNonNull(written.get(position));
-  }
-
-  /** The saved entry with this number. */
-  Entry entry(long seq) {
-    return entry(saved.get((int) seq));
   }
 
   void onSaved(Position position) {

@@ -14,7 +14,7 @@ import org.keelrow.keeper.quorum.Message.Probe;
 import org.keelrow.keeper.quorum.Message.Summary;
 
 /** A {@link Replica} with a simulated disk, doing what the keeper server does around it. */
-final class SimKeeper implements Replica.Storage {
+class SimKeeper implements Replica.Storage {
   private static final int RETAINED_ENTRIES = 6;
 
   private final Random random;
@@ -54,9 +54,10 @@ final class SimKeeper implements Replica.Storage {
   }
 
   void tick() {
+    replica.tick();
     if (!replica.isInStep() || replica.isUnsureOfPeers() || random.nextInt(10) == 0) {
       replica
-          .source()
+          .nextSource()
           .ifPresent(peer -> toPeers.get(peer).send(new Fetch(replica.fetchAfter(fetched[peer]))));
       List<Probe> probes = replica.probes();
       for (int peer = 0; peer < Replica.PEERS; peer++) {
@@ -70,21 +71,29 @@ final class SimKeeper implements Replica.Storage {
       replica.onSent(sent);
       return;
     }
+    if (message instanceof Copy refill) {
+      onCopy(refill);
+      return;
+    }
     Message state =
         message instanceof Fence fence
             ? replica.onFence(fence)
             : replica.onAppend((Append) message);
-    afterSync.add(() -> reply.accept(state));
+    afterSync.add(() -> reply.accept(told(state)));
   }
 
   void fromPeer(int peer, Message message) {
     switch (message) {
-      case Probe probe -> sendAfterSync(peer, replica.onProbe(peer, probe));
-      case Summary summary -> replica.onSummary(peer, summary);
+      case Probe probe -> {
+        if (replica.onProbe(peer, probe) instanceof Summary summary) {
+          sendAfterSync(peer, summary);
+        }
+      }
+      case Summary summary -> replica.onSummary(peer, summary, referee);
       case Fetch fetch -> sendAfterSync(peer, upload(fetch));
-      case Copy copy -> replica.onCopy(copy.position());
+      case Copy copy -> onCopy(copy);
       case Entries entries -> {
-        if (replica.onEntries(entries)) {
+        if (replica.onEntries(referee.proven(entries))) {
           fetched[peer] = entries.entries().getLast().position();
         }
       }
@@ -92,8 +101,18 @@ final class SimKeeper implements Replica.Storage {
     }
   }
 
+  /** What it sends in place of a message. */
+  Message told(Message truth) {
+    return truth;
+  }
+
+  /** Whether a node that reads from it gets as far as it claimed. */
+  boolean shows(Position claim) {
+    return !claim.isAfter(replica.head());
+  }
+
   @Override
-  public void promise(long epoch) {}
+  public void promise(Promise promise) {}
 
   @Override
   public void append(Entry entry, long committed) {}
@@ -109,14 +128,22 @@ final class SimKeeper implements Replica.Storage {
 
   private void sendAfterSync(int peer, Message message) {
     Consumer<Message> connection = toPeers.get(peer).connection();
-    afterSync.add(() -> connection.accept(message));
+    afterSync.add(() -> connection.accept(told(message)));
+  }
+
+  private void onCopy(Copy copy) {
+    if (referee.wasWritten(copy.position()) && replica.wantsCopy(copy.position())) {
+      replica.onCopy(copy.position());
+    }
   }
 
   private Message upload(Fetch fetch) {
     long committed = replica.committed().seq();
     List<Entry> retained = new ArrayList<>();
-    for (long seq = Math.max(1, committed - RETAINED_ENTRIES); seq <= committed; seq++) {
-      retained.add(referee.entry(seq));
+    for (Position at = replica.committed();
+        !at.equals(Position.START) && retained.size() <= RETAINED_ENTRIES;
+        at = retained.getFirst().previous()) {
+      retained.addFirst(referee.entry(at));
     }
     retained.addAll(replica.stored().tail());
     for (Position after : fetch.after()) {

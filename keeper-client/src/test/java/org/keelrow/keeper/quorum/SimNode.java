@@ -2,6 +2,7 @@ package org.keelrow.keeper.quorum;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.keelrow.keeper.quorum.Writer.Phase;
 
 /** One copy of a node: a {@link Writer} and its connections. */
@@ -16,11 +17,20 @@ final class SimNode {
   boolean alive = true;
   long appended;
 
-  SimNode(int id, List<SimKeeper> keepers, SavedLog referee) {
+  /** Where the log on its own disk ends. */
+  Position disk;
+
+  SimNode(int id, List<SimKeeper> keepers, SavedLog referee, Position disk) {
+    this.disk = disk;
     this.keepers = keepers;
     this.referee = referee;
     this.writer =
-        new Writer(this::send, floor -> ((floor >> ID_BITS) + 1) << ID_BITS | id, WINDOW_BYTES);
+        new Writer(
+            this::send,
+            floor -> referee.promise(((floor >> ID_BITS) + 1) << ID_BITS | id),
+            referee,
+            WINDOW_BYTES,
+            disk);
     for (int index = 0; index < Writer.KEEPERS; index++) {
       connections.add(new Connection(index));
       writer.onConnected(index);
@@ -53,8 +63,43 @@ final class SimNode {
 
   void append() {
     if (writer.phase() == Phase.WRITING) {
-      appended = writer.append(new byte[8], toSpare());
+      appended = writer.append(signed(writer.saved().seq()), toSpare());
     }
+  }
+
+  /** Also reads from a keeper that is ahead, and refills those that are behind. */
+  void tick() {
+    writer.tick();
+    writer.nextSource().ifPresent(this::read);
+    adoptIfDue();
+    for (int index = 0; index < Writer.KEEPERS; index++) {
+      if (writer.needsRefill(index)) {
+        send(index, new Message.Copy(disk, 0, true, new byte[0]));
+      }
+    }
+  }
+
+  private void read(int index) {
+    Connection connection = connections.get(index);
+    SimKeeper keeper = keepers.get(index);
+    if (!connection.broken
+        && !connection.down.stalled
+        && keeper.shows(Objects.requireNonNull(writer.claimOf(index)))) {
+      disk = keeper.replica.head();
+    }
+    writer.onRead(index, disk);
+  }
+
+  private void adoptIfDue() {
+    if (writer.mayAdopt()) {
+      writer.adopt(signed(0));
+    }
+  }
+
+  private byte[] signed(long saved) {
+    byte[] writes = new byte[8];
+    referee.onWritten(new Entry(writer.head(), writer.epoch(), writes), saved);
+    return writes;
   }
 
   /** Each keeper and then nobody, for a few entries each. */
@@ -63,16 +108,15 @@ final class SimNode {
   }
 
   private void send(int index, Message message) {
-    if (message instanceof Message.Append append) {
-      append.entries().forEach(referee::onWritten);
-    }
     connections.get(index).up.send(message);
   }
 
   private void onState(int index, Message.State state) {
     if (alive) {
       writer.onState(index, state);
+      adoptIfDue();
       if (writer.phase() == Phase.WRITING) {
+        disk = writer.saved();
         referee.onSaved(writer.saved());
       }
       alive = writer.phase() != Phase.FENCED;

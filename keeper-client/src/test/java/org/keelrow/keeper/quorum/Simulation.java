@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run of three keepers and successive or rival copies of their node: stalls, cuts,
  * crashes that drop unsynced changes, and old disks, one at a time. Then the faults stop, and the
  * log must take a new entry and reach all three keepers.
+ *
+ * <p>In a run with a {@link SimLiar}, that is the one keeper at fault: the others keep their disks,
+ * and are never out of reach for as long as a starting node waits. It lies to the end.
  */
 final class Simulation {
   private static final int STEPS = 1500;
+  private static final int MEND_STEPS = 15;
   private static final int QUIET_STEPS = 3000;
 
   private final Random random;
@@ -27,14 +32,19 @@ final class Simulation {
   private final boolean rivals;
 
   private final int faultPercent;
+  private final @Nullable SimLiar liar;
   private int started;
 
-  Simulation(long seed) {
+  Simulation(long seed, boolean withLiar) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     rivals = random.nextBoolean();
     faultPercent = 5 + random.nextInt(40);
+    liar = withLiar ? new SimLiar(random, referee) : null;
     for (int keeper = 0; keeper < Writer.KEEPERS; keeper++) {
       keepers.add(new SimKeeper(random, referee));
+    }
+    if (liar != null) {
+      keepers.set(random.nextInt(Writer.KEEPERS), liar);
     }
     for (int keeper = 0; keeper < Writer.KEEPERS; keeper++) {
       for (int peer = 0; peer < Replica.PEERS; peer++) {
@@ -53,12 +63,28 @@ final class Simulation {
       if (random.nextInt(100) < faultPercent) {
         fault();
       }
+      if (liar != null && step % MEND_STEPS == 0) {
+        mend();
+      }
       work(true);
     }
     long saved = referee.end().seq();
     demandProgress();
-    referee.requireAllShown();
+    if (liar == null) {
+      referee.requireAllShown(); // A liar can show what it likes.
+    }
     return saved;
+  }
+
+  private void mend() {
+    pipes().forEach(pipe -> pipe.stalled = false);
+    for (SimNode node : nodes) {
+      for (int index = 0; index < Writer.KEEPERS && node.alive; index++) {
+        if (node.connections.get(index).broken) {
+          node.reconnect(index);
+        }
+      }
+    }
   }
 
   private void demandProgress() {
@@ -77,17 +103,21 @@ final class Simulation {
       }
       work(false);
     }
-    assertThat(isSettledAfter(before)).as("progress once the faults stop").isTrue();
+    assertThat(isSettledAfter(before)).as("progress once the faults stop, with %s", liar).isTrue();
   }
 
   private boolean isSettledAfter(long before) {
     return referee.end().seq() > before
         && keepers.stream()
+            .filter(keeper -> !keeper.equals(liar))
             .map(keeper -> keeper.replica)
             .allMatch(replica -> replica.counts() && replica.committed().equals(referee.end()));
   }
 
   private void work(boolean appending) {
+    if (liar != null) {
+      liar.lying |= keepers.stream().allMatch(keeper -> keeper.replica.counts());
+    }
     for (Pipe pipe : pipes()) {
       pipe.deliver(random.nextInt(4));
     }
@@ -101,7 +131,7 @@ final class Simulation {
     }
     for (SimNode node : nodes) {
       if (node.alive && random.nextInt(6) == 0) {
-        node.writer.tick();
+        node.tick();
       }
       if (node.alive && appending && random.nextInt(6) == 0) {
         node.append();
@@ -133,9 +163,12 @@ final class Simulation {
 
   private void crash(int index) {
     SimKeeper keeper = keepers.get(index);
+    if (liar != null && !keeper.equals(liar) && liar.canHoldUpAMerge()) {
+      return;
+    }
     boolean othersWhole =
         keepers.stream().noneMatch(other -> other.damaged && !other.equals(keeper));
-    keeper.crash(othersWhole && random.nextInt(3) > 0);
+    keeper.crash((liar == null || keeper.equals(liar)) && othersWhole && random.nextInt(3) > 0);
     nodes.forEach(node -> node.connections.get(index).broken = true);
     for (int peer = 0; peer < Replica.PEERS; peer++) {
       int other = (index + peer + 1) % Writer.KEEPERS;
@@ -151,7 +184,8 @@ final class Simulation {
     if (nodes.size() == 3) {
       nodes.removeFirst();
     }
-    nodes.add(new SimNode(++started, keepers, referee));
+    Position disk = nodes.isEmpty() || random.nextBoolean() ? Position.START : pick(nodes).disk;
+    nodes.add(new SimNode(++started, keepers, referee, disk));
   }
 
   private List<Pipe> pipes() {

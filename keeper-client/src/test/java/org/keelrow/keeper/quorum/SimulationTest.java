@@ -10,19 +10,25 @@ class SimulationTest {
 
   @Test
   void nothingSavedIsLostAndTheLogRecovers() {
-    long saved = LongStream.range(0, SEEDS).map(SimulationTest::run).sum();
+    long saved = LongStream.range(0, SEEDS).map(seed -> run(seed, false)).sum();
     assertThat(saved / SEEDS).as("entries saved in a run, among the faults").isGreaterThan(20);
   }
 
   @Test
-  void aSeedReplays() {
-    assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
-        .isEqualTo(LongStream.range(0, 20).map(SimulationTest::run).toArray());
+  void oneLyingKeeperLosesNoSaveAndStopsNobody() {
+    long saved = LongStream.range(0, SEEDS / 3).map(seed -> run(seed, true)).sum();
+    assertThat(saved / (SEEDS / 3)).as("entries saved in a run, among the lies").isGreaterThan(20);
   }
 
-  private static long run(long seed) {
+  @Test
+  void aSeedReplays() {
+    assertThat(LongStream.range(0, 20).map(seed -> run(seed, false)).toArray())
+        .isEqualTo(LongStream.range(0, 20).map(seed -> run(seed, false)).toArray());
+  }
+
+  private static long run(long seed, boolean withLiar) {
     try {
-      return new Simulation(seed).run();
+      return new Simulation(seed, withLiar).run();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
     }

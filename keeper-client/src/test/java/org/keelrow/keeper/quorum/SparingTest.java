@@ -12,7 +12,8 @@ class SparingTest {
   private static final int SPARED = 1;
 
   private final long[] sent = new long[Writer.KEEPERS];
-  private final Writer writer = new Writer(this::send, _ -> EPOCH, 1 << 20);
+  private final Writer writer =
+      new Writer(this::send, _ -> Promise.unproven(EPOCH), new SavedLog(), 1 << 20, Position.START);
   private long round = 1;
 
   @BeforeEach
@@ -55,6 +56,17 @@ class SparingTest {
 
   private void answer(int keeper) {
     Position head = sent[keeper] == 0 ? Position.START : new Position(EPOCH, sent[keeper]);
-    writer.onState(keeper, new State(round, 0, true, EPOCH, head, sent[keeper]));
+    writer.onState(
+        keeper,
+        new State(
+            round,
+            0,
+            true,
+            Promise.unproven(EPOCH),
+            head,
+            writer.phase() == Writer.Phase.FENCING ? State.NO_MATCH : sent[keeper]));
+    if (writer.mayAdopt()) {
+      writer.adopt(new byte[0]);
+    }
   }
 }

@@ -9,13 +9,16 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Write;
 
 class PacketTest {
   private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
   private static final Position AT = new Position(1L << 60, 300);
+  private static final Promise PROVEN = new Promise(4, new Blob(new byte[] {5, 6}));
   private static final List<Write> WRITES =
       List.of(
           new Write(new byte[] {0, 0, 0, 1, 2}, new byte[] {7, 8}),
@@ -25,14 +28,15 @@ class PacketTest {
       List.of(new Entry(AT, AT.epoch() + 1, Writes.encode(WRITES)));
   private static final List<Message> MESSAGES =
       List.of(
-          new Message.Fence(1, 2),
+          new Message.Fence(1, Promise.unproven(2)),
+          new Message.Fence(1, PROVEN),
           new Message.Append(1, 2, AT, 3, 4, ENTRIES),
-          new Message.State(1, -5, true, 2, AT, Message.State.NO_MATCH),
+          new Message.State(1, -5, true, PROVEN, AT, Message.State.NO_MATCH),
           new Message.Probe(-9, AT, Message.Pledge.KEEP, 0),
           new Message.Probe(-9, AT, Message.Pledge.GIVE, -3),
           new Message.OverQuota("full"),
-          new Message.Summary(4, AT, Position.START, false, false, 0),
-          new Message.Summary(4, AT, AT, true, false, -3),
+          new Message.Summary(Promise.unproven(4), AT, Position.START, false, false, 0),
+          new Message.Summary(PROVEN, AT, AT, true, false, -3),
           new Message.Sent(AT),
           new Message.Fetch(List.of(AT, Position.START)),
           new Message.Entries(AT, 7, ENTRIES),

@@ -2,6 +2,7 @@ package org.keelrow.keeper.disk;
 
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
@@ -22,7 +23,7 @@ sealed interface Change extends Writable {
   private static Change read(In in) {
     Fingerprint node = Packet.readNode(in.format(FORMAT));
     return switch (in.u8()) {
-      case 1 -> new Promised(node, in.count());
+      case 1 -> new Promised(node, Packet.readProof(in, in.count()));
       case 2 -> new Appended(node, in.count(), Packet.readEntry(in));
       case 3 -> new Installed(node, in.id(), Packet.readPosition(in));
       default -> throw new Malformed("unknown change");
@@ -33,10 +34,10 @@ sealed interface Change extends Writable {
     return out.u8(FORMAT).raw(node.bytes()).u8(tag);
   }
 
-  record Promised(Fingerprint node, long epoch) implements Change {
+  record Promised(Fingerprint node, Promise promise) implements Change {
     @Override
     public void write(Out out) {
-      begin(out, node, 1).count(epoch);
+      Packet.putProof(begin(out, node, 1).count(promise.epoch()), promise);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.keelrow.keeper.disk;
 
+import java.util.List;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Fingerprint;
@@ -22,15 +25,20 @@ record Checkpoint(Fingerprint node, long address, int space, Replica.Stored repl
         value,
         in ->
             new Checkpoint(
-                Packet.readNode(in.format(FORMAT)),
-                in.count(),
-                in.id(),
-                new Replica.Stored(in.count(), Packet.readPosition(in), Packet.readEntries(in))));
+                Packet.readNode(in.format(FORMAT)), in.count(), in.id(), readReplica(in)));
+  }
+
+  private static Replica.Stored readReplica(In in) {
+    long epoch = in.count();
+    Position committed = Packet.readPosition(in);
+    List<Entry> tail = Packet.readEntries(in);
+    return new Replica.Stored(Packet.readProof(in, epoch), committed, tail);
   }
 
   @Override
   public void write(Out out) {
-    out.u8(FORMAT).raw(node.bytes()).count(address).count(space).count(replica.promised());
+    out.u8(FORMAT).raw(node.bytes()).count(address).count(space).count(replica.promise().epoch());
     Packet.put(Packet.put(out, replica.committed()), replica.tail());
+    Packet.putProof(out, replica.promise());
   }
 }

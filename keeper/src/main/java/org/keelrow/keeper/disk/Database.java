@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Write;
@@ -45,8 +46,8 @@ final class Database implements AutoCloseable {
   private static final byte[] EMPTY = new byte[0];
   private static final String NEW_FILE = ".new";
 
-  /** A node's records, which hold all that the checkpoint has and perhaps later saved entries. */
-  record Contents(Checkpoint checkpoint, Cursor records) {}
+  /** A node's records, as of the checkpoint. After a crash they may be ahead until the next. */
+  record Contents(Checkpoint checkpoint, byte @Nullable [] seal, Cursor records) {}
 
   private final Path folder;
   private final Tuning tuning = new Tuning();
@@ -92,6 +93,11 @@ final class Database implements AutoCloseable {
    * @param afterStep gets the bytes written so far, after each megabyte
    */
   void add(Stage stage, LongConsumer afterStep) {
+    add(stage, afterStep, () -> {});
+  }
+
+  /** The same, and no {@link #read} sees the records before {@code then} has run. */
+  void add(Stage stage, LongConsumer afterStep, Runnable then) {
     List<Long> found = new ArrayList<>();
     LongConsumer note =
         account -> {
@@ -120,10 +126,13 @@ final class Database implements AutoCloseable {
             batch.put(accountKeys, ByteBuffer.allocate(Long.BYTES).putLong(account).array(), EMPTY);
           }
         });
-    files.forEach(
-        (family, path) ->
-            Rocks.run(
-                () -> db.ingestExternalFile(family, List.of(path.toString()), tuning.ingestion)));
+    synchronized (this) {
+      files.forEach(
+          (family, path) ->
+              Rocks.run(
+                  () -> db.ingestExternalFile(family, List.of(path.toString()), tuning.ingestion)));
+      then.run();
+    }
     tuning.paceMerges(families.stream().mapToLong(this::filesIn).max().orElseThrow());
   }
 
@@ -155,7 +164,8 @@ final class Database implements AutoCloseable {
     }
     Checkpoint checkpoint = Checkpoint.decode(value);
     List<RocksIterator> each = Rocks.call(() -> db.newIterators(families, tuning.uncached));
-    return new Contents(checkpoint, new Cursor(each, checkpoint.space()));
+    return new Contents(
+        checkpoint, get(checkpoint.space(), Seal.key()), new Cursor(each, checkpoint.space()));
   }
 
   List<Checkpoint> checkpoints() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
@@ -62,9 +63,9 @@ final class Shelf implements Replica.Storage {
   }
 
   @Override
-  public void promise(long epoch) {
+  public void promise(Promise promise) {
     changed = true;
-    vault.log(new Change.Promised(node, epoch));
+    vault.log(new Change.Promised(node, promise));
   }
 
   @Override
@@ -100,7 +101,7 @@ final class Shelf implements Replica.Storage {
     }
     if (address >= checkpointed) {
       switch (change) {
-        case Change.Promised promised -> replica.promise(promised.epoch());
+        case Change.Promised promised -> replica.promise(promised.promise());
         case Change.Appended appended -> replica.replay(appended.entry(), appended.committed());
         case Change.Installed installed -> {
           replica.onCopy(installed.position());

@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
-import org.keelrow.protocol.store.Records;
+import org.keelrow.keeper.wire.Writes;
 import org.rocksdb.SstFileWriter;
 
 /** Writes records that come in order as one file for RocksDB to take over. */
@@ -20,7 +20,7 @@ final class SortedFile implements Stage.Visitor, AutoCloseable {
   private final Path path;
   private final LongConsumer afterStep;
   private final LongConsumer accounts;
-  private final ByteBuffer key = ByteBuffer.allocateDirect(Integer.BYTES + Records.MAX_KEY);
+  private final ByteBuffer key = ByteBuffer.allocateDirect(Integer.BYTES + Writes.MAX_KEY);
   private final ByteBuffer value = ByteBuffer.allocateDirect(16 << 10);
   private long lastAccount;
   private long bytes;

@@ -8,6 +8,7 @@ import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Write;
@@ -86,10 +87,15 @@ public interface Upload extends AutoCloseable {
         return new Message.Copy(Position.START, part++, true, new byte[0]);
       }
       List<Write> records = new ArrayList<>();
+      if (part == 0 && contents.seal() != null) {
+        records.add(new Write(Seal.key(), contents.seal())); // It tells the reader what to expect.
+      }
       long bytes = 0;
       for (Write next; bytes < PART_BYTES && (next = contents.records().next()) != null; ) {
-        records.add(next);
-        bytes += Writes.size(List.of(next));
+        if (!Seal.isKey(next.key())) {
+          records.add(next);
+          bytes += Writes.size(List.of(next));
+        }
       }
       return new Message.Copy(
           contents.checkpoint().replica().committed(),

@@ -34,6 +34,9 @@ public final class Vault implements AutoCloseable {
     void onCopy();
   }
 
+  /** Readers can cause a checkpoint only this often. */
+  private static final long FRESH_COPY_NANOS = 2_000_000_000L;
+
   private final RandomGenerator random = new SecureRandom();
   private final long incarnation = random.nextLong();
   private final Map<Fingerprint, Shelf> shelves = new ConcurrentHashMap<>();
@@ -55,6 +58,7 @@ public final class Vault implements AutoCloseable {
   private boolean replaying = true;
   private boolean checkpointWanted;
   private long checkpointedAt;
+  private long nextFreshCopy = System.nanoTime();
 
   public Vault(Path folder, Limits limits) throws IOException {
     this.limits = limits;
@@ -88,7 +92,13 @@ public final class Vault implements AutoCloseable {
             .findFirst()
             .orElse(writeBehind.durableBelow()));
     keepForReaders();
-    return Upload.plan(shelf, after, log, database);
+    Upload upload = Upload.plan(shelf, after, log, database);
+    // The last checkpoint may be too old for the reader, who will then ask again.
+    if (upload instanceof Upload.FullCopy && System.nanoTime() - nextFreshCopy >= 0) {
+      nextFreshCopy = System.nanoTime() + FRESH_COPY_NANOS;
+      checkpointWanted = true;
+    }
+    return upload;
   }
 
   public void forgetReader(Object reader) {

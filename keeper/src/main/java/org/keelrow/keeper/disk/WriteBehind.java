@@ -62,8 +62,7 @@ final class WriteBehind implements AutoCloseable {
     Stage stage = takeFilling();
     thread.execute(
         () -> {
-          database.add(stage, this::restWhileAhead);
-          database.commit(checkpoints, dropped);
+          database.add(stage, this::restWhileAhead, () -> database.commit(checkpoints, dropped));
           durableBelow = address;
           recycle();
           room.release();

@@ -21,13 +21,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 class VaultTest {
+  private static final Blob PROOF = new Blob(new byte[] {1, 2, 3});
   private static final Fingerprint NODE = Fingerprint.of(new byte[Fingerprint.BYTES]);
   private static final Limits TINY = new Limits(1 << 10, 3, 1 << 20);
   private static final Limits SHORT = new Limits(1 << 10, 8, 1 << 20);
@@ -76,19 +80,19 @@ class VaultTest {
   void aPromiseAndATailOutliveTheirLogFiles() throws IOException {
     try (Vault vault = new Vault(folder, TINY)) {
       append(vault, 1, 0, "tail");
-      vault.replica(NODE).promise(9);
+      vault.replica(NODE).promise(new Promise(9, PROOF));
       vault.sync();
     }
     Fingerprint other = Fingerprint.parse("1".repeat(64));
     for (long epoch = 1; Files.exists(folder.resolve("log/0000000001.log")); epoch++) {
       assertThat(epoch).isLessThan(20);
       try (Vault vault = new Vault(folder, TINY)) {
-        vault.replica(other).promise(epoch);
+        vault.replica(other).promise(Promise.unproven(epoch));
         vault.sync();
       }
     }
     try (Vault vault = new Vault(folder, TINY)) {
-      assertThat(vault.replica(NODE).stored().promised()).isEqualTo(9);
+      assertThat(vault.replica(NODE).promise()).isEqualTo(new Promise(9, PROOF));
       assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 1));
       assertThat(vault.accounts()).containsExactly(8);
     }
@@ -209,7 +213,9 @@ class VaultTest {
     Replica replica = vault.replica(NODE);
     for (int peer = 0; peer < Replica.PEERS; peer++) {
       replica.onSummary(
-          peer, new Message.Summary(0, Position.START, Position.START, false, false, 0));
+          peer,
+          new Message.Summary(Promise.NONE, Position.START, Position.START, false, false, 0),
+          new Proofs(NODE));
     }
     return replica;
   }

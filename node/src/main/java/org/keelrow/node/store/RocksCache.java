@@ -12,7 +12,6 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
-import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -35,7 +34,7 @@ import org.rocksdb.WriteOptions;
  * Records in RocksDB. Nothing is synced: after a crash RocksDB keeps some prefix of what was
  * applied, and the watermark in that prefix tells the keepers what to send.
  */
-public final class RocksCache implements Cache, Store, AutoCloseable {
+public final class RocksCache implements Cache, AutoCloseable {
   // A record's key starts with an account, which is never negative, so these sort after them all.
   private static final byte[] END_OF_RECORDS = {(byte) 0x80};
   private static final byte[] WATERMARK_KEY = {(byte) 0x80, 'w'};
@@ -107,6 +106,11 @@ public final class RocksCache implements Cache, Store, AutoCloseable {
   @Override
   public byte @Nullable [] watermark() {
     return get(WATERMARK_KEY);
+  }
+
+  @Override
+  public Path spareFile() {
+    return folder.resolveSibling(folder.getFileName() + ".copy");
   }
 
   @Override

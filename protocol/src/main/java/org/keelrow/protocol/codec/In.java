@@ -31,6 +31,11 @@ public final class In {
     return value;
   }
 
+  /** How many bytes have been read. */
+  public int offset() {
+    return at;
+  }
+
   public boolean isDone() {
     return at == bytes.length;
   }

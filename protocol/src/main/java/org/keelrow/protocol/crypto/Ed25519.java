@@ -26,7 +26,12 @@ public final class Ed25519 implements Scheme {
   private static final byte[] PRIVATE_DER =
       HexFormat.of().parseHex("302e020100300506032b657004220420");
   private static final byte[] PUBLIC_DER = HexFormat.of().parseHex("302a300506032b6570032100");
-  private static final Provider PROVIDER = provider();
+
+  /**
+   * The native provider. Others take it from here, since it must be set up before its first use.
+   */
+  public static final Provider PROVIDER = provider();
+
   private static final ThreadLocal<java.security.Signature> ENGINE =
       ThreadLocal.withInitial(
           () -> unchecked(() -> java.security.Signature.getInstance("Ed25519", PROVIDER)));

@@ -78,6 +78,25 @@ public final class Records {
     };
   }
 
+  /** Whether a watchtower may look this key up. Keepers are shown no other key. */
+  public static boolean mayHoldAnswer(byte[] key) {
+    int kind = key[Integer.BYTES];
+    return kind == Kind.CHANNEL.ordinal()
+        || kind == Kind.LEASE.ordinal()
+        || kind == Kind.CONTRACT.ordinal();
+  }
+
+  /** How much of a value {@link #answer} reads, which is all that keepers are shown of it. */
+  public static int answerLength(byte[] value) {
+    try {
+      In in = new In(value);
+      answer(in);
+      return in.offset();
+    } catch (Malformed noAnswer) {
+      return 0;
+    }
+  }
+
   /** Starts a value. */
   public static Out begin(@Nullable Answer answer) {
     return new Out(USUAL_BYTES).u8(FORMAT).maybe(answer);

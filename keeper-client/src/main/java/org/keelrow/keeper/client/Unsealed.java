@@ -1,0 +1,131 @@
+package org.keelrow.keeper.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Message.Entries;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.RecordCipher;
+import org.keelrow.keeper.seal.StateDigest;
+import org.keelrow.keeper.wire.Source;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Identity;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Write;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes over a log that release 0.4 or an earlier one wrote. Nothing in it is signed, so only what
+ * two keepers send alike is believed. It cannot be used to go back: every sealed position is after
+ * every unsealed one.
+ */
+record Unsealed(Identity node, Cache cache, Restore restore) {
+  private static final Logger LOG = LoggerFactory.getLogger(Unsealed.class);
+
+  /** An unsealed epoch is a time in milliseconds and this many random bits. */
+  private static final int RANDOM_BITS = 20;
+
+  /** Reads up to where both keepers say that the log ends. */
+  void from(Source one, Source other, Position head) throws IOException, InterruptedException {
+    if (head.seq() < restore.reached().seq()) {
+      throw new IOException("the keepers' log is shorter than the one on this node's disk");
+    }
+    while (head.isAfter(restore.reached())) {
+      List<Position> after = List.of(restore.reached());
+      if (!restore.reached().equals(Position.START)
+          && one.fetch(after) instanceof Entries these
+          && other.fetch(after) instanceof Entries those) {
+        applyCommon(these.entries(), those.entries());
+      } else {
+        copy(one, other, head);
+      }
+    }
+  }
+
+  /** Whether the cache holds a log that has yet to be sealed. */
+  boolean isInCache() {
+    return !restore.reached().isSealed() && !restore.reached().equals(Position.START);
+  }
+
+  /** Makes the cache's records the first state of a sealed log, which no keeper holds yet. */
+  void seal() {
+    LOG.info("Sealing the records of an earlier release, which is done once");
+    RecordCipher cipher = new RecordCipher(node);
+    StateDigest digest = new StateDigest();
+    cache.scan(
+        new byte[0],
+        new byte[0],
+        (key, value) -> {
+          digest.add(cipher.seal(new Write(key, value)));
+          return true;
+        });
+    Position old = restore.reached();
+    long epoch = Position.FIRST_SEALED_EPOCH + (old.epoch() >> RANDOM_BITS);
+    restore.reach(new Watermark(new Position(epoch, old.seq()), 0, digest), List.of());
+  }
+
+  private void applyCommon(List<Entry> these, List<Entry> those) throws IOException {
+    List<Write> writes = new ArrayList<>();
+    Position last = restore.reached();
+    for (int i = 0; i < Math.min(these.size(), those.size()); i++) {
+      Entry entry = these.get(i);
+      Restore.requireNext(last, entry);
+      last = entry.position();
+      requireAlike(
+          last.equals(those.get(i).position())
+              && Arrays.equals(entry.writes(), those.get(i).writes()));
+      writes.addAll(Writes.decode(entry.writes()));
+    }
+    requireAlike(last.isAfter(restore.reached()) && !last.isSealed());
+    restore.reach(Watermark.unsealed(last), writes);
+  }
+
+  private void copy(Source one, Source other, Position head)
+      throws IOException, InterruptedException {
+    StateDigest.Total expected;
+    try (Spool spool = new Spool(cache)) {
+      expected = download(other, head, spool);
+    }
+    try (Spool spool = new Spool(cache)) {
+      requireAlike(download(one, head, spool).equals(expected));
+      restore.replace(spool, Watermark.unsealed(head));
+    }
+  }
+
+  /** Spools a keeper's records as of the head, and returns their digest. */
+  private static StateDigest.Total download(Source keeper, Position head, Spool spool)
+      throws IOException, InterruptedException {
+    if (!(keeper.fetch(List.of()) instanceof Copy first)) {
+      throw new IOException("the keeper sent something else than was asked");
+    }
+    keeper.readCopy(first, run -> spool.add(Writes.decode(run)));
+    Map<Blob, Write> later = new HashMap<>();
+    Position last = first.position();
+    for (Entry entry : Restore.entriesAfter(keeper, first, head)) {
+      Writes.decode(entry.writes()).forEach(write -> later.put(new Blob(write.key()), write));
+      last = entry.position();
+    }
+    requireAlike(last.equals(head));
+    StateDigest digest = new StateDigest();
+    spool.forEach(
+        part ->
+            part.stream()
+                .filter(each -> !later.containsKey(new Blob(each.key())))
+                .forEach(digest::add));
+    later.values().stream().filter(write -> write.value() != null).forEach(digest::add);
+    spool.add(List.copyOf(later.values()));
+    return digest.total();
+  }
+
+  private static void requireAlike(boolean alike) throws IOException {
+    if (!alike) {
+      throw new IOException("two keepers differ on the records of an earlier release");
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package org.keelrow.keeper.seal;
+
+import java.util.Arrays;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.wire.Packet;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * A node's signed word on an entry and on all its records after it. It is the last write of each
+ * entry, so a keeper stores the latest like any record, and it is the first write of a full copy.
+ *
+ * @param saved the last entry up to this one that the node knew to be saved
+ * @param origin the epoch that began this log, or 0 if it began before sealing
+ * @param writes the hash of the entry's other writes; zero in a copy that the node made itself
+ */
+public record Seal(
+    Position previous,
+    long epoch,
+    long saved,
+    long origin,
+    Hash writes,
+    StateDigest.Total state,
+    Blob signature) {
+  private static final int FORMAT = 1;
+  private static final byte[] KEY = {-1, -1, -1, -1, -1};
+
+  /** No account is negative, so no record has this key. */
+  public static byte[] key() {
+    return KEY.clone();
+  }
+
+  public static boolean isKey(byte[] key) {
+    return Arrays.equals(key, KEY);
+  }
+
+  /** Reads a seal, unchecked, or throws {@link Malformed}. */
+  static Seal of(Write write) {
+    byte[] value = write.value();
+    if (value == null || !isKey(write.key())) {
+      throw new Malformed("a seal is missing");
+    }
+    return In.decode(
+        value,
+        in ->
+            new Seal(
+                Packet.readPosition(in.format(FORMAT)),
+                in.count(),
+                in.count(),
+                in.count(),
+                Hash.read(in),
+                StateDigest.Total.read(in),
+                Blob.read(in, Signatures.MAX_BYTES)));
+  }
+
+  Position position() {
+    return new Position(epoch, previous.seq() + 1);
+  }
+
+  /** What the signature covers. */
+  byte[] body() {
+    return putBody(new Out()).toBytes();
+  }
+
+  Write signedWith(Blob made) {
+    return new Write(key(), putBody(new Out()).put(made).toBytes());
+  }
+
+  private Out putBody(Out out) {
+    Packet.put(out.u8(FORMAT), previous).count(epoch).count(saved);
+    return out.count(origin).put(writes).put(state);
+  }
+}

@@ -1,0 +1,96 @@
+package org.keelrow.keeper.seal;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.StateDigest.Member;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Identity;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * Seals a node's batches, and works out what each does to the {@link StateDigest}. Any thread may
+ * use it, but batches that share a key must be sealed in the order in which they are saved.
+ */
+public final class Sealer {
+  /** A sealed batch. */
+  public static final class Batch {
+    private final byte[] run;
+    private final StateDigest change;
+    private final List<Latest> written;
+
+    private Batch(byte[] run, StateDigest change, List<Latest> written) {
+      this.run = run;
+      this.change = change;
+      this.written = written;
+    }
+
+    public byte[] run() {
+      return run;
+    }
+
+    public StateDigest change() {
+      return change;
+    }
+  }
+
+  /** A write that the store does not show yet. Two are never equal, even with the same value. */
+  private static final class Latest {
+    final Blob key;
+    final @Nullable Member member;
+
+    Latest(Blob key, @Nullable Member member) {
+      this.key = key;
+      this.member = member;
+    }
+  }
+
+  private final ThreadLocal<RecordCipher> ciphers;
+  private final Store store;
+  private final Map<Blob, Latest> unstored = new ConcurrentHashMap<>();
+
+  /**
+   * @param store the node's records in clear, as of the batches passed to {@link #onStored}
+   */
+  @SuppressWarnings("ThreadLocalUsage") // The keys are this node's, and a process has one node.
+  public Sealer(Identity node, Store store) {
+    this.ciphers = ThreadLocal.withInitial(() -> new RecordCipher(node));
+    this.store = store;
+  }
+
+  public Batch seal(List<Write> batch) {
+    RecordCipher cipher = ciphers.get();
+    List<Write> sealed = batch.stream().map(cipher::seal).toList();
+    List<Latest> written = new ArrayList<>(batch.size());
+    StateDigest change = new StateDigest();
+    for (int i = 0; i < batch.size(); i++) {
+      byte[] key = batch.get(i).key();
+      Write write = sealed.get(i);
+      Latest latest = new Latest(new Blob(key), write.value() == null ? null : Member.of(write));
+      Latest before = unstored.put(latest.key, latest);
+      Member replaced = before == null ? stored(cipher, key) : before.member;
+      if (replaced != null) {
+        change.remove(replaced);
+      }
+      if (latest.member != null) {
+        change.add(latest.member);
+      }
+      written.add(latest);
+    }
+    return new Batch(Writes.encode(sealed), change, written);
+  }
+
+  /** The store now shows this batch, and all that were sealed before it with any of its keys. */
+  public void onStored(Batch batch) {
+    batch.written.forEach(latest -> unstored.remove(latest.key, latest));
+  }
+
+  private @Nullable Member stored(RecordCipher cipher, byte[] key) {
+    byte[] value = store.get(key);
+    return value == null ? null : Member.of(cipher.seal(new Write(key, value)));
+  }
+}
