@@ -156,7 +156,7 @@ Request.Builder mark(String id) {
 }
 
 Request.Builder settle(String id) {
-  return Request.newBuilder().setSettle(SettleContract.newBuilder().setContract(id));
+  return Request.newBuilder().setSettle(SettleContract.newBuilder().setContract(id).setGain(0));
 }
 
 Party party(String name, String folder) {

@@ -156,7 +156,12 @@ try {
     await follow(desk, 'Desk');
     await act(desk, 'New trade', trade('miller', reference), 'Open');
     await see(miller, 'Open: you sell 30 IRON-ORE-DEMO');
-    await act(miller, 'Approve');
+    await press(miller, 'Approve');
+    for (const shown of ['up to $100,000.00', 'as published by publisher', 'weekdays of', 'long-stop']) {
+      await see(miller.locator('dialog'), shown);
+    }
+    await look(miller, 'approve', false);
+    await submit(miller, 'Approve');
     await openContract(desk, reference);
     await see(desk.locator('h1'), 'live');
     assert.equal(await desk.locator('h1 b').count(), 0);

@@ -5,11 +5,11 @@ import { html } from './dom.js';
 import { clock, count, dollars, price, readCount, readDollars, readNames, readPrice, words } from './format.js';
 import { action, ask } from './forms.js';
 import {
-  describe, describeAsk, describeCollateral, firstsGainAt, isBuyer, nameOf, peerOf, positionOf, runsOut, sides,
+  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, isBuyer, nameOf, peerOf, positionOf, runsOut, sides,
 } from './forward.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
-import { VIA } from './trade.js';
+import { LIFETIME, VIA, lifetimeIn } from './trade.js';
 import { badge, facts, gain, link, note, table, tiles, warning } from './widgets.js';
 
 export function contractView(party, { id }) {
@@ -46,7 +46,7 @@ function headline(party, contract) {
 const valuedBy = ({ state, phase }) =>
   state.settled ? 'as settled'
   : phase === 'ENDED' ? 'as paid at maturity'
-  : phase === 'FROZEN' ? 'at the mark; it pays by the index' : 'if settled at the mark';
+  : phase === 'FROZEN' ? 'at the mark; it pays by the index' : 'at the mark';
 
 function figures(contract, { unit }) {
   const now = positionOf(contract);
@@ -67,15 +67,29 @@ function terms(_, contract) {
   const { forward, balance, raw } = contract.terms;
   return facts(
     ['Opened by', `${contract.first.name}, who pays the interest`],
-    forward && ['Lots at the open', count(forward.lots)],
+    forward && ['At the open', `you ${isBuyer(contract) ? 'buy' : 'sell'} ${count(forward.lots)} lots at ${price(forward.price, forward.unit)} a ${words(forward.unit)}`],
+    forward && ['Collateral', describeCollateral(positionOf(contract))],
     forward && ['Settles on', `the average of ${forward.index}, as published by ${forward.publisher}`],
-    forward && ['Pricing dates', `${forward.dates.length}, from ${forward.dates[0]} to ${forward.dates.at(-1)}`],
+    forward && ['Pricing dates', describeDates(forward)],
     forward && forward.step !== '1' && ['Rounded to', `a multiple of ${price(forward.step, forward.unit)}`],
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
     ['Matures', clock.when(contract.maturity)],
+    forward && ['Rules', forward.long_stop === '0'
+      ? `${forward.rules}: with no published value the last mark sets the payout`
+      : `${forward.rules}: a value counts after ${clock.length(forward.correction_blocks)}, and the long-stop for missing dates is ${clock.when(forward.long_stop)}`],
+    contract.missing_dates.length > 0 && ['Missing dates', contract.missing_dates.join(', ')],
     !forward && contract.phase === 'ENDED' && ['Paid to you', dollars(contract.payout)],
     ['Id', html('code', {}, contract.id)]);
+}
+
+/** Every date is named unless they are the usual ones, since the choice can decide the payout. */
+function describeDates({ month, dates }) {
+  const weekdays = Array.from({ length: 31 }, (_, day) => new Date(Date.parse(`${month}-01`) + day * 86_400_000))
+    .filter((date) => date.getUTCDay() % 6 !== 0)
+    .map((date) => date.toISOString().slice(0, 10))
+    .filter((date) => date.startsWith(month));
+  return weekdays.join() === dates.join() ? `the ${dates.length} weekdays of ${month}` : `only ${dates.join(', ')}`;
 }
 
 /** Each row is an ask, with its contract. */
@@ -84,7 +98,12 @@ export function asksTable(party, asks) {
     action('TRADING', verb, () => ask(party, {
       title: `${verb} ${nameOf(row.contract)}`,
       verb,
-      about: [`${peerOf(row.contract)} asks: ${describeAsk(row.contract, row)}.`, terms(party, row.contract)],
+      about: [
+        `${peerOf(row.contract)} asks: ${describeAsk(row.contract, row)}.`,
+        row.contract.warning && warning(row.contract.warning),
+        facts(...effectOf(row.contract, row)),
+        terms(party, row.contract),
+      ],
       fields: approve ? [] : [{ name: 'reason', label: 'Reason', hint: 'for the other end to read', optional: true }],
       command: (read) => ({ decide: { contract: row.contract.id, ask: row.id, approve, reason: approve ? '' : read('reason') } }),
     }), approve && 'primary');
@@ -116,10 +135,11 @@ function actions(party, contract) {
     action('TRADING', form.verb, () => ask(party, { title: `${form.verb} ${nameOf(contract)}`, ...form })));
 }
 
-function priceField(contract) {
-  const { unit } = contract.terms.forward;
-  return { name: 'price', label: `Price a ${words(unit)}`, value: price(positionOf(contract).mark, unit) };
-}
+/** It starts empty: the other end can move the last mark, so that is no price to suggest. */
+const priceField = (contract) => ({ name: 'price', label: `Price a ${words(contract.terms.forward.unit)}` });
+
+/** Ties an ask to the contract as this form shows it. */
+const asSeen = (read, contract) => ({ seen_version: contract.state.version, ...lifetimeIn(read) });
 
 const priceIn = (read, contract) => read('price', readPrice(contract.terms.forward.unit));
 
@@ -136,8 +156,11 @@ function updates(contract) {
     {
       verb: 'Unwind',
       about: `Settles some of the ${count(now.lots)} lots, and frees their collateral.`,
-      fields: [{ name: 'lots', label: 'Lots' }, priceField(contract)],
-      command: (read) => update({ unwind: { lots: read('lots', readCount), price: priceIn(read, contract) } }),
+      fields: [{ name: 'lots', label: 'Lots' }, priceField(contract), LIFETIME],
+      command: (read) => ({
+        ...update({ unwind: { lots: read('lots', readCount), price: priceIn(read, contract) } }),
+        ...asSeen(read, contract),
+      }),
     },
     {
       verb: 'Top up',
@@ -145,11 +168,12 @@ function updates(contract) {
       fields: [
         { name: 'own', label: 'Yours afterwards', value: dollars(now.own) },
         { name: 'theirs', label: 'Theirs afterwards', value: dollars(now.theirs) },
+        LIFETIME,
       ],
       command(read) {
         const both = [read('own', readDollars), read('theirs', readDollars)];
         const [buyer, seller] = isBuyer(contract) ? both : both.reverse();
-        return update({ collateral: { buyer, seller } });
+        return { ...update({ collateral: { buyer, seller } }), ...asSeen(read, contract) };
       },
     },
   ];
@@ -160,9 +184,10 @@ function settle(contract) {
   return {
     verb: 'Settle',
     about: 'Ends the contract by agreement, and frees all its collateral.',
-    fields: forward && [priceField(contract)],
+    fields: forward ? [priceField(contract), LIFETIME] : [LIFETIME],
     command: (read) => ({
       settle: { contract: contract.id, gain: forward && firstsGainAt(contract, priceIn(read, contract)) },
+      ...asSeen(read, contract),
     }),
   };
 }

@@ -4,7 +4,7 @@ import { call, shared } from './api.js';
 import { blotterPanel } from './blotter.js';
 import { asksTable } from './contract.js';
 import { html } from './dom.js';
-import { clock, count, dollars, percent, plural, price, readNames, readPercent, words } from './format.js';
+import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, words } from './format.js';
 import { action, ask, complain } from './forms.js';
 import { capUsed, describe, nameOf, peerOf, positionOf } from './forward.js';
 import { eventsPanel, feeWarning } from './money.js';
@@ -105,15 +105,18 @@ function contracts(party, { index = '', month = '', reference = '', ended }) {
 }
 
 async function policy(party) {
-  const now = (await call('GetSummary', { party })).policy;
+  const { policy: now, trust_used: used } = await call('GetSummary', { party });
   ask(party, {
     title: 'Trading policy',
     verb: 'Save',
-    about: now.trust_anyone
-      ? 'This party now approves every request from anyone.'
-      : "A trusted party's opens, unwinds, top-ups and settlements are approved unseen, within the band around the published price.",
+    about: `${now.trust_anyone ? 'This party now trusts every account. ' : ''}A trusted party's opens, unwinds, top-ups and settlements`
+      + ` are approved unseen, ${now.trust_any_price ? 'at any price' : 'within the band around the published price'},`
+      + ` until the limit is reached. ${dollars(used)} of it is at stake or lost.`,
     fields: [
       { name: 'trusted', label: 'Trusted parties', value: now.trusted.parties.join(', '), optional: true },
+      { name: 'limit', label: 'Limit on all that trust approves', value: dollars(now.trust_limit) },
+      { name: 'publishers', label: 'Publishers that trust may open on', value: now.trust_publishers.parties.join(', '), optional: true },
+      { name: 'days', label: 'Most days to maturity', value: count(now.trust_days) },
       { name: 'band', label: 'Accept marks this near the index', value: percent(now.mark_band_ppm) },
       { name: 'rate', label: 'Highest rate to pay a hub', value: percent(now.max_rate_ppm) },
       { name: 'reroute', label: 'Find other hubs when a renewal fails', type: 'checkbox', value: now.reroute },
@@ -121,6 +124,9 @@ async function policy(party) {
     command: (read) => ({
       set_policy: {
         trusted: { parties: read('trusted', readNames) },
+        trust_limit: read('limit', readDollars),
+        trust_publishers: { parties: read('publishers', readNames) },
+        trust_days: read('days', readCount),
         mark_band_ppm: read('band', readPercent),
         max_rate_ppm: read('rate', readPercent),
         reroute: read('reroute'),

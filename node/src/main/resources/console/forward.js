@@ -73,7 +73,22 @@ function describeStep(contract, ask) {
     return `Set the collateral to ${describeCollateral(sides(contract, buyer, seller))}`;
   }
   if (operation.raw) return `Apply the operation ${operation.raw}`;
-  return 'Move to other hubs';
+  return ask.via.length ? `Move to the hubs ${ask.via.map((hub) => hub.name).join(', ')}` : 'Move to other hubs';
+}
+
+/** What an ask does to this party's money, as names and values. */
+export function effectOf(contract, { kind, operation, effect }) {
+  if (!effect) return [];
+  const { first, second } = effect.stakes;
+  const [own, theirs] = contract.end === 'FIRST' ? [first, second] : [second, first];
+  const against = contract.terms.forward
+    ? "at the latest published price, or with none at the forward's own" : 'against the contract as it stands';
+  return [
+    operation?.unwind && ['Your gain on those lots', change(effect.gain)],
+    kind !== 'SETTLE' && ['You could then lose', `up to ${dollars(own)}`],
+    kind !== 'SETTLE' && ['You could then win', `up to ${dollars(theirs)}`],
+    ['Worth to you', `${change(effect.against_published)} ${against}`],
+  ];
 }
 
 export const runsOut = (at, unit) => (BigInt(at) < 0n ? 'never' : `at ${price(at, unit)}`);

@@ -13,6 +13,8 @@ const SUGGESTED = 200;
 const GRACE_DAYS = 3;
 
 export const VIA = { name: 'via', label: 'Through these hubs', hint: 'the cheapest path', optional: true };
+export const LIFETIME = { name: 'lifetime', label: 'Ask expires in', hint: '10m, and at most half a term', optional: true };
+export const lifetimeIn = (read) => (read('lifetime') ? { ask_lifetime_ms: read('lifetime', readSpan) } : {});
 
 export async function suggestions() {
   const [parties, fixings] = await Promise.all([
@@ -43,6 +45,7 @@ export async function newTrade(party) {
     { name: 'own', label: 'Your collateral', hint: 'the most that you can lose' },
     { name: 'theirs', label: 'Their collateral', hint: 'the same as yours', optional: true },
     VIA,
+    LIFETIME,
   ];
   const quote = async (read, output) => {
     const trade = readTrade(read);
@@ -50,7 +53,7 @@ export async function newTrade(party) {
     return true;
   };
   const open = (read) =>
-    execute(party, `The trade with ${read('peer')}`, { open: { ...readTrade(read), reference: read('reference') } });
+    execute(party, `The trade with ${read('peer')}`, { open: { ...readTrade(read), reference: read('reference') }, ...lifetimeIn(read) });
   dialog({ title: 'New trade', fields, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
 }
 

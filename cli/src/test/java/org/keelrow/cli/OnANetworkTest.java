@@ -67,11 +67,18 @@ class OnANetworkTest {
 
     String pending = as("charterer", "contract open --ref T1 --wait 1s" + FORWARD).failed(3);
     await("contract list --waiting --as shipowner", "T1");
-    assertThat(as("shipowner", "contract approve T1").done()).contains("you sell 30 lots");
+    String waiting = as("shipowner", "contract list --waiting").done();
+    assertThat(waiting)
+        .contains("you sell 30 lots", "the 23 weekdays of 2027-03", "Maturity")
+        .containsPattern("Publisher +publisher")
+        .containsPattern("You could then lose +up to \\$100,000.00");
+    assertThat(as("shipowner", "contract approve T1").failed(1)).contains("Nothing was approved");
+    assertThat(as("shipowner", approvalIn(waiting)).done()).contains("you sell 30 lots");
     String again = pending.lines().toList().getLast().replace("keelrow contract", "contract");
     assertThat(Outcome.of(again.replace("--wait 1s", "")).done()).contains("Opened contract");
 
     assertThat(as("shipowner", "contract mark T1 15,500").done()).contains("$15,500.00");
+    assertThat(as("charterer", "contract settle T1").failed(2)).contains("--price");
     as("shipowner", "policy --trust charterer").done();
     as("charterer", "contract settle T1 --price 18,000 --wait 1s").failed(3);
     assertThat(as("charterer", "contract withdraw T1").done()).contains("Withdrawn: settle");
@@ -89,6 +96,48 @@ class OnANetworkTest {
         .contains("-$7,500.00");
     assertThat(as("charterer", "contract show T1 --json").done()).contains("\"value\":\"-750000\"");
     assertThat(as("charterer", "statement").done()).contains("CLOSING_BALANCE");
+  }
+
+  @Test
+  void anAskThatWasReplacedOrOvertakenIsNotApproved() {
+    String open = "contract open --ref R1 --wait 1ms" + FORWARD;
+    as("athens", open).failed(3);
+    String first = awaitApproval("you sell 30 lots");
+    as("athens", "contract withdraw R1").done();
+    await("contract list --phase failed --as shipowner", "R1");
+    as("athens", open + " --their-collateral 900,000 --expires-in 2m").failed(3);
+    String second = awaitApproval("up to $900,000.00");
+    assertThat(as("shipowner", first).failed(1)).contains("has been withdrawn");
+    assertThat(as("shipowner", second.replaceFirst("[0-9a-f]{64}", "R1")).failed(1))
+        .contains("Give the whole id");
+    as("shipowner", second).done();
+    await("contract list --phase live --as athens", "R1");
+
+    String settling = as("athens", "contract settle R1 --price 14,000 --wait 1ms").failed(3);
+    String settle = awaitApproval("settle, with your gain at +$30,000.00");
+    as("shipowner", "contract unwind R1 --lots 20 --price 15,000 --wait 1ms").failed(3);
+    await("contract list --waiting --as athens", "unwind 20 lots");
+    as("athens", approvalIn(as("athens", "contract list --waiting").done())).done();
+    await("contract show R1 --as shipowner", "10 lots");
+    assertThat(as("shipowner", settle).failed(1)).contains("STALE");
+    String again = settling.lines().toList().getLast().replace("keelrow contract", "contract");
+    assertThat(Outcome.of(again.replace("--wait 1ms", "")).failed(1)).contains("STALE");
+    as("athens", "contract settle R1 --price 15,000 --wait 1ms").failed(3);
+    as("shipowner", awaitApproval("settle, with your gain at $0.00")).done();
+  }
+
+  private static String awaitApproval(String shown) {
+    await("contract list --waiting --with athens --as shipowner", shown);
+    return approvalIn(as("shipowner", "contract list --waiting --with athens").done());
+  }
+
+  private static String approvalIn(String listing) {
+    return listing
+        .lines()
+        .filter(line -> line.startsWith("To approve: "))
+        .findFirst()
+        .orElseThrow()
+        .substring("To approve: ".length());
   }
 
   @Test
@@ -123,7 +172,7 @@ class OnANetworkTest {
     as("miller", "blotter cancel B5").done();
 
     // Trust does not open what the seller's own blotter disputes.
-    as("tanker-pool", "policy --trust miller").done();
+    as("tanker-pool", "policy --trust miller --trust-publishers publisher").done();
     enter("miller", "B6 buy 601");
     await("blotter unmatched --as miller", "tanker-pool has price $600.00, not $601.00");
     as("miller", "blotter cancel B6").done();
@@ -147,7 +196,7 @@ class OnANetworkTest {
     await("blotter unmatched --as singapore", "Nothing is unmatched");
 
     // Even a desk that approves unasked opens nothing on hearing of a sale.
-    as("singapore", "policy --trust london").done();
+    as("singapore", "policy --trust london --trust-publishers publisher").done();
     enter("london", "S2 sell 200");
     enter("singapore", "S2 sell 201");
     String sale = " has you as the buyer, not the seller; price ";
@@ -167,7 +216,7 @@ class OnANetworkTest {
   @Test
   void aDeskIsToldWhichHubRefusedItsLease() {
     String open = "contract open" + FORWARD.replace("shipowner", "athens");
-    as("athens", "policy --trust dubai").done();
+    as("athens", "policy --trust dubai --trust-publishers publisher").done();
     as("london", "policy --cap dubai=150,000").done();
     assertThat(as("dubai", open + " --via london").failed(1))
         .contains("NO_CAPACITY", "not opened by london: it is at one of its limits");

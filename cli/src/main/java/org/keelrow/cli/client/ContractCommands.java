@@ -1,14 +1,12 @@
 package org.keelrow.cli.client;
 
+import java.math.BigDecimal;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.keelrow.api.v1.Contract;
-import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
-import org.keelrow.api.v1.DecideAsk;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
@@ -20,7 +18,6 @@ import org.keelrow.api.v1.RerouteContract;
 import org.keelrow.api.v1.SettleContract;
 import org.keelrow.api.v1.Terms;
 import org.keelrow.api.v1.UpdateContract;
-import org.keelrow.api.v1.WithdrawAsk;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Words;
@@ -47,6 +44,7 @@ public final class ContractCommands {
               description = "Even if the publisher does not post this index in this unit")
           boolean confirm,
       @Mixin RouteOptions route,
+      @Mixin AskOptions ask,
       @Mixin Order order) {
     Terms terms = forward.terms(order.session().times());
     if (!forward.hasCutOff()) {
@@ -60,7 +58,7 @@ public final class ContractCommands {
             .setConfirm(confirm)
             .setRoute(route.choice());
     order.send(
-        Request.newBuilder().setOpen(open),
+        ask.request().setOpen(open),
         result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
   }
 
@@ -87,7 +85,9 @@ public final class ContractCommands {
                   "invited, opening, live, settled, disputed, frozen, ended or failed."
                       + " Default: all but failed")
           Optional<Contract.Phase> phase,
-      @Option(names = "--waiting", description = "Only those that wait for your approval")
+      @Option(
+              names = "--waiting",
+              description = "Only those that wait for your approval, with all their terms")
           boolean waiting,
       @Mixin Pages pages,
       @Mixin Session session) {
@@ -101,7 +101,14 @@ public final class ContractCommands {
     query.addAllPhases(phase.map(List::of).orElse(Lookup.NOT_FAILED));
     ContractPage page = pages.fetch(query.build(), session.calls()::listContracts);
     session.print(
-        page, screen -> screen.show(ContractText.list(page.getContractsList()), "No contracts."));
+        page,
+        screen -> {
+          if (waiting) {
+            Decisions.show(page.getContractsList(), session, screen);
+          } else {
+            screen.show(ContractText.list(page.getContractsList()), "No contracts.");
+          }
+        });
   }
 
   @Command(description = "Show a contract, and the lease that backs it")
@@ -127,7 +134,11 @@ public final class ContractCommands {
           Dollars price,
       @Mixin Order order) {
     Contract contract = forward(order, name);
-    update(order, contract, Operation.newBuilder().setMark(price.perLot(unit(contract))));
+    update(
+        order,
+        Request.newBuilder(),
+        contract,
+        Operation.newBuilder().setMark(price.perLot(unit(contract))));
   }
 
   @Command(description = "Settle some of a forward's lots now, and free their collateral")
@@ -145,10 +156,11 @@ public final class ContractCommands {
               required = true,
               description = "For one day, tonne or container")
           Dollars price,
+      @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = forward(order, name);
     var unwind = Operation.Unwind.newBuilder().setLots(lots).setPrice(price.perLot(unit(contract)));
-    update(order, contract, Operation.newBuilder().setUnwind(unwind));
+    update(order, ask.request(contract, order), contract, Operation.newBuilder().setUnwind(unwind));
   }
 
   @Command(name = "top-up", description = "Change the collateral behind a forward")
@@ -165,6 +177,7 @@ public final class ContractCommands {
               paramLabel = "DOLLARS",
               description = "Theirs afterwards. Default: as it is")
           Optional<Dollars> theirs,
+      @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = forward(order, name);
     ForwardPosition now = ContractText.position(contract);
@@ -173,20 +186,31 @@ public final class ContractCommands {
         theirs
             .map(Dollars::cents)
             .orElse(buying ? now.getSellerCollateral() : now.getBuyerCollateral());
+    if (theirs.isEmpty()) {
+      order.pin("--theirs-to", BigDecimal.valueOf(others, 2));
+    }
     var collateral =
         Operation.Collateral.newBuilder()
             .setBuyer(buying ? own.cents() : others)
             .setSeller(buying ? others : own.cents());
-    update(order, contract, Operation.newBuilder().setCollateral(collateral));
+    update(
+        order,
+        ask.request(contract, order),
+        contract,
+        Operation.newBuilder().setCollateral(collateral));
   }
 
   @Command(description = "Approve what the other end has asked for")
   void approve(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
-      @Option(names = "--ask", paramLabel = "ID", description = "Which, if several wait")
+      @Option(
+              names = "--ask",
+              paramLabel = "ID",
+              description =
+                  "The ask that you have read, from 'list --waiting' or 'show'. Without it, the terms are shown, and at a terminal you are asked")
           Optional<Long> ask,
       @Mixin Order order) {
-    decide(order, name, ask, DecideAsk.newBuilder().setApprove(true));
+    Decisions.approve(order, name, ask);
   }
 
   @Command(description = "Reject what the other end has asked for")
@@ -201,7 +225,7 @@ public final class ContractCommands {
               description = "For the other end to read")
           String reason,
       @Mixin Order order) {
-    decide(order, name, ask, DecideAsk.newBuilder().setReason(reason));
+    Decisions.reject(order, name, ask, reason);
   }
 
   @Command(description = "Take back what you have asked for or approved, unless you have signed it")
@@ -210,15 +234,7 @@ public final class ContractCommands {
       @Option(names = "--ask", paramLabel = "ID", description = "Which, if several are open")
           Optional<Long> id,
       @Mixin Order order) {
-    Contract contract = Lookup.contract(order.session(), name);
-    WithdrawAsk.Builder withdraw = WithdrawAsk.newBuilder().setContract(contract.getId());
-    Predicate<ContractAsk> open =
-        ask -> ask.getBy() == contract.getEnd() || ask.getStage() == ContractAsk.Stage.GRANTED;
-    ContractAsk ask =
-        oneAsk(contract, id, open, "You have no open ask or approval on that contract.");
-    order.send(
-        Request.newBuilder().setWithdrawAsk(withdraw.setAsk(ask.getId())),
-        _ -> "Withdrawn: " + ContractText.ask(contract, ask) + ".");
+    Decisions.withdraw(order, name, id);
   }
 
   @Command(description = "Settle early, by agreement")
@@ -227,15 +243,27 @@ public final class ContractCommands {
       @Option(
               names = "--price",
               paramLabel = "DOLLARS",
-              description = "For one day, tonne or container. Default: the last mark")
+              description = "For one day, tonne or container. A forward needs it")
           Optional<Dollars> price,
+      @Option(names = "--first-gain", paramLabel = "CENTS", hidden = true)
+          Optional<Long> pinnedGain,
+      @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract =
         price.isPresent() ? forward(order, name) : Lookup.contract(order.session(), name);
     var settle = SettleContract.newBuilder().setContract(contract.getId());
-    price.ifPresent(given -> settle.setGain(gainAt(contract, given.perLot(unit(contract)))));
+    if (pinnedGain.isPresent()) {
+      settle.setGain(pinnedGain.get());
+    } else if (price.isPresent()) {
+      // A repeat must be the same request, whatever has become of the position.
+      settle.setGain(gainAt(contract, price.get().perLot(unit(contract))));
+      order.pin("--first-gain", settle.getGain());
+    } else if (contract.getTerms().hasForward()) {
+      throw Failure.usage(
+          "Give the --price to settle at. The last mark is not used, since the other end can move it.");
+    }
     order.send(
-        Request.newBuilder().setSettle(settle),
+        ask.request(contract, order).setSettle(settle),
         _ ->
             "Settled. Your gain is "
                 + Dollars.change(Lookup.contract(order.session(), contract.getId()).getValue())
@@ -262,11 +290,12 @@ public final class ContractCommands {
   void reroute(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
       @Mixin RouteOptions route,
+      @Mixin AskOptions ask,
       @Mixin Order order) {
     Session session = order.session();
     String id = Lookup.contract(session, name).getId();
     order.send(
-        Request.newBuilder()
+        ask.request()
             .setReroute(RerouteContract.newBuilder().setContract(id).setRoute(route.choice())),
         _ -> {
           String lease = Lookup.contract(session, id).getState().getLease();
@@ -283,47 +312,15 @@ public final class ContractCommands {
     LeaseCommands.handOff(order, Lookup.contract(order.session(), name).getId());
   }
 
-  private static void update(Order order, Contract contract, Operation.Builder operation) {
+  private static void update(
+      Order order, Request.Builder request, Contract contract, Operation.Builder operation) {
     var update = UpdateContract.newBuilder().setContract(contract.getId()).setOperation(operation);
     order.send(
-        Request.newBuilder().setUpdate(update),
+        request.setUpdate(update),
         result ->
             "Both ends signed version %d: %s."
                 .formatted(
                     result.getNumber(), ContractText.operation(contract, update.getOperation())));
-  }
-
-  private static void decide(
-      Order order, String name, Optional<Long> id, DecideAsk.Builder decide) {
-    Contract contract = Lookup.contract(order.session(), name);
-    ContractAsk ask =
-        oneAsk(
-            contract,
-            id,
-            ContractAsk::getNeedsDecision,
-            "Nothing on that contract waits for your decision.");
-    decide.setContract(contract.getId()).setAsk(ask.getId());
-    order.send(
-        Request.newBuilder().setDecide(decide),
-        _ ->
-            (decide.getApprove() ? "Approved: " : "Rejected: ")
-                + ContractText.ask(contract, ask)
-                + ".");
-  }
-
-  private static ContractAsk oneAsk(
-      Contract contract, Optional<Long> id, Predicate<ContractAsk> suits, String none) {
-    List<ContractAsk> asks =
-        contract.getAsksList().stream()
-            .filter(ask -> id.isPresent() ? ask.getId() == id.get() : suits.test(ask))
-            .toList();
-    if (asks.size() != 1) {
-      throw Failure.refused(
-          asks.isEmpty()
-              ? none
-              : "Several asks wait. Choose one with --ask; 'keelrow contract show' lists them.");
-    }
-    return asks.getFirst();
   }
 
   private static Contract forward(Order order, String name) {

@@ -1,6 +1,8 @@
 package org.keelrow.cli.client;
 
 import com.google.protobuf.ByteString;
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.Base64;
 import java.util.List;
 import org.keelrow.api.v1.Contract;
@@ -14,6 +16,7 @@ import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
+import org.keelrow.rules.PricingDates;
 
 /** Contracts in words, as one of their ends sees them. */
 final class ContractText {
@@ -102,7 +105,7 @@ final class ContractText {
         contract.getState().getVersion()
             + (contract.getPending() ? ", and a later one is pending" : ""));
     if (contract.getTerms().hasForward()) {
-      addForward(facts, contract);
+      addForward(facts, contract, times);
     } else {
       facts.row("Rules", rules(contract));
       facts.any("Parameters", base64(contract.getTerms().getRaw().getParams()));
@@ -112,7 +115,7 @@ final class ContractText {
     facts.row(
         contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED
             ? "Your gain"
-            : "Gain if settled now",
+            : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
         Dollars.change(contract.getValue()));
     facts.row("Maturity", times.when(contract.getMaturity()));
     if (contract.getPhase() == Contract.Phase.ENDED) {
@@ -122,21 +125,33 @@ final class ContractText {
       facts.row("Dispute", LeaseText.dispute(contract.getDispute(), times));
     }
     for (ContractAsk ask : contract.getAsksList()) {
-      String stage = ask.getNeedsDecision() ? "waits for you" : Words.of(ask.getStage());
-      facts.row(
-          ask.getBy() == contract.getEnd() ? "You asked" : "They ask",
-          "%s; %s, expires %s (--ask=%d)"
-              .formatted(ask(contract, ask), stage, times.relative(ask.getExpiry()), ask.getId()));
+      AskText.addTo(facts, contract, ask, times);
     }
     return facts;
   }
 
-  private static void addForward(Table facts, Contract contract) {
+  private static void addForward(Table facts, Contract contract, Times times) {
     Forward terms = contract.getTerms().getForward();
     ForwardPosition now = position(contract);
     boolean buyer = isBuyer(contract);
     facts.row("Terms", trade(contract));
+    facts.any("Warning", contract.getWarning());
     facts.row("Publisher", terms.getPublisher());
+    facts.row("Pricing dates", dates(terms));
+    if (terms.getStep() > 1) {
+      facts.row(
+          "Average rounded to", "a multiple of " + Dollars.price(terms.getStep(), terms.getUnit()));
+    }
+    facts.row(
+        "Rules",
+        terms.getRules()
+            + (terms.getLongStop() == 0
+                ? "; with no published value the last mark sets the payout"
+                : "; a value counts after %s, and the long-stop for missing dates is %s"
+                    .formatted(
+                        times.blocks(terms.getCorrectionBlocks()),
+                        times.when(terms.getLongStop()))));
+    facts.any("Missing dates", String.join(", ", contract.getMissingDatesList()));
     facts.row(
         "Position",
         Words.count(now.getLots(), "lot")
@@ -157,18 +172,19 @@ final class ContractText {
     }
   }
 
-  static String runsOut(long price, Forward.Unit unit) {
-    return price < 0 ? "never runs out" : "runs out at " + Dollars.price(price, unit);
+  /** Every date is named unless they are the usual ones, since the choice can decide the payout. */
+  private static String dates(Forward terms) {
+    List<String> weekdays =
+        PricingDates.weekdaysOf(YearMonth.parse(terms.getMonth())).all().stream()
+            .map(day -> LocalDate.ofEpochDay(day).toString())
+            .toList();
+    return weekdays.equals(terms.getDatesList())
+        ? "the %d weekdays of %s".formatted(weekdays.size(), terms.getMonth())
+        : "only " + String.join(", ", terms.getDatesList());
   }
 
-  static String ask(Contract contract, ContractAsk ask) {
-    if (ask.getKind() == ContractAsk.Kind.SETTLE) {
-      return "settle, with your gain at "
-          + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain());
-    } else if (contract.getState().getLease().isEmpty()) {
-      return "open; " + trade(contract);
-    }
-    return operation(contract, ask.getOperation());
+  static String runsOut(long price, Forward.Unit unit) {
+    return price < 0 ? "never runs out" : "runs out at " + Dollars.price(price, unit);
   }
 
   static String operation(Contract contract, Operation operation) {
@@ -191,7 +207,7 @@ final class ContractText {
     };
   }
 
-  private static String trade(Contract contract) {
+  static String trade(Contract contract) {
     if (!contract.getTerms().hasForward()) {
       return rules(contract);
     }

@@ -29,24 +29,42 @@ final class Lookup {
     if (name.matches(WHOLE_ID)) {
       return session.calls().getContract(session.query(name));
     }
-    var query = ContractQuery.newBuilder().setParty(session.party());
-    List<Contract> found = List.of();
-    if (name.matches(ID_START)) {
-      ContractQuery near = query.clone().setPageToken(firstIdWith(name)).build();
-      found =
-          Pages.upTo(2, near, session.calls()::listContracts).getContractsList().stream()
-              .filter(c -> c.getId().startsWith(name))
-              .toList();
-    }
+    List<Contract> found = byIdStart(session, name);
     // A trade that failed to open is usually offered again under the same reference.
     for (List<Contract.Phase> phases : List.of(NOT_FAILED, List.of(Contract.Phase.FAILED))) {
-      if (found.isEmpty() && !name.isEmpty()) {
-        ContractQuery named = query.clone().setReference(name).addAllPhases(phases).build();
-        found =
-            Pages.upTo(MOST_NAMESAKES, named, session.calls()::listContracts).getContractsList();
-      }
+      found = found.isEmpty() ? byReference(session, name, phases) : found;
     }
     return only(found, "contract", name);
+  }
+
+  /** Whether the name fits several contracts, counting those that failed. */
+  static boolean isShared(Session session, String name) {
+    return !name.matches(WHOLE_ID)
+        && byIdStart(session, name).size() + byReference(session, name, List.of()).size() > 1;
+  }
+
+  private static List<Contract> byIdStart(Session session, String name) {
+    if (!name.matches(ID_START)) {
+      return List.of();
+    }
+    var near = ContractQuery.newBuilder().setParty(session.party()).setPageToken(firstIdWith(name));
+    return Pages.upTo(2, near.build(), session.calls()::listContracts).getContractsList().stream()
+        .filter(c -> c.getId().startsWith(name))
+        .toList();
+  }
+
+  private static List<Contract> byReference(
+      Session session, String name, List<Contract.Phase> phases) {
+    if (name.isEmpty()) {
+      return List.of();
+    }
+    var named =
+        ContractQuery.newBuilder()
+            .setParty(session.party())
+            .setReference(name)
+            .addAllPhases(phases);
+    return Pages.upTo(MOST_NAMESAKES, named.build(), session.calls()::listContracts)
+        .getContractsList();
   }
 
   static Lease lease(Session session, String name) {

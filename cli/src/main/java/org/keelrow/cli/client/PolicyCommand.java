@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
@@ -28,7 +29,8 @@ public final class PolicyCommand implements Runnable {
       names = "--trust",
       paramLabel = "PARTY",
       split = ",",
-      description = "Approve these parties' opens, unwinds and settlements within the band")
+      description =
+          "Approve these parties' opens, unwinds and settlements within the band and the limits")
   private List<String> trust = new ArrayList<>();
 
   @Option(
@@ -42,8 +44,34 @@ public final class PolicyCommand implements Runnable {
       names = "--trust-anyone",
       paramLabel = "true|false",
       arity = "1",
-      description = "Approve everything; for tests")
+      description = "Count every account as trusted")
   private Optional<Boolean> trustAnyone;
+
+  @Option(
+      names = "--trust-limit",
+      paramLabel = "DOLLARS",
+      description = "The most that all asks approved by trust may have at stake or have cost")
+  private Optional<Dollars> trustLimit;
+
+  @Option(
+      names = "--trust-publishers",
+      paramLabel = "PARTY",
+      split = ",",
+      description = "All the publishers on whose values trust may open a contract; '' for none")
+  private @Nullable List<String> trustPublishers;
+
+  @Option(
+      names = "--trust-days",
+      paramLabel = "N",
+      description = "The most days to maturity of a contract that trust opens")
+  private Optional<Integer> trustDays;
+
+  @Option(
+      names = "--trust-any-price",
+      paramLabel = "true|false",
+      arity = "1",
+      description = "Let trust approve prices outside the band too; for load tests")
+  private Optional<Boolean> trustAnyPrice;
 
   @Option(
       names = "--mark-band",
@@ -125,6 +153,14 @@ public final class PolicyCommand implements Runnable {
   private PartyPolicy change(PartyPolicy now) {
     var change = PartyPolicy.newBuilder();
     trustAnyone.ifPresent(change::setTrustAnyone);
+    trustLimit.map(Dollars::cents).ifPresent(change::setTrustLimit);
+    trustDays.ifPresent(change::setTrustDays);
+    trustAnyPrice.ifPresent(change::setTrustAnyPrice);
+    if (trustPublishers != null) {
+      change
+          .getTrustPublishersBuilder()
+          .addAllParties(trustPublishers.stream().filter(name -> !name.isEmpty()).toList());
+    }
     markBand.map(Percent::ppm).ifPresent(change::setMarkBandPpm);
     maxRate.map(Percent::ppm).ifPresent(change::setMaxRatePpm);
     reroute.ifPresent(change::setReroute);
@@ -179,6 +215,12 @@ public final class PolicyCommand implements Runnable {
                 policy.getTrustAnyone()
                     ? "anyone"
                     : trusted.isEmpty() ? "nobody" : String.join(", ", trusted))
+            .row(
+                "Trust may risk",
+                "%s, of which %s is at stake or lost"
+                    .formatted(limit(policy.getTrustLimit()), Dollars.of(summary.getTrustUsed())))
+            .row("Trust opens", opens(policy))
+            .any("Trust takes", policy.getTrustAnyPrice() ? "any price" : "")
             .row("Accepts marks within", Percent.of(policy.getMarkBandPpm()))
             .row("Pays a hub at most", Percent.of(policy.getMaxRatePpm()) + " a year")
             .row("If a renewal fails", policy.getReroute() ? "looks for another path" : "hands off")
@@ -202,6 +244,14 @@ public final class PolicyCommand implements Runnable {
       facts.row("Unarmed leases a neighbour", Words.number(policy.getUnarmedCap()));
     }
     return facts;
+  }
+
+  private static String opens(PartyPolicy policy) {
+    List<String> publishers = policy.getTrustPublishers().getPartiesList();
+    return publishers.isEmpty()
+        ? "no forward, until --trust-publishers names a publisher"
+        : "forwards published by %s that mature within %s"
+            .formatted(String.join(", ", publishers), Words.count(policy.getTrustDays(), "day"));
   }
 
   private static String limit(long cents) {

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -22,6 +23,7 @@ import org.keelrow.deploy.Site;
 final class Traffic {
   private static final int BOOK = 40;
   private static final Duration PAUSE = Duration.ofMillis(150);
+  private static final long TRUST_LIMIT = 20_000_000_00L;
   private static final Duration BRIEFLY = Duration.ofSeconds(2);
   private static final List<Product> PRODUCTS =
       List.of(
@@ -131,12 +133,12 @@ final class Traffic {
     }
   }
 
-  private static void trust(List<Actor> desks, List<Actor> others) {
+  private void trust(List<Actor> desks, List<Actor> others) {
     for (Actor desk : desks) {
-      var request = Request.newBuilder();
-      others.forEach(
-          other -> request.getSetPolicyBuilder().getTrustedBuilder().addParties(other.name()));
-      desk.run(request);
+      var policy = PartyPolicy.newBuilder().setTrustLimit(TRUST_LIMIT);
+      policy.getTrustPublishersBuilder().addParties(publisher.name());
+      others.forEach(other -> policy.getTrustedBuilder().addParties(other.name()));
+      desk.run(Request.newBuilder().setSetPolicy(policy));
     }
   }
 

@@ -131,7 +131,10 @@ final class ContractAsks {
       }
     } else if (ask.stage() != Ask.Stage.WAITING) {
       Refusal.WRONG_STATE.unless(
-          approve == (ask.stage() == Ask.Stage.GRANTED), "it has been decided the other way");
+          approve == (ask.stage() == Ask.Stage.GRANTED),
+          approve
+              ? "that ask has been withdrawn or rejected"
+              : "it has been approved; withdraw the approval instead");
     } else if (approve) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
       grant(c, contract, ask);

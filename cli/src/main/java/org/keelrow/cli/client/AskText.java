@@ -1,0 +1,60 @@
+package org.keelrow.cli.client;
+
+import static java.util.stream.Collectors.joining;
+
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.PartyRef;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Times;
+import org.keelrow.cli.text.Words;
+
+/** An ask in words, with what it does to the money of the end that looks at it. */
+final class AskText {
+  private AskText() {}
+
+  static void addTo(Table facts, Contract contract, ContractAsk ask, Times times) {
+    String stage = ask.getNeedsDecision() ? "waits for you" : Words.of(ask.getStage());
+    facts.row(
+        ask.getBy() == contract.getEnd() ? "You asked" : "They ask",
+        "%s; %s, expires %s (--ask=%d)"
+            .formatted(what(contract, ask), stage, times.relative(ask.getExpiry()), ask.getId()));
+    if (ask.hasEffect() && ask.getStage() != ContractAsk.Stage.REJECTED) {
+      addEffect(facts, contract, ask);
+    }
+  }
+
+  static String what(Contract contract, ContractAsk ask) {
+    if (ask.getKind() == ContractAsk.Kind.SETTLE) {
+      return "settle, with your gain at "
+          + Dollars.change(contract.getEnd() == End.FIRST ? ask.getGain() : -ask.getGain());
+    } else if (contract.getState().getLease().isEmpty()) {
+      return "open; " + ContractText.trade(contract);
+    }
+    String via = ask.getViaList().stream().map(PartyRef::getName).collect(joining(", "));
+    return ContractText.operation(contract, ask.getOperation())
+        + (via.isEmpty() ? "" : ", through " + via);
+  }
+
+  private static void addEffect(Table facts, Contract contract, ContractAsk ask) {
+    ContractAsk.Effect effect = ask.getEffect();
+    boolean first = contract.getEnd() == End.FIRST;
+    long own = first ? effect.getStakes().getFirst() : effect.getStakes().getSecond();
+    long theirs = first ? effect.getStakes().getSecond() : effect.getStakes().getFirst();
+    if (ask.getOperation().hasUnwind()) {
+      facts.row("  Your gain on those lots", Dollars.change(effect.getGain()));
+    }
+    if (ask.getKind() != ContractAsk.Kind.SETTLE) {
+      facts.row("  You could then lose", "up to " + Dollars.of(own));
+      facts.row("  You could then win", "up to " + Dollars.of(theirs));
+    }
+    facts.row(
+        "  Worth to you",
+        Dollars.change(effect.getAgainstPublished())
+            + (contract.getTerms().hasForward()
+                ? " at the latest published price, or with none at the forward's own"
+                : " against the contract as it stands"));
+  }
+}

@@ -1,0 +1,118 @@
+package org.keelrow.cli.client;
+
+import java.io.Console;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.DecideAsk;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.WithdrawAsk;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Screen;
+
+/** Shows, approves, rejects and withdraws asks. An approval is always of one that was shown. */
+final class Decisions {
+  private static final String NONE_WAITS = "Nothing on that contract waits for your decision.";
+
+  private Decisions() {}
+
+  /** Every term of each contract, and the command that approves each ask that waits. */
+  static void show(List<Contract> contracts, Session session, Screen screen) {
+    if (contracts.isEmpty()) {
+      screen.say("No contracts.");
+    }
+    for (Contract contract : contracts) {
+      screen.show(ContractText.facts(contract, session.times()));
+      for (ContractAsk ask : contract.getAsksList()) {
+        if (ask.getNeedsDecision()) {
+          screen.say(
+              "To approve: contract approve %s --ask=%d".formatted(contract.getId(), ask.getId()));
+        }
+      }
+      screen.blank();
+    }
+  }
+
+  static void approve(Order order, String name, Optional<Long> id) {
+    Session session = order.session();
+    Contract contract = Lookup.contract(session, name);
+    // The asker chooses an ask's id, so it could use it again in another contract of the same name.
+    if (id.isPresent() && Lookup.isShared(session, name)) {
+      throw Failure.refused(
+          "More than one contract has been called '%s'. Give the whole id, from 'keelrow contract list --waiting'."
+              .formatted(name));
+    }
+    long ask = id.orElseGet(() -> confirmed(order, contract));
+    decide(order, contract, ask, DecideAsk.newBuilder().setApprove(true));
+  }
+
+  static void reject(Order order, String name, Optional<Long> id, String reason) {
+    Contract contract = Lookup.contract(order.session(), name);
+    long ask = id.orElseGet(() -> only(order, contract, ContractAsk::getNeedsDecision, NONE_WAITS));
+    decide(order, contract, ask, DecideAsk.newBuilder().setReason(reason));
+  }
+
+  static void withdraw(Order order, String name, Optional<Long> id) {
+    Contract contract = Lookup.contract(order.session(), name);
+    Predicate<ContractAsk> open =
+        ask -> ask.getBy() == contract.getEnd() || ask.getStage() == ContractAsk.Stage.GRANTED;
+    String none = "You have no open ask or approval on that contract.";
+    long ask = id.orElseGet(() -> only(order, contract, open, none));
+    var withdraw = WithdrawAsk.newBuilder().setContract(contract.getId()).setAsk(ask);
+    order.send(
+        Request.newBuilder().setWithdrawAsk(withdraw), _ -> said("Withdrawn", contract, ask));
+  }
+
+  /** Shows the one ask that waits, and gives its id only if a person then says yes. */
+  private static long confirmed(Order order, Contract contract) {
+    Session session = order.session();
+    long ask = only(order, contract, ContractAsk::getNeedsDecision, NONE_WAITS);
+    session.print(contract, screen -> show(List.of(contract), session, screen));
+    Console terminal = System.console();
+    if (session.json() || terminal == null || !terminal.isTerminal()) {
+      throw Failure.refused(
+          "Nothing was approved. Read the terms, then give --ask=%d to approve exactly those."
+              .formatted(ask));
+    }
+    if (!"yes".equalsIgnoreCase(terminal.readLine("Type yes to approve this: "))) {
+      throw Failure.refused("Nothing was approved.");
+    }
+    return ask;
+  }
+
+  private static void decide(Order order, Contract contract, long ask, DecideAsk.Builder decide) {
+    Session session = order.session();
+    order.send(
+        Request.newBuilder().setDecide(decide.setContract(contract.getId()).setAsk(ask)),
+        _ -> {
+          if (decide.getApprove()) {
+            session.screen().show(ContractText.facts(contract, session.times()));
+          }
+          return said(decide.getApprove() ? "Approved" : "Rejected", contract, ask);
+        });
+  }
+
+  /** On a repeat the ask may be gone. */
+  private static String said(String verb, Contract contract, long id) {
+    return contract.getAsksList().stream()
+        .filter(ask -> ask.getId() == id)
+        .findFirst()
+        .map(ask -> verb + ": " + AskText.what(contract, ask) + ".")
+        .orElse(verb + ".");
+  }
+
+  private static long only(
+      Order order, Contract contract, Predicate<ContractAsk> suits, String none) {
+    List<ContractAsk> asks = contract.getAsksList().stream().filter(suits).toList();
+    if (asks.size() != 1) {
+      throw Failure.refused(
+          asks.isEmpty()
+              ? none
+              : "Several asks wait. Choose one with --ask; 'keelrow contract show' lists them.");
+    }
+    order.pin("--ask", asks.getFirst().getId());
+    return asks.getFirst().getId();
+  }
+}
