@@ -69,7 +69,7 @@ final class Host {
     quorum = world.plan.hasAQuorum(account) ? new Quorum(world, this) : null;
     policy =
         new Policy(
-            new Policy.Trading(true, List.of(), 100_000, 250_000, true),
+            new Policy.Trading(true, List.of(), 100_000, 250_000, true, world.plan.rateRisePpm()),
             Policy.DEFAULT.lending(),
             Policy.DEFAULT.rebalancing(),
             Policy.TrustLimits.none(List.of(world.plan.outsider())));

@@ -83,6 +83,11 @@ record Plan(
         quorum ? List.of(cheatsFirst.getLast()) : List.of());
   }
 
+  /** The rise in a contract's price that owners allow unasked. */
+  long rateRisePpm() {
+    return List.of(1_000_000L, 0L, 0L, 30_000L).get(Math.floorMod(seed / 10, 4));
+  }
+
   int parties() {
     return traders + hubs;
   }

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseTerms;
 
 /**
@@ -19,7 +20,8 @@ public record Founders(Market market, List<String> hosts) {
     long mostRate = 2 * market.scenario().network().interestPpm();
     return Map.of(
         "trading",
-        Map.of("trust_anyone", true, "max_rate_ppm", mostRate),
+        Map.of(
+            "trust_anyone", true, "max_rate_ppm", mostRate, "rate_rise_ppm", Interest.MAX_RATE_PPM),
         "trust_limits",
         Map.of(
             "limit",

@@ -114,6 +114,7 @@ record Listings(Host host, Names names, ViewMapping mapping) {
         phases.test(view.phase())
             && (peer == null || peer == view.terms().account(view.side().other()))
             && (query.getReference().isEmpty() || query.getReference().equals(view.reference()))
+            && (!query.getNeedsRateConsent() || view.needsRateConsent())
             && (!query.getNeedsDecision()
                 || view.asks().stream().anyMatch(ask -> ViewMapping.needsDecision(ask, view)));
   }

@@ -44,7 +44,8 @@ final class PolicyMapping {
                 : policy.trading().trusted(),
             Inputs.range("mark_band_ppm", next.getMarkBandPpm(), 0, MAX_BAND_PPM),
             Inputs.range("max_rate_ppm", next.getMaxRatePpm(), 0, Interest.MAX_RATE_PPM),
-            next.getReroute()),
+            next.getReroute(),
+            Inputs.range("rate_rise_ppm", next.getRateRisePpm(), 0, Interest.MAX_RATE_PPM)),
         new Policy.Lending(
             next.getRenew(),
             next.getDraining(),
@@ -73,6 +74,7 @@ final class PolicyMapping {
             .setTrustAnyPrice(policy.trustLimits().anyPrice())
             .setMarkBandPpm(policy.trading().markBandPpm())
             .setMaxRatePpm(policy.trading().maxRatePpm())
+            .setRateRisePpm(policy.trading().rateRisePpm())
             .setReroute(policy.trading().reroute())
             .setRenew(policy.lending().renew())
             .setDraining(policy.lending().draining())

@@ -130,7 +130,7 @@ record ViewMapping(Host host, Names names) {
             .setReason(view.reason());
     if (view.price() instanceof HubPrice(long accepted, long asked)) {
       shown.setAcceptedRatePpm(accepted);
-      if (asked > 0 && view.phase() == ContractView.Phase.LIVE) {
+      if (view.needsRateConsent()) {
         shown.setAskedRatePpm(asked);
       }
     }

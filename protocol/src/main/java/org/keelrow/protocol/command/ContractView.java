@@ -45,6 +45,11 @@ public record ContractView(
     return !version.lease().isZero();
   }
 
+  /** Whether its lease can go on only at a price that this end has not accepted. */
+  public boolean needsRateConsent() {
+    return phase == Phase.LIVE && price != null && price.askedPpm() > 0;
+  }
+
   /** Where a contract is in its life. */
   public enum Phase {
     /** This end has been asked to open it, and has not approved. */

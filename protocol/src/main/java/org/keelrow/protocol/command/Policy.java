@@ -32,7 +32,13 @@ public record Policy(
     boolean old = first < LAYOUT;
     boolean trustAnyone = old ? first == 1 : in.flag();
     return new Policy(
-        new Trading(trustAnyone, in.list(MAX_ENTRIES, In::id), in.count(), in.count(), in.flag()),
+        new Trading(
+            trustAnyone,
+            in.list(MAX_ENTRIES, In::id),
+            in.count(),
+            in.count(),
+            in.flag(),
+            old ? 0 : in.count()),
         new Lending(
             in.flag(),
             in.flag(),
@@ -53,13 +59,26 @@ public record Policy(
    * @param markBandPpm how far from the published price a price is accepted without approval
    * @param maxRatePpm the highest yearly rate to pay any one hub
    * @param reroute whether to look for another path when a renewal fails
+   * @param rateRisePpm how far a contract's hubs together may go above the yearly rate that was
+   *     accepted, with no new consent
    */
   public record Trading(
       boolean trustAnyone,
       List<Integer> trusted,
       long markBandPpm,
       long maxRatePpm,
-      boolean reroute) {}
+      boolean reroute,
+      long rateRisePpm) {
+    /** With no rise in a contract's price allowed. */
+    public Trading(
+        boolean trustAnyone,
+        List<Integer> trusted,
+        long markBandPpm,
+        long maxRatePpm,
+        boolean reroute) {
+      this(trustAnyone, trusted, markBandPpm, maxRatePpm, reroute, 0);
+    }
+  }
 
   /**
    * How far trusted parties' asks are approved with no person to see them.
@@ -137,7 +156,7 @@ public record Policy(
   @Override
   public void write(Out out) {
     out.u8(LAYOUT).flag(trading.trustAnyone).counts(trading.trusted).count(trading.markBandPpm);
-    out.count(trading.maxRatePpm).flag(trading.reroute);
+    out.count(trading.maxRatePpm).flag(trading.reroute).count(trading.rateRisePpm);
     out.flag(lending.renew).flag(lending.draining).count(lending.budget);
     out.count(lending.neighbourCap).list(lending.caps).count(lending.unarmedCap);
     out.count(rebalancing.low).count(rebalancing.high).put(trustLimits);

@@ -37,12 +37,9 @@ final class HubPrices {
   /** The most that a path may cost with no new consent. What is paid now may always go on. */
   static long limit(Context c, ContractState contract) {
     HubPrice price = of(contract, c::lease);
-    if (c.policy().trading().trustAnyone()) {
-      return Long.MAX_VALUE;
-    }
     Hash backing = contract.versions.held.lease();
     return Math.max(
-        price == null ? 0 : price.acceptedPpm(),
+        price == null ? 0 : price.acceptedPpm() + c.policy().trading().rateRisePpm(),
         contract.leases.contains(backing) ? rateOf(requireNonNull(c.lease(backing))) : 0);
   }
 
