@@ -14,7 +14,11 @@ public final class PrivateFiles {
 
   /** Replaces the file in one step with one that only its owner can read. */
   public static void write(Path file, String text) {
-    PlainFiles.write(file, text.getBytes(UTF_8), "rw-------");
+    write(file, text.getBytes(UTF_8));
+  }
+
+  public static void write(Path file, byte[] bytes) {
+    PlainFiles.write(file, bytes, "rw-------");
   }
 
   /** Reads a file of secrets, and refuses one that other users could read too. */

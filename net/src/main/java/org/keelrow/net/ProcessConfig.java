@@ -71,13 +71,26 @@ public record ProcessConfig(
    * @param keys a private file with one hex Ed25519 seed a line, one for each hosted party
    * @param policy the starting policy of its parties, by field name; absent fields keep defaults
    * @param tls required unless {@code api} is a loopback address
+   * @param archive the folder for its parties' old events; by default, beside the data folder
+   * @param keepEvents how many of each party's newest events stay at the keepers, however old
    */
   public record NodeSettings(
       @JsonProperty(required = true) Address api,
       @JsonProperty(required = true) Path tokens,
       @JsonProperty(required = true) Path keys,
       Map<String, Object> policy,
-      @Nullable ApiTls tls) {}
+      @Nullable ApiTls tls,
+      @Nullable Path archive,
+      @JsonProperty("keep_events") @Nullable Long keepEvents) {
+    public NodeSettings {
+      require(keepEvents == null || keepEvents >= 1, "keep_events must be at least 1");
+    }
+
+    public NodeSettings(
+        Address api, Path tokens, Path keys, Map<String, Object> policy, @Nullable ApiTls tls) {
+      this(api, tokens, keys, policy, tls, null, null);
+    }
+  }
 
   /** The PEM files of the client API's certificate chain and its private key. */
   public record ApiTls(

@@ -21,6 +21,7 @@ import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.store.RocksCache;
+import org.keelrow.node.store.WithArchive;
 import org.keelrow.node.store.WriteBehindStore;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
@@ -67,6 +68,8 @@ public final class Node implements Host, AutoCloseable {
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
   private final RocksCache cache;
   private final WriteBehindStore store;
+  private final Archiver archiver;
+  private final Store books;
   private final Saver saver;
   private final LedgerClient ledger;
   private final LedgerFeed feed;
@@ -90,6 +93,8 @@ public final class Node implements Host, AutoCloseable {
 
     this.cache = new RocksCache(config.data().resolve("records"));
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
+    this.archiver = new Archiver(this);
+    this.books = new WithArchive(store, archiver.archive());
     this.transport = new Transport(identity, config.proxy(), 1);
     this.saver = new Saver(store, tally, this::onSaved, this::onFenced, this::turnIn);
     // The last shard to end its turn commits for all.
@@ -120,7 +125,7 @@ public final class Node implements Host, AutoCloseable {
                     network,
                     directory,
                     StandardRules.BOOK,
-                    store,
+                    books,
                     policy,
                     () -> overQuota,
                     pace,
@@ -148,6 +153,7 @@ public final class Node implements Host, AutoCloseable {
     CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
     transport.listen(config.listen(), feed::isListed, peers.listener());
     if (state.compareAndSet(State.LOADING, State.SERVING)) {
+      archiver.start();
       LOG.info(
           "Serving {} parties at height {}, after {} ms for the keepers and {} ms to load",
           accounts().size(),
@@ -216,13 +222,13 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public Store store() {
     requireServing();
-    return store;
+    return books;
   }
 
   @Override
   public Views views(int account) {
     shardOf(account);
-    return new Views(account, network, store);
+    return new Views(account, network, books);
   }
 
   @Override
@@ -251,6 +257,7 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public void close() throws InterruptedException {
     state.set(State.STOPPED);
+    archiver.stop();
     ledger.close();
     stopShards();
     saver.close();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.ledger.UnsupportedEdition;
 import org.keelrow.protocol.party.RecordCodecs;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.StandardRules;
@@ -80,7 +81,7 @@ class StoredStateTest {
       mutant[at] = (byte) dice.below(dice.oneOf(8, 256));
       try {
         decode.accept(mutant);
-      } catch (Malformed expected) {
+      } catch (Malformed | UnsupportedEdition expected) {
         refused++;
       } catch (RuntimeException crash) {
         throw new AssertionError("decoding " + new Blob(mutant), crash);

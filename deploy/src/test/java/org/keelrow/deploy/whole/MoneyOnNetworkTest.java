@@ -1,6 +1,7 @@
 package org.keelrow.deploy.whole;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -95,13 +96,15 @@ class MoneyOnNetworkTest extends ApiOnNetworkTestBase {
           new KeelrowClient(
               URI.create("http://127.0.0.1:" + forgetful.port()),
               network.home("alice").operatorToken());
-      assertThat(statement(client, "alice").getFirst().getField("event")).isNotEqualTo("0");
+      assertThatThrownBy(() -> statement(client, "alice")).hasMessageContaining("events 1 to ");
+      long after = summary("alice").getLastEvent() - 3;
       await(
-          "a late statement", () -> closing(statement(client, "alice")).equals(balances("alice")));
+          "a late statement",
+          () -> closing(statement(client, "alice", after)).equals(balances("alice")));
     }
   }
 
-  /** The same node on another port, as it is once its first events are no longer kept. */
+  /** The same node on another port, as it is once its first events are lost with its archive. */
   private static Host withoutEarlyEvents(Host node) {
     ProcessConfig was = node.config();
     var settings = was.nodeSettings();
@@ -185,10 +188,14 @@ class MoneyOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   private static List<NamedCsvRecord> statement(KeelrowClient client, String party) {
+    return statement(client, party, 0);
+  }
+
+  private static List<NamedCsvRecord> statement(KeelrowClient client, String party, long after) {
     StringBuilder csv = new StringBuilder();
     client
         .calls()
-        .getStatement(StatementQuery.newBuilder().setParty(party).build())
+        .getStatement(StatementQuery.newBuilder().setParty(party).setAfter(after).build())
         .forEachRemaining(chunk -> csv.append(chunk.getCsv()));
     return CsvReader.builder().ofNamedCsvRecord(csv.toString()).stream().toList();
   }

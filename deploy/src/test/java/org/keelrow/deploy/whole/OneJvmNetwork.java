@@ -56,7 +56,11 @@ final class OneJvmNetwork implements AutoCloseable {
   private final Map<String, Node> nodes = new HashMap<>();
 
   OneJvmNetwork(Path folder) {
-    site = Layout.write(blueprint(), folder);
+    this(folder, PARAMS);
+  }
+
+  OneJvmNetwork(Path folder, Params params) {
+    site = Layout.write(blueprint(params), folder);
   }
 
   void start() throws Exception {
@@ -135,7 +139,7 @@ final class OneJvmNetwork implements AutoCloseable {
     ports.close();
   }
 
-  private Blueprint blueprint() {
+  private Blueprint blueprint(Params params) {
     List<String> keepers = List.of("keeper-0", "keeper-1", "keeper-2");
     Policy trusting =
         new Policy(
@@ -146,7 +150,7 @@ final class OneJvmNetwork implements AutoCloseable {
     Profile.Offer offer = new Profile.Offer(80_000, 1, FUNDS);
     Amounts deposits = new Amounts(FUNDS, FUNDS);
     return new Blueprint(
-        PARAMS,
+        params,
         null,
         Stream.of("ledger-0", "ledger-1", "ledger-2").map(this::server).toList(),
         keepers.stream().map(this::server).toList(),

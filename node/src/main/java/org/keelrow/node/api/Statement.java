@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
@@ -53,12 +54,14 @@ final class Statement {
     long last = summary.lastEvent();
     Inputs.range("after", after, 0, last);
 
-    List<Event> oldest = read(0, 1);
-    cursor = oldest.isEmpty() ? last : Math.min(last, oldest.getFirst().number() - 1);
-    if (after > 0 && after < cursor) {
-      throw EventFeed.gone(cursor);
+    if (after < last) {
+      readAll(after, 1); // So that a missing start is refused before any line is sent.
     }
-    if (cursor > 0) {
+    // Summing from the first event needs no quiet moment, but it would read the whole archive.
+    List<Event> oldest = read(0, 1);
+    boolean whole = !oldest.isEmpty() && oldest.getFirst().number() == 1;
+    if (after > 0 && (!whole || host.store().archive().through(account) > 0)) {
+      cursor = after;
       workBackFromPresent(summary);
     }
     advance(after, _ -> "", _ -> {});
@@ -104,9 +107,9 @@ final class Statement {
   }
 
   /**
-   * Once early events are gone, a starting balance is the present one less all changes since. A
-   * channel's record and the events are read apart, so a reading holds only if no event on that
-   * channel came in between.
+   * A starting balance after some event is the present one less all changes since. A channel's
+   * record and the events are read apart, so a reading holds only if no event on that channel came
+   * in between.
    */
   private void workBackFromPresent(Summary summary) {
     Map<Integer, Long> changes = new HashMap<>();
@@ -162,9 +165,23 @@ final class Statement {
   private List<Event> readAll(long after, int count) {
     List<Event> events = read(after, count);
     if (events.size() < count || events.getLast().number() > after + count) {
-      throw EventFeed.gone(after + 1);
+      long next = after + 1;
+      for (Event event : events) {
+        if (event.number() > next) {
+          throw missing(next, event.number() - 1);
+        }
+        next++;
+      }
+      throw missing(next, after + count);
     }
     return events;
+  }
+
+  private static ApiError missing(long first, long last) {
+    return new ApiError(
+        ErrorCode.EXPIRED,
+        "events %d to %d are in neither the node's records nor its archive; put the archive back and restart the node, or ask for the statement after event %d"
+            .formatted(first, last, last));
   }
 
   private String show(Chunk chunk) {

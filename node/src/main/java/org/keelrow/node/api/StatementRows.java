@@ -11,7 +11,7 @@ import org.keelrow.protocol.crypto.Hash;
  */
 final class StatementRows {
   private static final String HEADER =
-      "event,height,estimated_time,account,counterparty,kind,subject,change,interest,balance,text";
+      "event,height,time,account,counterparty,kind,subject,change,interest,balance,text";
   private static final String END = "\r\n";
   private static final int USUAL_LINE = 176;
   private static final HexFormat HEX = HexFormat.of();

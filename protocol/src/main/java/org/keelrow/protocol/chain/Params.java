@@ -44,6 +44,11 @@ public record Params(
     return (long) blockMs * window / 3;
   }
 
+  /** For how many blocks a party's history stays in its records at least. */
+  public long retention() {
+    return 45L * lease;
+  }
+
   /** The work on a large block is spread over this long, which leaves time to act on the next. */
   public long spreadMs() {
     return blockMs * 3L / 4;

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party;
 
 import java.util.function.BiConsumer;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -78,12 +79,15 @@ final class Housekeeping {
         });
   }
 
-  /** Deletes events and request ids that are past their retention, and says if that was all. */
+  /**
+   * Deletes archived events and request ids that are past their retention. Says if that was all.
+   */
   static boolean sweep(Context c) {
     long before = c.height - c.margins.retention();
     if (before <= 0) {
       return true;
     }
+    long archived = c.setup.store().archive().through(c.account);
     byte[] events = Records.prefix(c.account, Records.Kind.EVENTS);
     c.setup
         .store()
@@ -91,7 +95,8 @@ final class Housekeeping {
             events,
             events,
             (key, value) -> {
-              boolean old = Journal.decode(value).getLast().height() < before;
+              Event last = Journal.decode(value).getLast();
+              boolean old = last.height() < before && last.number() <= archived;
               if (old) {
                 c.looseWrites.add(new Write(key, null));
                 c.journal.noteCount();

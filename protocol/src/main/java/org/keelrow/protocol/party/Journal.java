@@ -50,6 +50,9 @@ final class Journal {
         };
     do {
       reader.stoppedAtGap = false;
+      if (!store.archive().read(account, reader.next - 1, reader)) {
+        continue;
+      }
       store.scan(
           Records.prefix(account, Records.Kind.EVENTS),
           Records.key(account, Records.Kind.EVENTS, reader.next),

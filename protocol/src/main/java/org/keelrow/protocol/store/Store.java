@@ -12,4 +12,8 @@ public interface Store {
    * for as long as the visitor returns true.
    */
   void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor);
+
+  default Archive archive() {
+    return Archive.NONE;
+  }
 }

@@ -1,0 +1,101 @@
+package org.keelrow.node.store;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.store.Archive;
+
+/**
+ * An archive in a folder for each account. Each file has a run of events, is named for the last of
+ * them, and never changes, so copying the folder at any moment is a backup.
+ */
+public final class ArchiveFiles implements Archive {
+  private static final int FORMAT = 1;
+  private static final String SUFFIX = ".events.gz";
+
+  private final Path folder;
+  private final Map<Integer, NavigableSet<Long>> ends = new ConcurrentHashMap<>();
+
+  public ArchiveFiles(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Adds the account's next events, and returns once they are on the disk. */
+  public void add(int account, List<Event> events) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (OutputStream zipped = new GZIPOutputStream(bytes)) {
+      zipped.write(new Out().u8(FORMAT).list(events).toBytes());
+    }
+    long last = events.getLast().number();
+    PrivateFiles.write(file(account, last), bytes.toByteArray());
+    endsOf(account).add(last);
+  }
+
+  @Override
+  public long through(int account) {
+    NavigableSet<Long> files = endsOf(account);
+    return files.isEmpty() ? 0 : files.last();
+  }
+
+  @Override
+  public boolean read(int account, long after, Predicate<Event> visitor) {
+    for (long last : endsOf(account).tailSet(after, false)) {
+      for (Event event : events(file(account, last))) {
+        if (event.number() > after && !visitor.test(event)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static List<Event> events(Path file) {
+    try (InputStream zipped = new GZIPInputStream(Files.newInputStream(file))) {
+      return In.decode(
+          zipped.readAllBytes(), in -> in.format(FORMAT).list(Integer.MAX_VALUE, Event::read));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the archive's " + file, e);
+    }
+  }
+
+  private Path file(int account, long last) {
+    return folder.resolve(Integer.toString(account)).resolve("%015d%s".formatted(last, SUFFIX));
+  }
+
+  private NavigableSet<Long> endsOf(int account) {
+    return ends.computeIfAbsent(account, this::list);
+  }
+
+  private NavigableSet<Long> list(int account) {
+    NavigableSet<Long> found = new ConcurrentSkipListSet<>();
+    Path own = folder.resolve(Integer.toString(account));
+    if (Files.exists(own)) {
+      try (Stream<Path> files = Files.list(own)) {
+        files
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.matches("\\d{15}\\.events\\.gz"))
+            .forEach(name -> found.add(Long.parseLong(name.replace(SUFFIX, ""))));
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot list the archive's " + own, e);
+      }
+    }
+    return found;
+  }
+}
