@@ -102,7 +102,7 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
     open("FEES");
     PartySummary rich = summary("alice");
     assertThat(rich.getLowOnFees()).isFalse();
-    long spare = rich.getLedger().getFree() - rich.getFeeReserve() - 600;
+    long spare = rich.getLedger().getFree() - rich.getFeeReserve() - 1100;
     done("alice", "transfer { to: 'bob' amount: %d }", spare);
     open("FEES");
     PartySummary poor = summary("alice");

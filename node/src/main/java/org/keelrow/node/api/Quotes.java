@@ -53,7 +53,7 @@ record Quotes(Host host, Names names) {
             .setHandOffFees(HAND_OFF_TRANSACTIONS * params.fee())
             .setHandOffBond(params.bond());
     long maxRatePpm = summary.policy().trading().maxRatePpm();
-    for (int hub : path(account, open, stakes.total(), maxRatePpm)) {
+    for (int hub : path(account, open, stakes, maxRatePpm)) {
       long ratePpm = rateOf(hub, stakes.total(), maxRatePpm);
       Quote.Hub.Builder line =
           quote
@@ -74,10 +74,10 @@ record Quotes(Host host, Names names) {
     return quote.build();
   }
 
-  private List<Integer> path(int account, Command.Open open, long total, long maxRatePpm) {
+  private List<Integer> path(int account, Command.Open open, Amounts stakes, long maxRatePpm) {
     List<Integer> hubs =
         open.route().via().isEmpty()
-            ? Paths.cheapest(host.directory(), account, open.peer(), total, maxRatePpm, _ -> false)
+            ? Paths.cheapest(host.directory(), account, open.peer(), stakes, maxRatePpm, _ -> false)
             : open.route().via();
     Refusal.NO_PATH.unless(!hubs.isEmpty(), "no path of hubs can carry this contract");
     for (int hop = 0; hop <= hubs.size(); hop++) {

@@ -40,6 +40,7 @@ final class Context {
   final Table<Integer, ChannelState> channels;
   final Table<Hash, LeaseState> leases;
   final Table<Hash, ContractState> contracts;
+  final PathFailures pathFailures = new PathFailures();
   final Agenda leaseAgenda = new Agenda();
   final Agenda contractAgenda = new Agenda();
 

@@ -65,6 +65,7 @@ final class ContractMoves {
       if (candidate == null || Grounds.isSpent(candidate)) {
         attempt(c, contract, move, candidate);
       } else if (Grounds.mayBack(c, candidate)) {
+        c.pathFailures.armed(candidate);
         contract.queue.put(
             ContractState.StepId.of(move.step()), move.step().onto(candidate.address));
         contract.wakeBy(candidate.terms.armBy() + c.margins.optionWait() - c.margins.window());
@@ -203,11 +204,9 @@ final class ContractMoves {
     List<Integer> hubs = chosen ? move.route().via() : List.of();
     if (!chosen) {
       if (failed != null) {
-        // With no hub to blame, the first one goes.
-        int hub = failed.partyAt(Math.clamp(failed.declinedBy, 1, failed.terms.hubs()));
-        if (!contract.avoid.contains(hub)) {
-          contract.avoid.add(hub);
-        }
+        c.pathFailures.failed(c, failed);
+      } else if (contract.attempts == 0) {
+        c.pathFailures.forget(contract.address);
       }
       hubs =
           MovePaths.find(c, contract, stakes)
@@ -216,19 +215,22 @@ final class ContractMoves {
               .or(() -> MovePaths.find(c, contract, stakes).findFirst())
               .orElse(List.of());
     }
-    if (failed != null && busy && (chosen || hubs.isEmpty())) {
+    if (failed != null
+        && busy
+        && (chosen || hubs.isEmpty() || hubs.contains(PathFailures.blamedFor(failed)))) {
       long at = c.margins.askAgain(failed.since, contract.attempts, failed.address);
       if (c.height < at) {
         contract.wakeBy(at);
         return;
       }
-      hubs = MovePaths.hubsOf(failed);
+      // Another path through the busy hub helps only if it was named falsely.
+      hubs = hubs.isEmpty() || contract.attempts == 1 ? MovePaths.hubsOf(failed) : hubs;
     }
     Refusal.NO_PATH.unless(
         !hubs.isEmpty(),
         (failed == null || failed.reason.isEmpty() ? "" : failed.reason + "; ")
             + "no "
-            + (contract.avoid.isEmpty() && !contract.isOpened() ? "" : "other ")
+            + (failed == null && !contract.isOpened() ? "" : "other ")
             + "path of hubs can carry "
             + Amounts.dollars(stakes.total()));
     long price = HubPrices.published(c, hubs);

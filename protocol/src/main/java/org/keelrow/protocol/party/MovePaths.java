@@ -28,21 +28,27 @@ final class MovePaths {
     if (shunned.isEmpty() || requireNonNull(backing).pot() != null) {
       shunned.add(List.of());
     }
-    long maxRate = c.policy().trading().maxRatePpm();
     Stream<List<Integer>> others =
-        shunned.stream()
-            .map(
-                shun ->
-                    Paths.cheapest(
-                        c.directory,
-                        c.account,
-                        contract.peer(),
-                        stakes.total(),
-                        maxRate,
-                        hub -> shun.contains(hub) || contract.avoid.contains(hub),
-                        hub -> hasRoomWith(c, hub, stakes)));
+        shunned.stream().flatMap(shun -> without(c, contract, stakes, shun));
     return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
         .filter(hubs -> !hubs.isEmpty());
+  }
+
+  private static Stream<List<Integer>> without(
+      Context c, ContractState contract, Amounts stakes, List<Integer> shun) {
+    return c.pathFailures.untried(
+        c,
+        contract.address,
+        doubts ->
+            Paths.cheapest(
+                c.directory,
+                c.account,
+                contract.peer(),
+                stakes,
+                c.policy().trading().maxRatePpm(),
+                hub -> shun.contains(hub) || contract.avoid.contains(hub),
+                hub -> hasRoomWith(c, hub, stakes),
+                doubts));
   }
 
   static List<Integer> hubsOf(LeaseState lease) {

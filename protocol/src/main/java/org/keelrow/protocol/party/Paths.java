@@ -11,71 +11,134 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.Side;
 
-/** Finds the hubs between two parties. Any thread may use it. */
+/**
+ * Finds the hubs between two parties. Any thread may use it.
+ *
+ * <p>Anyone can publish a price and open channels, so price decides last. First come the paths on
+ * which each party has itself deposited what it must lock: no stranger can do that for an honest
+ * one. Others may still work, since the ledger does not show what has moved within a channel.
+ */
 public final class Paths {
-  private record Partial(long ratePpm, List<Integer> hubs) {}
+  /** How much speaks against going from one party on to a hub. */
+  interface Doubts {
+    int about(int from, int hub);
+
+    /** Whether deposits still tell which paths to try first. */
+    default boolean trustDeposits() {
+      return true;
+    }
+  }
+
+  private record Cost(int unfundedHops, int doubts, long ratePpm) implements Comparable<Cost> {
+    private static final Comparator<Cost> ORDER =
+        Comparator.comparingInt(Cost::unfundedHops)
+            .thenComparingInt(Cost::doubts)
+            .thenComparingLong(Cost::ratePpm);
+
+    Cost plus(boolean funded, int moreDoubts, long moreRate) {
+      return new Cost(unfundedHops + (funded ? 0 : 1), doubts + moreDoubts, ratePpm + moreRate);
+    }
+
+    @Override
+    public int compareTo(Cost other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /** A whole path's cost includes its last hop, to the other end. */
+  private record Partial(Cost cost, List<Integer> hubs, boolean whole) {}
 
   private Paths() {}
 
-  /** The hubs of the cheapest path that seems able to carry the total, or an empty list. */
+  /** The hubs of the cheapest path that seems able to carry the stakes, or an empty list. */
   public static List<Integer> cheapest(
-      Directory directory, int from, int to, long total, long maxRatePpm, IntPredicate avoid) {
-    return cheapest(directory, from, to, total, maxRatePpm, avoid, _ -> true);
+      Directory directory, int from, int to, Amounts stakes, long maxRatePpm, IntPredicate avoid) {
+    return cheapest(directory, from, to, stakes, maxRatePpm, avoid, _ -> true, (_, _) -> 0);
   }
 
-  /**
-   * The same for a party that knows which first hubs it has room with. Of other channels the ledger
-   * shows only what they hold, so a hub may still refuse.
-   */
+  /** The same for a party that knows which first hubs it has room with, and what has failed. */
   static List<Integer> cheapest(
       Directory directory,
       int from,
       int to,
-      long total,
+      Amounts stakes,
       long maxRatePpm,
       IntPredicate avoid,
-      IntPredicate mayBeFirst) {
+      IntPredicate mayBeFirst,
+      Doubts doubts) {
     PriorityQueue<Partial> queue =
         new PriorityQueue<>(
-            Comparator.comparingLong(Partial::ratePpm).thenComparingInt(p -> p.hubs.size()));
-    queue.add(new Partial(0, List.of()));
-    // A hub's price is the same from any side, so the first path to reach it is the cheapest. A
-    // later one counts only if it is shorter, since it may then go on where the first could not.
-    Map<Integer, Integer> fewestHubs = new HashMap<>(Map.of(from, 0, to, 0));
+            Comparator.comparing(Partial::cost)
+                .thenComparingInt(p -> p.hubs.size())
+                .thenComparing(p -> !p.whole));
+    queue.add(new Partial(new Cost(0, 0, 0), List.of(), false));
+    Map<Integer, List<Partial>> reached = new HashMap<>();
     while (!queue.isEmpty()) {
       Partial partial = queue.remove();
-      int last = partial.hubs.isEmpty() ? from : partial.hubs.getLast();
-      if (last != from && holds(directory, directory.neighbours(to).get(last), total)) {
+      if (partial.whole) {
         return partial.hubs;
+      }
+      int last = partial.hubs.isEmpty() ? from : partial.hubs.getLast();
+      Status.Channel home = holding(directory, directory.neighbours(to).get(last), stakes);
+      if (last != from && home != null) {
+        Cost cost =
+            partial.cost.plus(!doubts.trustDeposits() || isFunded(home, last, stakes), 0, 0);
+        queue.add(new Partial(cost, partial.hubs, true));
       }
       if (partial.hubs.size() == LeaseTerms.MAX_HUBS) {
         continue;
       }
       for (Map.Entry<Integer, Integer> link : directory.hubNeighbours(last).entrySet()) {
         int hub = link.getKey();
-        int length = partial.hubs.size() + 1;
-        Profile.Offer offer =
-            length < fewestHubs.getOrDefault(hub, Integer.MAX_VALUE) ? directory.offer(hub) : null;
+        Profile.Offer offer = hub == from || hub == to ? null : directory.offer(hub);
+        Status.Channel channel = holding(directory, link.getValue(), stakes);
         if (offer != null
-            && offer.lends(total)
+            && channel != null
+            && offer.lends(stakes.total())
             && offer.ratePpm() <= maxRatePpm
             && !avoid.test(hub)
-            && (last != from || mayBeFirst.test(hub))
-            && holds(directory, link.getValue(), total)) {
-          fewestHubs.put(hub, length);
-          List<Integer> hubs = new ArrayList<>(partial.hubs);
-          hubs.add(hub);
-          queue.add(new Partial(partial.ratePpm + offer.ratePpm(), hubs));
+            && (last != from || mayBeFirst.test(hub))) {
+          boolean funded =
+              last == from || !doubts.trustDeposits() || isFunded(channel, last, stakes);
+          Cost cost = partial.cost.plus(funded, doubts.about(last, hub), offer.ratePpm());
+          List<Partial> rivals = reached.computeIfAbsent(hub, _ -> new ArrayList<>());
+          if (!isBeaten(cost, partial.hubs.size() + 1, rivals)) {
+            List<Integer> hubs = new ArrayList<>(partial.hubs);
+            hubs.add(hub);
+            rivals.add(new Partial(cost, hubs, false));
+            queue.add(rivals.getLast());
+          }
         }
       }
     }
     return List.of();
   }
 
-  private static boolean holds(Directory directory, @Nullable Integer channel, long total) {
-    Status.Channel status = channel == null ? null : directory.channel(channel);
-    return status != null && status.holds() >= total;
+  /** A dearer way to a hub counts if it is shorter, since it may go on where others cannot. */
+  private static boolean isBeaten(Cost cost, int length, List<Partial> rivals) {
+    for (Partial rival : rivals) {
+      if (rival.hubs.size() <= length && rival.cost.compareTo(cost) <= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Status.@Nullable Channel holding(
+      Directory directory, @Nullable Integer id, Amounts stakes) {
+    Status.Channel channel = id == null ? null : directory.channel(id);
+    return channel != null && channel.holds() >= stakes.total() ? channel : null;
+  }
+
+  private static boolean isFunded(Status.Channel channel, int left, Amounts stakes) {
+    Side side = channel.sideOf(left);
+    return channel
+        .deposited()
+        .minus(channel.withdrawn())
+        .covers(Amounts.seenBy(side, stakes.first(), stakes.second()));
   }
 }

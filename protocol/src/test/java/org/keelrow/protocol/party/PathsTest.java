@@ -38,19 +38,23 @@ class PathsTest {
 
   @Test
   void takesTheLowestSumOfRates() {
-    assertThat(Paths.cheapest(directory, 0, 1, 100, 100_000, _ -> false)).containsExactly(3, 4);
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(100, 0), 100_000, _ -> false))
+        .containsExactly(3, 4);
   }
 
   @Test
   void goesAroundASmallChannelOrAnAvoidedHub() {
-    assertThat(Paths.cheapest(directory, 0, 1, 501, 100_000, _ -> false)).containsExactly(2);
-    assertThat(Paths.cheapest(directory, 0, 1, 100, 100_000, hub -> hub == 4)).containsExactly(2);
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 100_000, _ -> false))
+        .containsExactly(2);
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(100, 0), 100_000, hub -> hub == 4))
+        .containsExactly(2);
   }
 
   @Test
   void findsNothingBeyondTheOffersOrTheHighestRate() {
-    assertThat(Paths.cheapest(directory, 0, 1, 5001, 100_000, _ -> false)).isEmpty();
-    assertThat(Paths.cheapest(directory, 0, 1, 501, 80_000, _ -> false)).isEmpty();
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(5001, 0), 100_000, _ -> false))
+        .isEmpty();
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 80_000, _ -> false)).isEmpty();
   }
 
   /** Hub 10 is cheapest as the sixth of a chain, and hub 11 can then not be the seventh. */
@@ -64,7 +68,21 @@ class PathsTest {
     channel(11, 1, 9000);
     channel(3, 10, 9000);
     directory.apply(new Block(1, true, List.of(), statuses));
-    assertThat(Paths.cheapest(directory, 0, 1, 501, 80_000, _ -> false)).containsExactly(3, 10, 11);
+    assertThat(Paths.cheapest(directory, 0, 1, new Amounts(501, 0), 80_000, _ -> false))
+        .containsExactly(3, 10, 11);
+  }
+
+  @Test
+  void takesAPathThatItsPartiesHaveNotFundedOnlyIfThereIsNoOther() {
+    Profile stranger = new Profile("party5", "", Hash.ZERO, new Profile.Offer(0, 10, 5000));
+    statuses.add(new Status.Listing(5, new Blob(new byte[] {5}), 0, stranger));
+    channel(5, 3, 9000);
+    channel(5, 1, 9000);
+    directory.apply(new Block(1, true, List.of(), statuses));
+    Amounts stakes = new Amounts(501, 0);
+
+    assertThat(Paths.cheapest(directory, 0, 1, stakes, 100_000, _ -> false)).containsExactly(2);
+    assertThat(Paths.cheapest(directory, 0, 1, stakes, 80_000, _ -> false)).containsExactly(3, 5);
   }
 
   private void channel(int first, int second, long holds) {
