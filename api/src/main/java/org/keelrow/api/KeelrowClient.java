@@ -2,6 +2,7 @@ package org.keelrow.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.ClientFactoryBuilder;
 import com.linecorp.armeria.client.grpc.GrpcClients;
 import com.linecorp.armeria.common.auth.AuthToken;
 import io.grpc.Channel;
@@ -18,17 +19,24 @@ import org.keelrow.api.v1.Result;
 public final class KeelrowClient {
   private static final Duration CALL_LIMIT = Duration.ofSeconds(90);
   private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration PING_GAP = Duration.ofSeconds(15);
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
   private static final int LONGEST_WAIT_MS = 30_000;
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private final Channel channel;
 
-  /** The node is {@code http://host:port}, or {@code https} with a certificate the JVM trusts. */
-  public KeelrowClient(URI node, String token) {
-    this(node, token, ClientFactory.ofDefault());
+  /** Made on first use, since the command line has no need of it. */
+  private static final class Shared {
+    static final ClientFactory FACTORY = connections().build();
   }
 
-  /** With a factory that sets the threads, proxy or trusted certificates. The caller closes it. */
+  /** The node is {@code http://host:port}, or {@code https} with a certificate the JVM trusts. */
+  public KeelrowClient(URI node, String token) {
+    this(node, token, Shared.FACTORY);
+  }
+
+  /** With a factory from {@link #connections}, which the caller closes. */
   public KeelrowClient(URI node, String token, ClientFactory factory) {
     this(
         GrpcClients.builder(node)
@@ -44,6 +52,15 @@ public final class KeelrowClient {
   /** Over any gRPC channel that adds the token to its calls. */
   public KeelrowClient(Channel channel) {
     this.channel = channel;
+  }
+
+  /**
+   * For setting the threads, proxy or trusted certificates. Its connections are pinged every 15
+   * seconds, so calls and streams on a dead one fail within 30.
+   */
+  public static ClientFactoryBuilder connections() {
+    // Armeria turns pings off unless they are more frequent than the idle limit.
+    return ClientFactory.builder().idleTimeout(IDLE_LIMIT).pingInterval(PING_GAP);
   }
 
   /** Every call, blocking, for the next 90 seconds. {@link Errors} reads their failures. */

@@ -38,7 +38,7 @@ import org.keelrow.protocol.doc.Cosigned;
 
 /** What parties hold, read through the client API. Every method blocks, and any thread may call. */
 public final class Exports {
-  private static final int PAGE = 5_000;
+  private static final int PAGE = 1000;
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final IntFunction<KeelrowGrpc.KeelrowBlockingStub> nodes;

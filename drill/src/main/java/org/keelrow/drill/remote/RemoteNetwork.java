@@ -79,7 +79,7 @@ public final class RemoteNetwork implements Testbed {
 
   private NodeApi connect(Home home) {
     LocalApi api = home.api();
-    var builder = ClientFactory.builder().pingInterval(PING_GAP);
+    var builder = KeelrowClient.connections().pingInterval(PING_GAP);
     api.trust().ifPresent(own -> builder.tlsCustomizer(tls -> tls.trustManager(own)));
     ClientFactory factory = builder.build();
     factories.add(factory);

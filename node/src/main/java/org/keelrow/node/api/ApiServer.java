@@ -2,7 +2,6 @@ package org.keelrow.node.api;
 
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.metric.NoopMeterRegistry;
 import com.linecorp.armeria.common.util.EventLoopGroups;
@@ -11,21 +10,18 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.docs.DocService;
 import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
+import io.grpc.StatusRuntimeException;
 import io.netty.channel.EventLoopGroup;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.AddressFile;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
-import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.slf4j.Logger;
@@ -34,9 +30,11 @@ import org.slf4j.LoggerFactory;
 /** A node's one API port: gRPC, JSON, the schema's docs, health, metrics and the console. */
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
-  private static final int MAX_MESSAGE_BYTES = 8 << 20;
-  private static final int MAX_CONNECTIONS = 4096;
   private static final int MAX_CALLS_PER_CONNECTION = 20_000;
+
+  /** A client cancels each call whose deadline passes. Armeria allows only 400 a minute. */
+  private static final int MAX_CANCELS_A_SECOND = 2 * MAX_CALLS_PER_CONNECTION;
+
   private static final Duration REQUEST_LIMIT = Duration.ofSeconds(30);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
   private static final String CONSOLE_POLICY =
@@ -45,8 +43,14 @@ public final class ApiServer implements AutoCloseable {
   private final Server server;
   private final EventLoopGroup loops;
   private final Blotters blotters;
+  private final @Nullable ApiCertificate certificate;
 
-  private ApiServer(Server server, EventLoopGroup loops, Blotters blotters) {
+  private ApiServer(
+      Server server,
+      EventLoopGroup loops,
+      Blotters blotters,
+      @Nullable ApiCertificate certificate) {
+    this.certificate = certificate;
     this.blotters = blotters;
     this.loops = loops;
     this.server = server;
@@ -54,33 +58,49 @@ public final class ApiServer implements AutoCloseable {
 
   /** Listens at once. Until the host serves, calls are answered with {@code NOT_READY}. */
   public static ApiServer start(Host host) {
+    return start(host, ApiLimits.DEFAULT);
+  }
+
+  static ApiServer start(Host host, ApiLimits limits) {
     ProcessConfig.NodeSettings settings = host.config().nodeSettings();
-    ServerBuilder builder = listener(settings);
+    ProcessConfig.ApiTls tls = settings.tls();
+    ApiCertificate certificate = tls == null ? null : new ApiCertificate(tls);
+    ServerBuilder builder = listener(settings, certificate);
     Tokens tokens = new Tokens(settings.tokens());
-    Gate gate = new Gate(tokens);
+    Connections connections = new Connections(limits);
     Access access = new Access(host, new Names(host.directory()));
     Commands commands = new Commands(host, access);
     Blotters blotters = new Blotters(host, access.names());
-    new PlainRoutes(access, commands, gate).addTo(builder);
+    new PlainRoutes(access, commands).addTo(builder);
     EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(host.config().threads(), "api", true);
     Server server =
         builder
             .workerGroup(loops, false)
             .meterRegistry(NoopMeterRegistry.get())
-            .maxNumConnections(MAX_CONNECTIONS)
+            .childChannelPipelineCustomizer(pipeline -> connections.onAccepted(pipeline.channel()))
+            .decorator(new Gate(tokens, connections, limits))
+            .errorHandler(
+                (_, failure) ->
+                    failure instanceof StatusRuntimeException refused
+                        ? HttpErrors.of(refused.getStatus())
+                        : null)
+            .pingInterval(limits.pingGap())
+            .http2MaxResetFramesPerWindow(MAX_CANCELS_A_SECOND, 1)
             .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
-            .maxRequestLength(MAX_MESSAGE_BYTES)
+            .maxRequestLength(Gate.LARGEST_MESSAGE)
             .requestTimeout(REQUEST_LIMIT)
             .idleTimeout(IDLE_LIMIT)
             .disableServerHeader()
             .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
-            .service(grpc(new KeelrowService(access, commands, blotters, tokens), gate))
-            .serviceUnder("/docs", new DocService())
+            .service(
+                grpc(new KeelrowService(access, commands, blotters, tokens)), Gate::beforeTheBody)
+            .serviceUnder("/docs", Gate.beforeTheBody(new DocService()))
             .serviceUnder(
                 "/console",
                 FileService.builder(ApiServer.class.getClassLoader(), "console")
                     .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONSOLE_POLICY)
-                    .build())
+                    .build()
+                    .decorate(Gate::beforeTheBody))
             .service("/", (_, _) -> HttpResponse.ofRedirect("/console/"))
             .build();
     try {
@@ -90,7 +110,10 @@ public final class ApiServer implements AutoCloseable {
           "node.api: cannot listen on " + settings.api() + ": " + e.getCause());
     }
     blotters.resume();
-    ApiServer started = new ApiServer(server, loops, blotters);
+    if (certificate != null) {
+      certificate.keepFresh(limits.certificateGap(), host.problems());
+    }
+    ApiServer started = new ApiServer(server, loops, blotters, certificate);
     LOG.info("The API is on {}:{}", settings.api().host(), started.port());
     announce(settings, started.port());
     return started;
@@ -115,13 +138,16 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     blotters.close();
+    if (certificate != null) {
+      certificate.stop();
+    }
     server.stop().whenComplete((_, _) -> loops.shutdownGracefully());
   }
 
-  private static ServerBuilder listener(ProcessConfig.NodeSettings settings) {
+  private static ServerBuilder listener(
+      ProcessConfig.NodeSettings settings, @Nullable ApiCertificate certificate) {
     InetSocketAddress address = settings.api().resolve();
-    ProcessConfig.ApiTls tls = settings.tls();
-    if (tls == null) {
+    if (certificate == null) {
       if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
         throw new ConfigException(
             "node.api: "
@@ -131,26 +157,18 @@ public final class ApiServer implements AutoCloseable {
       }
       return Server.builder().http(address);
     }
-    byte[] key = PrivateFiles.read(tls.key()).getBytes(StandardCharsets.UTF_8);
-    try (InputStream certificate = Files.newInputStream(tls.certificate())) {
-      return Server.builder()
-          .https(address)
-          .tls(TlsKeyPair.of(new ByteArrayInputStream(key), certificate));
-    } catch (IOException | IllegalArgumentException e) {
-      throw new ConfigException(tls.certificate(), "is not a PEM certificate with its key: " + e);
-    }
+    return Server.builder().https(address).tlsProvider(certificate);
   }
 
-  private static GrpcService grpc(KeelrowService service, Gate gate) {
+  private static GrpcService grpc(KeelrowService service) {
     return GrpcService.builder()
         .addService(StrictProto.around(service.bindService()))
-        .intercept(gate)
         .supportedSerializationFormats(
             GrpcSerializationFormats.PROTO, GrpcSerializationFormats.JSON)
         .enableUnframedRequests(true)
         .unframedGrpcErrorHandler((_, status, _) -> HttpErrors.of(status))
         .useClientTimeoutHeader(false)
-        .maxRequestMessageLength(MAX_MESSAGE_BYTES)
+        .maxRequestMessageLength(Gate.LARGEST_MESSAGE)
         .jsonMarshallerFactory(_ -> new StrictJson())
         .build();
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.keelrow.api.CommandStream;
 import org.keelrow.api.v1.Request;
@@ -36,11 +37,14 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
    */
   private static final int MAX_RECENT = 4096;
 
+  private static final long RESULT_BYTES = 200;
   private static final int RECENT_TICKS = 10;
   private static final long TICK_MS = 100;
 
   private final Commands commands;
   private final Caller caller;
+  private final ApiCall call;
+  private final AtomicLong bodyHeld;
   private final EventLoop loop;
   private final ServerCallStreamObserver<ResultBatch> results;
   private final ScheduledFuture<?> ticker;
@@ -51,6 +55,8 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private final Queue<Result> unsent = new ArrayDeque<>();
   private final int[] underWayByTick = new int[RECENT_TICKS];
   private long ticks;
+  private int lastSent;
+  private long resultsHeld;
   private long nextExpiryNanos = System.nanoTime();
   private boolean reading;
   private boolean lastBatchSeen;
@@ -79,23 +85,33 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
 
   CommandStreamCall(
       Commands commands,
-      Caller caller,
+      ApiCall call,
+      AtomicLong bodyHeld,
       EventLoop loop,
       ServerCallStreamObserver<ResultBatch> results) {
     this.commands = commands;
-    this.caller = caller;
+    this.caller = call.caller();
+    this.call = call;
+    this.bodyHeld = bodyHeld;
     this.loop = loop;
     this.results = results;
     this.ticker = loop.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
     results.disableAutoRequest();
     results.setOnReadyHandler(this::send);
     results.setOnCancelHandler(this::end);
+    try {
+      call.holdForAStream();
+    } catch (ApiError refused) {
+      fail(refused);
+    }
     readMore();
   }
 
   @Override
   public void onNext(RequestBatch batch) {
     reading = false;
+    // From here on the batch is counted as commands and results.
+    call.hold(-bodyHeld.getAndSet(0));
     if (batch.getRequestsCount() > CommandStream.MAX_BATCH) {
       fail(ApiError.invalid("a batch has at most " + CommandStream.MAX_BATCH + " requests"));
       return;
@@ -114,7 +130,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       if (next.expiryNanos - nextExpiryNanos < 0) {
         nextExpiryNanos = next.expiryNanos;
       }
-      commands.submit(next.accepted, next);
+      commands.submit(next.accepted, call.share(), next);
     }
     send();
   }
@@ -175,13 +191,23 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       while (!unsent.isEmpty() && batch.getResultsCount() < CommandStream.MAX_BATCH) {
         batch.addResults(unsent.remove());
       }
+      lastSent = batch.getResultsCount();
       results.onNext(batch.build());
     }
+    holdResults();
     if (!ended && lastBatchSeen && waiting.isEmpty() && unsent.isEmpty()) {
       end();
       results.onCompleted();
     }
     readMore();
+  }
+
+  private void holdResults() {
+    long bytes = RESULT_BYTES * (unsent.size() + (results.isReady() ? 0 : lastSent));
+    if (bytes != resultsHeld) {
+      call.hold(bytes - resultsHeld);
+      resultsHeld = bytes;
+    }
   }
 
   private void count(Waiting command, int change) {
@@ -194,6 +220,8 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     if (!ended
         && !reading
         && waiting.size() + unsent.size() < MAX_OUTSTANDING
+        && unsent.size() < CommandStream.MAX_BATCH
+        && !call.share().commands.isHalfUsed()
         && Arrays.stream(underWayByTick).sum() < MAX_RECENT) {
       reading = true;
       results.request(1);

@@ -29,6 +29,7 @@ import org.keelrow.protocol.rules.Refused;
 /** Gives requests to their parties, and words the replies as results. */
 final class Commands {
   private static final int MAX_REQUEST_ID = 100;
+  private static final int COMMAND_BYTES = 512;
   private static final int DEFAULT_WAIT_MS = 30_000;
   private static final int MAX_WAIT_MS = 600_000;
   private static final Duration SUMMARY_LIMIT = Duration.ofSeconds(5);
@@ -92,8 +93,26 @@ final class Commands {
         CommandMapping.asked(request));
   }
 
-  /** The callback gets one reply, on any thread. */
-  void submit(Accepted accepted, Consumer<Reply> callback) {
+  /**
+   * The callback gets one reply, on any thread. Until then the command counts against the share.
+   */
+  void submit(Accepted accepted, Share share, Consumer<Reply> callback) {
+    if (share.commands.isUsedUp()) {
+      callback.accept(
+          new Reply.Failed(Refusal.OVERLOADED, "this token has too many commands under way"));
+      return;
+    }
+    long bytes = COMMAND_BYTES + 4L * accepted.request().getSerializedSize();
+    share.commands.add(bytes);
+    submit(
+        accepted,
+        reply -> {
+          share.commands.add(-bytes);
+          callback.accept(reply);
+        });
+  }
+
+  private void submit(Accepted accepted, Consumer<Reply> callback) {
     Request request = accepted.request();
     if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
       new MarkAges(host).submit(accepted.account(), request.getRequestId(), mark, callback);

@@ -12,33 +12,39 @@ record EventFeed(Host host) {
   private static final int MAX_WAIT_MS = 60_000;
   private static final Duration POLL = Duration.ofMillis(50);
 
-  EventPage page(int account, EventQuery query) {
+  EventPage page(int account, EventQuery query, ApiCall call) {
     long waitMs = Inputs.range("wait_ms", query.getWaitMs(), 0, MAX_WAIT_MS);
-    await(account, Inputs.cents("after", query.getAfter()) + 1, Duration.ofMillis(waitMs));
-    return read(account, query.getAfter(), query.getPageSize());
+    await(account, Inputs.cents("after", query.getAfter()) + 1, Duration.ofMillis(waitMs), call);
+    return call.answerInTurn(() -> read(account, query.getAfter(), query.getPageSize()));
   }
 
   /** Ends only by throwing, which the outlet does once the client is gone. */
   void watch(int account, EventQuery query, Outlet<EventPage> outlet) {
     long cursor = query.getAfter();
     while (true) {
+      outlet.awaitReady();
       long known = host.lastEvent(account);
-      EventPage page = read(account, cursor, query.getPageSize());
-      cursor = page.getCursor();
-      if (page.getEventsCount() > 0) {
-        outlet.send(page);
-      }
-      while (page.getEventsCount() == 0 && host.lastEvent(account) == known) {
+      long after = cursor;
+      cursor = outlet.call().inTurn(() -> send(read(account, after, query.getPageSize()), outlet));
+      while (cursor == after && host.lastEvent(account) == known) {
         outlet.requireOpen();
         Uninterruptibles.sleepUninterruptibly(POLL);
       }
     }
   }
 
+  private static long send(EventPage page, Outlet<EventPage> outlet) {
+    if (page.getEventsCount() > 0) {
+      outlet.send(page);
+    }
+    return page.getCursor();
+  }
+
   /** Waits until the event with this number is saved, or the limit. */
-  private void await(int account, long number, Duration limit) {
+  private void await(int account, long number, Duration limit, ApiCall call) {
     long endNanos = System.nanoTime() + limit.toNanos();
     while (host.lastEvent(account) < number && System.nanoTime() - endNanos < 0) {
+      call.requireOpen();
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
   }

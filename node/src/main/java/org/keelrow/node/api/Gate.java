@@ -1,42 +1,138 @@
 package org.keelrow.node.api;
 
+import com.google.common.collect.MapMaker;
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpObject;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
+import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.netty.util.AttributeKey;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.reactivestreams.Publisher;
 
-/** Turns away every call that has no valid token, before its message is parsed. */
-record Gate(Tokens tokens) implements ServerInterceptor {
-  private static final AttributeKey<Caller> CALLER = AttributeKey.valueOf(Gate.class, "caller");
+/** Checks every request's token, size and share before any of its body is read. */
+final class Gate implements DecoratingHttpServiceFunction {
+  static final int LARGEST_MESSAGE = 8 << 20;
 
-  /** Who made the call that this thread is starting. */
-  static Caller caller() {
-    return Objects.requireNonNull(ServiceRequestContext.current().attr(CALLER));
+  private static final int LARGEST_COMMAND = 1 << 20;
+  private static final int LARGEST_QUERY = 16 << 10;
+  private static final int FRAME_HEADER = 5;
+  private static final String CALLS = "/keelrow.v1.Keelrow/";
+  private static final List<String> PUBLIC = List.of("/", "/health", "/ready", "/docs", "/console");
+  private static final AttributeKey<AtomicLong> BODY = AttributeKey.valueOf(Gate.class, "body");
+
+  private final Tokens tokens;
+  private final Connections connections;
+  private final long heapBytes;
+  private final Share issued;
+  private final Map<Caller, Share> shares = new MapMaker().weakKeys().makeMap();
+
+  Gate(Tokens tokens, Connections connections, ApiLimits limits) {
+    this.tokens = tokens;
+    this.connections = connections;
+    this.heapBytes = limits.heapBytes();
+    this.issued = Share.ofHeap(heapBytes);
   }
 
   /** The largest message that the call at this path takes. */
   static int mostBytes(String path) {
-    return 8 << 20;
+    return switch (path) {
+      case CALLS + "ExecuteStream", CALLS + "ImportBlotter" -> LARGEST_MESSAGE;
+      case CALLS + "Execute" -> LARGEST_COMMAND;
+      default -> LARGEST_QUERY;
+    };
   }
 
-  Caller admit(ServiceRequestContext context) {
-    return tokens.authenticate(context.request().headers().get(HttpHeaderNames.AUTHORIZATION));
+  /** How many bytes of the current call's body its share is paying for. */
+  static AtomicLong bodyHeld() {
+    return Objects.requireNonNull(ServiceRequestContext.current().attr(BODY));
+  }
+
+  /** Armeria gathers a whole body before anything runs, unless the service says that it streams. */
+  static HttpService beforeTheBody(HttpService service) {
+    return new SimpleDecoratingHttpService(service) {
+      @Override
+      public ExchangeType exchangeType(RoutingContext routing) {
+        return service.exchangeType(routing).isResponseStreaming()
+            ? ExchangeType.BIDI_STREAMING
+            : ExchangeType.REQUEST_STREAMING;
+      }
+
+      @Override
+      public HttpResponse serve(ServiceRequestContext context, HttpRequest request)
+          throws Exception {
+        return service.serve(context, request);
+      }
+    };
   }
 
   @Override
-  public <I, O> ServerCall.Listener<I> interceptCall(
-      ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
-    ServiceRequestContext context = ServiceRequestContext.current();
-    try {
-      context.setAttr(CALLER, admit(context));
-    } catch (ApiError refused) {
-      call.close(refused.toStatus(), new Metadata());
-      return new ServerCall.Listener<>() {};
+  public HttpResponse serve(HttpService service, ServiceRequestContext context, HttpRequest request)
+      throws Exception {
+    String path = context.path();
+    if (PUBLIC.contains(path) || path.startsWith("/docs/") || path.startsWith("/console/")) {
+      passOver(context, request);
+      return service.serve(context, request);
     }
-    return next.startCall(call, headers);
+    HttpRequest counted;
+    try {
+      counted = admit(context, request);
+    } catch (ApiError refused) {
+      passOver(context, request);
+      return HttpErrors.of(request, refused);
+    }
+    if (!path.startsWith(CALLS)) {
+      var _ = request.subscribe();
+      return service.serve(context, request);
+    }
+    context.updateRequest(counted);
+    return service.serve(context, counted);
+  }
+
+  private HttpRequest admit(ServiceRequestContext context, HttpRequest request) {
+    Caller caller = tokens.authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    connections.onToken(context, caller);
+    int most = mostBytes(context.path());
+    if (request.headers().contentLength() > most + FRAME_HEADER) {
+      throw ApiError.invalid("this call takes at most " + most + " bytes");
+    }
+    context.setMaxRequestLength(most + FRAME_HEADER);
+    Share share = shares.computeIfAbsent(caller, this::shareFor);
+    ApiCall call = new ApiCall(caller, share, context);
+    AtomicLong body = new AtomicLong();
+    context.setAttr(BODY, body);
+    HttpRequest counted =
+        request.peekData(
+            data -> {
+              if (share.calls.isUsedUp()) {
+                throw Share.usedUp().toFailure();
+              }
+              body.addAndGet(data.length());
+              call.hold(data.length());
+            });
+    // Armeria would gather a single call's body first and peek afterwards, unless this hides it.
+    Publisher<HttpObject> asItComes = reader -> counted.subscribe(reader, context.eventLoop());
+    return HttpRequest.of(request.headers(), asItComes);
+  }
+
+  private Share shareFor(Caller caller) {
+    return caller.token().getRole() == Role.OPERATOR
+        ? Share.ofHeap(heapBytes)
+        : issued.part(heapBytes);
+  }
+
+  /** Drops the body as it comes. */
+  private void passOver(ServiceRequestContext context, HttpRequest request) {
+    connections.onUnpaid(context);
+    var _ = request.subscribe();
   }
 }

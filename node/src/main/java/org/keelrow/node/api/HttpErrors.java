@@ -1,7 +1,11 @@
 package org.keelrow.node.api;
 
+import com.google.common.net.UrlEscapers;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
 import java.util.Map;
 import java.util.TreeMap;
 import org.keelrow.api.Errors;
@@ -24,6 +28,24 @@ final class HttpErrors {
         };
     return HttpResponse.ofJson(
         status, new TreeMap<>(Map.of("code", code.name(), "detail", detail)));
+  }
+
+  /** For a call that has not begun, in gRPC's form if the request is. */
+  static HttpResponse of(HttpRequest request, ApiError error) {
+    MediaType type = request.contentType();
+    if (type == null || !type.subtype().startsWith("grpc")) {
+      return of(error);
+    }
+    io.grpc.Status status = error.toStatus();
+    return HttpResponse.of(
+        ResponseHeaders.builder(HttpStatus.OK)
+            .contentType(type)
+            .addInt("grpc-status", status.getCode().value())
+            .add(
+                "grpc-message",
+                UrlEscapers.urlFragmentEscaper().escape(String.valueOf(status.getDescription())))
+            .endOfStream(true)
+            .build());
   }
 
   static HttpResponse of(ApiError error) {

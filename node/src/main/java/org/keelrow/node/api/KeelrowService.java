@@ -1,11 +1,13 @@
 package org.keelrow.node.api;
 
+import com.google.protobuf.MessageLite;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -64,10 +66,6 @@ import org.keelrow.protocol.command.Summary;
 
 /** Every call of the schema: who may make it, and where its work is done. */
 final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
-  private static final int MAX_QUERIES = 1024;
-  private static final int MAX_WATCHES = 4096;
-  private static final int MAX_IMPORTS = 4;
-
   private final Host host;
   private final Tokens tokens;
   private final Access access;
@@ -80,9 +78,9 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private final LedgerReport ledger;
   private final NodeReport node;
   private final Map<Integer, InterestBook> interest = new ConcurrentHashMap<>();
-  private final Workers queries = new Workers(MAX_QUERIES);
-  private final Workers watches = new Workers(MAX_WATCHES);
-  private final Workers imports = new Workers(MAX_IMPORTS);
+
+  /** A file takes many times its size while it is read, so the node reads one at a time. */
+  private final Semaphore imports = new Semaphore(1, true);
 
   KeelrowService(Access access, Commands commands, Blotters blotters, Tokens tokens) {
     this.host = access.host();
@@ -101,15 +99,18 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   @Override
   public void execute(Request request, StreamObserver<Result> out) {
     ServiceRequestContext context = untimed();
+    ApiCall call = ApiCall.current();
     Commands.Accepted accepted;
     try {
-      accepted = commands.accept(Gate.caller(), request);
+      accepted = commands.accept(call.caller(), request);
     } catch (RuntimeException refused) {
       finish(out, commands.refusal(request, refused));
       return;
     }
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    commands.submit(accepted, reply::complete);
+    commands.submit(accepted, call.share(), reply::complete);
+    // A call that is dropped must not stay behind its timer.
+    var _ = context.whenRequestCancelled().thenRun(() -> reply.cancel(false));
     reply
         .completeOnTimeout(Commands.waitElapsed(), accepted.waitMs(), TimeUnit.MILLISECONDS)
         .thenAcceptAsync(
@@ -122,14 +123,20 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     context.setMaxRequestLength(0);
     return new CommandStreamCall(
         commands,
-        Gate.caller(),
+        ApiCall.current(),
+        Gate.bodyHeld(),
         context.eventLoop().withoutContext(),
         (ServerCallStreamObserver<ResultBatch>) out);
   }
 
   @Override
   public void getSummary(PartyQuery query, StreamObserver<PartySummary> out) {
-    read(out, query.getParty(), false, account -> mapping.show(account, summary(account)));
+    respond(
+        out,
+        call -> {
+          int account = access.reader(call.caller(), query.getParty(), Role.READ_ONLY);
+          return mapping.show(account, summary(account));
+        });
   }
 
   @Override
@@ -165,15 +172,16 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   @Override
   public void listEvents(EventQuery query, StreamObserver<EventPage> out) {
     untimed();
-    answer(
-        watches,
+    respond(
         out,
-        caller -> events.page(access.reader(caller, query.getParty(), Role.READ_ONLY), query));
+        call ->
+            events.page(
+                access.reader(call.caller(), query.getParty(), Role.READ_ONLY), query, call));
   }
 
   @Override
   public void watchEvents(EventQuery query, StreamObserver<EventPage> out) {
-    stream(watches, out, query.getParty(), (id, outlet) -> events.watch(id, query, outlet));
+    stream(out, query.getParty(), (id, outlet) -> events.watch(id, query, outlet));
   }
 
   @Override
@@ -218,25 +226,36 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   @Override
   public void getStatement(StatementQuery query, StreamObserver<StatementChunk> out) {
     stream(
-        queries,
         out,
         query.getParty(),
-        (id, outlet) ->
-            new Statement(host, names, id)
-                .write(
-                    query.getAfter(),
-                    summary(id),
-                    csv -> outlet.send(StatementChunk.newBuilder().setCsv(csv).build())));
+        (id, outlet) -> {
+          outlet.call().holdForAStream();
+          new Statement(host, names, id)
+              .write(
+                  query.getAfter(),
+                  summary(id),
+                  csv -> outlet.send(StatementChunk.newBuilder().setCsv(csv).build()));
+        });
   }
 
   @Override
   public void importBlotter(BlotterUpload upload, StreamObserver<BlotterReceipt> out) {
-    answer(imports, out, caller -> blotter(caller, upload.getParty()).upload(upload));
+    answer(
+        out,
+        caller -> {
+          Blotter blotter = blotter(caller, upload.getParty());
+          imports.acquireUninterruptibly();
+          try {
+            return blotter.upload(upload);
+          } finally {
+            imports.release();
+          }
+        });
   }
 
   @Override
   public void cancelBlotterRow(BlotterRowId row, StreamObserver<BlotterRow> out) {
-    answer(queries, out, caller -> blotter(caller, row.getParty()).cancel(row.getTradeId()));
+    answer(out, caller -> blotter(caller, row.getParty()).cancel(row.getTradeId()));
   }
 
   @Override
@@ -266,7 +285,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void getNode(NodeQuery query, StreamObserver<NodeStatus> out) {
-    answer(queries, out, node::status);
+    respond(out, call -> node.status(call.caller()));
   }
 
   @Override
@@ -314,15 +333,14 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     return commands.summary(account).join();
   }
 
-  private <T> void read(
+  private <T extends MessageLite> void read(
       StreamObserver<T> out, String party, boolean withDocuments, Function<Integer, T> work) {
     Role least = withDocuments ? Role.ADMIN : Role.READ_ONLY;
-    answer(queries, out, caller -> work.apply(access.reader(caller, party, least)));
+    answer(out, caller -> work.apply(access.reader(caller, party, least)));
   }
 
-  private <T> void readPublic(StreamObserver<T> out, Function<Caller, T> work) {
+  private <T extends MessageLite> void readPublic(StreamObserver<T> out, Function<Caller, T> work) {
     answer(
-        queries,
         out,
         caller -> {
           access.requireServing();
@@ -330,9 +348,8 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         });
   }
 
-  private <T> void operate(StreamObserver<T> out, Function<Caller, T> work) {
+  private <T extends MessageLite> void operate(StreamObserver<T> out, Function<Caller, T> work) {
     answer(
-        queries,
         out,
         caller -> {
           caller.require(Role.OPERATOR);
@@ -340,27 +357,33 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         });
   }
 
-  private <T> void stream(
-      Workers workers, StreamObserver<T> out, String party, BiConsumer<Integer, Outlet<T>> work) {
+  private <T extends MessageLite> void stream(
+      StreamObserver<T> out, String party, BiConsumer<Integer, Outlet<T>> work) {
     untimed();
-    Caller caller = Gate.caller();
-    Outlet<T> outlet = new Outlet<>(caller, out);
-    workers.run(
+    ApiCall call = ApiCall.current();
+    Outlet<T> outlet = new Outlet<>(call, out);
+    call.start(
         () -> {
-          work.accept(access.reader(caller, party, Role.READ_ONLY), outlet);
+          work.accept(access.reader(call.caller(), party, Role.READ_ONLY), outlet);
           out.onCompleted();
         },
         error -> fail(out, error));
   }
 
-  private static <T> void answer(Workers workers, StreamObserver<T> out, Function<Caller, T> work) {
-    Caller caller = Gate.caller();
+  private static <T extends MessageLite> void answer(
+      StreamObserver<T> out, Function<Caller, T> work) {
+    respond(out, call -> call.answerInTurn(() -> work.apply(call.caller())));
+  }
+
+  /** For work that takes its own turn, or that only waits and has a small answer. */
+  private static <T> void respond(StreamObserver<T> out, Function<ApiCall, T> work) {
+    ApiCall call = ApiCall.current();
     // With a handler, answering a call that the client has dropped is no error.
     ((ServerCallStreamObserver<T>) out).setOnCancelHandler(() -> {});
-    workers.run(
+    call.start(
         () -> {
-          T answer = work.apply(caller);
-          caller.requireValid();
+          T answer = work.apply(call);
+          call.caller().requireValid();
           finish(out, answer);
         },
         error -> fail(out, error));

@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,12 +71,11 @@ record Listings(Host host, Names names, ViewMapping mapping) {
     Search.Found<LeaseView> found =
         new Search<>(views::leases, LeaseView::address)
             .page(query.getPageToken(), query.getPageSize(), filter(query));
-    LeasePage.Builder page = LeasePage.newBuilder().setNextPageToken(found.nextToken());
+    LeasePage.Builder page = LeasePage.newBuilder();
     long height = host.health().height();
-    found
-        .items()
-        .forEach(view -> page.addLeases(show(views, view, height, query.getWithDocuments())));
-    return page.build();
+    Function<LeaseView, Lease> show = view -> show(views, view, height, query.getWithDocuments());
+    return page.setNextPageToken(Page.fill(found, LeaseView::address, show, page::addLeases))
+        .build();
   }
 
   ContractPage contracts(int account, ContractQuery query) {
@@ -83,9 +83,10 @@ record Listings(Host host, Names names, ViewMapping mapping) {
         new Search<>(host.views(account)::contracts, ContractView::address)
             .page(
                 query.getPageToken(), query.getPageSize(), filter(query).and(forwardFilter(query)));
-    ContractPage.Builder page = ContractPage.newBuilder().setNextPageToken(found.nextToken());
-    found.items().forEach(view -> page.addContracts(mapping.show(view, query.getWithDocuments())));
-    return page.build();
+    ContractPage.Builder page = ContractPage.newBuilder();
+    Function<ContractView, Contract> show = view -> mapping.show(view, query.getWithDocuments());
+    return page.setNextPageToken(Page.fill(found, ContractView::address, show, page::addContracts))
+        .build();
   }
 
   private Lease show(Views views, LeaseView view, long height, boolean withDocuments) {

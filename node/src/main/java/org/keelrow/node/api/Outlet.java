@@ -1,37 +1,51 @@
 package org.keelrow.node.api;
 
+import com.google.protobuf.MessageLite;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Semaphore;
 import org.keelrow.api.v1.ErrorCode;
 
 /** The sending side of a streamed answer, for a thread that may block on a slow client. */
-final class Outlet<T> {
-  private final Caller caller;
-  private final ServerCallStreamObserver<T> call;
+final class Outlet<T extends MessageLite> {
+  private final ApiCall call;
+  private final ServerCallStreamObserver<T> stream;
   private final Semaphore changed = new Semaphore(0);
+  private long unreadBytes;
 
   /** Must be made before the call's handler returns. */
-  Outlet(Caller caller, StreamObserver<T> call) {
-    this.caller = caller;
-    this.call = (ServerCallStreamObserver<T>) call;
-    this.call.setOnReadyHandler(changed::release);
-    this.call.setOnCancelHandler(changed::release);
+  Outlet(ApiCall call, StreamObserver<T> stream) {
+    this.call = call;
+    this.stream = (ServerCallStreamObserver<T>) stream;
+    this.stream.setOnReadyHandler(changed::release);
+    this.stream.setOnCancelHandler(changed::release);
   }
 
-  void send(T message) {
+  ApiCall call() {
+    return call;
+  }
+
+  /** Waits until the last message has left. */
+  void awaitReady() {
     changed.drainPermits();
     requireOpen();
-    while (!call.isReady()) {
+    while (!stream.isReady()) {
       changed.acquireUninterruptibly();
       requireOpen();
     }
-    call.onNext(message);
+    call.hold(-unreadBytes);
+    unreadBytes = 0;
+  }
+
+  void send(T message) {
+    awaitReady();
+    unreadBytes = call.holdFor(message);
+    stream.onNext(message);
   }
 
   void requireOpen() {
-    caller.requireValid();
-    if (call.isCancelled()) {
+    call.requireOpen();
+    if (stream.isCancelled()) {
       throw new ApiError(ErrorCode.UNREACHABLE, "the client has gone");
     }
   }

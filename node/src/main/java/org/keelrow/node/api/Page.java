@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -13,6 +14,11 @@ import org.keelrow.protocol.crypto.Hash;
 final class Page {
   private static final int DEFAULT_SIZE = 100;
   private static final int MAX_SIZE = 10_000;
+
+  /** A larger page comes as several, so that building one takes little of the heap. */
+  private static final int MOST_AT_ONCE = 1000;
+
+  private static final int MOST_BYTES = 512 << 10;
   private static final Duration TIME = Duration.ofMillis(400);
 
   private final long endNanos = System.nanoTime() + TIME.toNanos();
@@ -31,7 +37,23 @@ final class Page {
   }
 
   static int size(int asked) {
-    return asked == 0 ? DEFAULT_SIZE : (int) Inputs.range("page_size", asked, 0, MAX_SIZE);
+    Inputs.range("page_size", asked, 0, MAX_SIZE);
+    return asked == 0 ? DEFAULT_SIZE : Math.min(asked, MOST_AT_ONCE);
+  }
+
+  /** Adds what was found to an answer until that is large, and returns the token for the rest. */
+  static <T, E extends MessageLite> String fill(
+      Search.Found<T> found, Function<T, Hash> address, Function<T, E> show, Consumer<E> add) {
+    long bytes = 0;
+    for (T item : found.items()) {
+      if (bytes > MOST_BYTES) {
+        return address.apply(item).toString();
+      }
+      E entry = show.apply(item);
+      add.accept(entry);
+      bytes += entry.getSerializedSize();
+    }
+    return found.nextToken();
   }
 
   static Hash hashAt(String token) {

@@ -17,30 +17,25 @@ import org.keelrow.node.Host;
 
 /** What is served over plain HTTP beside the schema's calls. */
 final class PlainRoutes {
-  private static final int MAX_CALLS = 64;
   private static final MediaType PROMETHEUS =
       MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
   private final Host host;
   private final Access access;
   private final Commands commands;
-  private final Gate gate;
-  private final Workers workers = new Workers(MAX_CALLS);
 
-  PlainRoutes(Access access, Commands commands, Gate gate) {
+  PlainRoutes(Access access, Commands commands) {
     this.host = access.host();
     this.access = access;
     this.commands = commands;
-    this.gate = gate;
   }
 
   void addTo(ServerBuilder server) {
     server.service("/health", (_, _) -> HttpResponse.of("up\n"));
     server.service("/ready", (_, _) -> ready());
-    server.service("/metrics", (context, _) -> withToken(context, this::metrics));
+    server.service("/metrics", (_, _) -> withToken(this::metrics));
     server.service(
-        "/statement.csv",
-        (context, _) -> withToken(context, (caller, out) -> statement(context, caller, out)));
+        "/statement.csv", (context, _) -> withToken((call, out) -> statement(context, call, out)));
   }
 
   private HttpResponse ready() {
@@ -50,13 +45,17 @@ final class PlainRoutes {
         : HttpErrors.of(ErrorCode.NOT_READY, "the node " + why);
   }
 
-  private void metrics(Caller caller, CompletableFuture<HttpResponse> out) {
-    String scrape = Metrics.scrape(host, commands, access.covered(caller));
+  private void metrics(ApiCall call, CompletableFuture<HttpResponse> out) {
+    String scrape =
+        call.inTurn(() -> Metrics.scrape(host, commands, access.covered(call.caller())));
+    call.hold(scrape.length());
     out.complete(HttpResponse.of(HttpStatus.OK, PROMETHEUS, scrape));
   }
 
   private void statement(
-      ServiceRequestContext context, Caller caller, CompletableFuture<HttpResponse> out) {
+      ServiceRequestContext context, ApiCall call, CompletableFuture<HttpResponse> out) {
+    Caller caller = call.caller();
+    call.holdForAStream();
     Inputs.parameters(context.queryParams(), Set.of("party", "after"));
     int account =
         access.reader(caller, context.queryParams().get("party", ""), AccessToken.Role.READ_ONLY);
@@ -86,16 +85,10 @@ final class PlainRoutes {
     }
   }
 
-  private HttpResponse withToken(
-      ServiceRequestContext context, BiConsumer<Caller, CompletableFuture<HttpResponse>> work) {
-    Caller caller;
-    try {
-      caller = gate.admit(context);
-    } catch (ApiError refused) {
-      return HttpErrors.of(refused);
-    }
+  private static HttpResponse withToken(BiConsumer<ApiCall, CompletableFuture<HttpResponse>> work) {
+    ApiCall call = ApiCall.current();
     CompletableFuture<HttpResponse> out = new CompletableFuture<>();
-    workers.run(() -> work.accept(caller, out), error -> out.complete(HttpErrors.of(error)));
+    call.start(() -> work.accept(call, out), error -> out.complete(HttpErrors.of(error)));
     return HttpResponse.of(out);
   }
 }

@@ -38,13 +38,17 @@ abstract class ScriptedApiTestBase {
   @BeforeEach
   void start() {
     host = new ScriptedHost(folder);
-    server = ApiServer.start(host);
+    server = ApiServer.start(host, limits());
     operator = client(host.operatorToken());
   }
 
   @AfterEach
   void stop() {
     server.close();
+  }
+
+  ApiLimits limits() {
+    return ApiLimits.DEFAULT;
   }
 
   URI address() {

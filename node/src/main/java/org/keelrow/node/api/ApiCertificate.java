@@ -1,0 +1,127 @@
+package org.keelrow.node.api;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.linecorp.armeria.common.TlsKeyPair;
+import com.linecorp.armeria.common.TlsProvider;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.Signature;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Problems;
+import org.keelrow.net.ProcessConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The API's certificate. It is read again while the node runs, so a renewal needs no restart. */
+final class ApiCertificate implements TlsProvider {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiCertificate.class);
+  private static final Duration LONGEST_WARNING = Duration.ofDays(30);
+  private static final String UNREADABLE = "api_certificate_unreadable";
+
+  private final ProcessConfig.ApiTls files;
+  private volatile TlsKeyPair pair;
+  private volatile boolean stopped;
+
+  ApiCertificate(ProcessConfig.ApiTls files) {
+    this.files = files;
+    this.pair = read();
+  }
+
+  @Override
+  public TlsKeyPair keyPair(String hostname) {
+    return pair;
+  }
+
+  void keepFresh(Duration gap, Problems problems) {
+    problems.watch(this::expiry);
+    Thread.startVirtualThread(
+        () -> {
+          while (!stopped) {
+            reload(problems);
+            Uninterruptibles.sleepUninterruptibly(gap);
+          }
+        });
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /**
+   * Half of a renewal, such as a new key beside the old certificate, leaves the old pair in use.
+   */
+  private void reload(Problems problems) {
+    try {
+      TlsKeyPair next = read();
+      if (!next.equals(pair)) {
+        pair = next;
+        LOG.info("The API has a new certificate, which expires at {}", expiresAt());
+      }
+      problems.clear(UNREADABLE);
+    } catch (RuntimeException e) {
+      problems.raise(
+          Problem.warning(
+              UNREADABLE,
+              "cannot use the API's certificate and key files, and keeps the last pair"));
+    }
+  }
+
+  /** The warning comes in the last quarter of a short life, after the usual time to renew. */
+  private @Nullable Problem expiry() {
+    Instant end = expiresAt();
+    Duration left = Duration.between(Instant.now(), end);
+    Instant start = pair.certificateChain().getFirst().getNotBefore().toInstant();
+    if (left.isNegative()) {
+      return Problem.fault("api_certificate_expired", "has an API certificate that expired " + end);
+    }
+    return left.compareTo(LONGEST_WARNING) < 0
+            && left.compareTo(Duration.between(start, end).dividedBy(4)) < 0
+        ? Problem.warning("api_certificate_expiring", "has an API certificate that expires " + end)
+        : null;
+  }
+
+  private Instant expiresAt() {
+    return pair.certificateChain().stream()
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private TlsKeyPair read() {
+    byte[] key = PrivateFiles.read(files.key()).getBytes(StandardCharsets.UTF_8);
+    try (InputStream certificate = Files.newInputStream(files.certificate())) {
+      TlsKeyPair read = TlsKeyPair.of(new ByteArrayInputStream(key), certificate);
+      requireMatch(read);
+      return read;
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new ConfigException(files.certificate(), "is not a PEM certificate with its key: " + e);
+    }
+  }
+
+  private static void requireMatch(TlsKeyPair pair) throws GeneralSecurityException {
+    String kind = pair.privateKey().getAlgorithm();
+    Signature proof =
+        Signature.getInstance(
+            switch (kind) {
+              case "RSA" -> "SHA256withRSA";
+              case "EC", "ECDSA" -> "SHA256withECDSA";
+              default -> kind;
+            });
+    proof.initSign(pair.privateKey());
+    byte[] signature = proof.sign();
+    proof.initVerify(pair.certificateChain().getFirst().getPublicKey());
+    if (!proof.verify(signature)) {
+      throw new GeneralSecurityException("the key is another certificate's");
+    }
+  }
+}
