@@ -22,6 +22,12 @@ enum Check {
   SAVES_KEPT,
   /** Promise 7. */
   ANSWERS_LAND,
+  /** Promise 10: a signature that is worth something is decided in time. */
+  OPTIONS_END,
+  /** Promise 10: leases that back nothing are few, and end in time. */
+  NO_IDLE_STAKE,
+  /** Promise 10: a lease costs no more than was accepted. */
+  PRICE_HELD,
   /** Rule 1. */
   SIGNS_ONCE,
   /** Rule 5. */

@@ -24,6 +24,8 @@ final class Schedule {
     new ExitCosts(world).watch();
     new PayoutAudit(world, clients).watch();
     workload.schedule();
+    new Squeezes(world, clients).schedule();
+    new OptionAudit(world, clients).watch();
     world.run(world.plan.blocks());
     faults.heal();
     new CashOut(world, clients).tradeAgain();
