@@ -1,25 +1,25 @@
 package org.keelrow.rules;
 
-import java.util.Locale;
-
 /** What one lot of a freight forward is. Only ever appended to. */
 public enum LotUnit {
   /** One day of a time charter. */
-  DAY(1),
+  DAY("day", 1),
   /** A thousand tonnes of cargo, quoted by the tonne. */
-  TONNE(1000),
+  TONNE("tonne", 1000),
   /** One forty-foot container. */
-  CONTAINER(1);
+  CONTAINER("container", 1);
 
+  private final String word;
   private final int perLot;
 
-  LotUnit(int perLot) {
+  LotUnit(String word, int perLot) {
+    this.word = word;
     this.perLot = perLot;
   }
 
   /** Its name in a fixing. */
   public String word() {
-    return name().toLowerCase(Locale.ROOT);
+    return word;
   }
 
   /** A desk's quote times this is the price of a lot. */

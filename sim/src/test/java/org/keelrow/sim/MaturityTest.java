@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Command.PostFixings.Value;
@@ -139,6 +140,15 @@ class MaturityTest {
     assertThat(world.chain.fixings.postings(PUBLISHER, "C7", "day", 101)).hasSize(1);
     scene.done(post(false, new Value("C7", TODAY + 1, 0, "", true)));
     scene.done(post(true, day(103, 100 * PRICE)));
+  }
+
+  @Test
+  void aPostIsComparedWithValuesFromBeforeThereWereUnits() {
+    world.chain.submitNow(PUBLISHER, new Item.PostFixing("C7", 100, 1, PRICE));
+    world.run(2);
+    assertRefused(post(false, new Value("c7", 101, PRICE, "day", false)), "a new spelling");
+    assertRefused(post(false, day(101, 3 * PRICE)), "but $2,000.00");
+    scene.done(post(false, day(100, PRICE)));
   }
 
   @Test

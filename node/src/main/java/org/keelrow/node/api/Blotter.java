@@ -25,12 +25,14 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.StandardRules;
 
 /**
  * Changes one party's blotter, and carries out its matching. Each change starts from the saved rows
  * and contracts, so a restart loses only the pauses between offers. Its methods block.
  */
 final class Blotter {
+  private static final String NOT_OFFERED = "not offered, since ";
   private static final int NOTES_PER_SAVE = 2000;
   private static final int COMMANDS_PER_PASS = 5000;
   private static final Duration SAVE_LIMIT = Duration.ofSeconds(10);
@@ -251,12 +253,19 @@ final class Blotter {
     Trade trade = note.trade();
     long height = matching.clock().height();
     Blob terms = matching.terms(trade).toBlob();
+    String doubt = StandardRules.FORWARD_2.doubt(terms, host.directory().fixings());
+    if (!doubt.isEmpty()) {
+      return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
+    }
     var open =
         new Command.Open(
             trade.peer(), ForwardRules.NAME_2, terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
     String requestId = "blotter/" + height + "/" + note.id();
     host.submit(account, requestId, open, _ -> {});
-    return note.with(note.state(), open.terms(account, requestId).address(), note.detail());
+    Hash contract = open.terms(account, requestId).address();
+    return note.detail().startsWith(NOT_OFFERED)
+        ? note.with(State.WAITING, contract, "")
+        : note.with(note.state(), contract, note.detail());
   }
 
   private TradeMatching matching() {

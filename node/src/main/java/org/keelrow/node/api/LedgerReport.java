@@ -61,8 +61,7 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
                 one ->
                     query.getIndex().isEmpty() || IndexNames.match(query.getIndex(), one.index()))
             .filter(one -> one.date() >= from && one.date() <= to)
-            .filter(
-                one -> one.revision() == book.revision(one.publisher(), one.index(), one.date()))
+            .filter(book::isLatest)
             .toList();
     // Fixings are never removed, so a new one can repeat an entry on the next page but not hide
     // one.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,7 +67,7 @@ public final class FixingBook implements Fixings {
     if (!fixing.isBare()) {
       byKey.add(key, fixing);
     }
-    if (!fixing.unit().isEmpty()) {
+    if (!fixing.holiday()) {
       firsts
           .computeIfAbsent(fixing.publisher(), _ -> new ConcurrentSkipListMap<>())
           .merge(
@@ -118,9 +119,37 @@ public final class FixingBook implements Fixings {
 
   @Override
   public List<Series> series(int publisher) {
+    return seriesOfAnyForm(publisher).stream().filter(series -> !series.unit().isEmpty()).toList();
+  }
+
+  /** Bare fixings give a series with an empty unit. */
+  public List<Series> seriesOfAnyForm(int publisher) {
     return firsts.getOrDefault(publisher, Collections.emptyNavigableMap()).values().stream()
         .map(first -> new Series(first.index(), first.unit()))
         .toList();
+  }
+
+  /** Whether nothing later takes its place, for the contracts that read it. */
+  public boolean isLatest(Status.Fixing fixing) {
+    int publisher = fixing.publisher();
+    var revisions =
+        fixing.isBare()
+            ? asSpelt.revisions(publisher, fixing.index(), fixing.date())
+            : byKey.revisions(publisher, IndexNames.key(fixing.index()), fixing.date());
+    return revisions.tailMap(fixing.revision(), false).values().stream()
+        .noneMatch(
+            later ->
+                fixing.unit().isEmpty() || later.holiday() || later.unit().equals(fixing.unit()));
+  }
+
+  /** Each date's latest bare value, under exactly this name. */
+  public NavigableMap<Integer, Long> bareValues(int publisher, String index) {
+    NavigableMap<Integer, Long> values = new TreeMap<>();
+    asSpelt.dates(publisher, index).values().stream()
+        .map(revisions -> revisions.lastEntry())
+        .filter(last -> last != null && last.getValue().isBare())
+        .forEach(last -> values.put(last.getValue().date(), last.getValue().value()));
+    return values;
   }
 
   /** The latest value for a date that is in a block before the given height. */

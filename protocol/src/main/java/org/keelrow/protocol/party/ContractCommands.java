@@ -31,9 +31,9 @@ final class ContractCommands {
       c.requests.begin(id, open);
       Step step = ContractMoves.plainMove(Side.FIRST, id);
       ContractAsks.tryOut(c, fresh, step);
-      String doubt = c.rulesOf(fresh).doubt(open.params(), c.directory.fixings());
-      Refusal.INVALID.unless(
-          doubt.isEmpty() || open.confirmed(), doubt + ". If the terms are right, confirm them");
+      String doubt =
+          open.confirmed() ? "" : c.rulesOf(fresh).doubt(open.params(), c.directory.fixings());
+      Refusal.INVALID.unless(doubt.isEmpty(), doubt + ". If the terms are right, confirm them");
       References.claim(c, fresh);
       fresh.stay = open.route().stay();
       c.contracts.add(fresh);

@@ -9,13 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.command.Command.PostFixings;
 import org.keelrow.protocol.command.Command.PostFixings.Value;
 import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Fixings.Series;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.protocol.rules.Refusal;
@@ -27,7 +26,7 @@ final class FixingPosts {
 
   private static final int DOUBTS_SHOWN = 3;
 
-  private final Fixings fixings;
+  private final FixingBook fixings;
   private final int publisher;
 
   /** What is posted, or earlier in the request, by the letters and digits of its name. */
@@ -36,10 +35,10 @@ final class FixingPosts {
   private final Map<Series, NavigableMap<Integer, Long>> levels = new HashMap<>();
   private final Set<String> doubts = new LinkedHashSet<>();
 
-  private FixingPosts(Fixings fixings, int publisher) {
+  private FixingPosts(FixingBook fixings, int publisher) {
     this.fixings = fixings;
     this.publisher = publisher;
-    fixings.series(publisher).forEach(series -> alike(series.index()).add(series));
+    fixings.seriesOfAnyForm(publisher).forEach(series -> alike(series.index()).add(series));
   }
 
   /** The values, each with its unit. Refuses any that looks like a slip and is not confirmed. */
@@ -92,7 +91,9 @@ final class FixingPosts {
     }
     Series series = new Series(index, value.unit());
     if (named.isEmpty()) {
-      alike.add(series);
+      if (!alike.contains(series)) {
+        alike.add(series);
+      }
     } else if (named.stream().noneMatch(posted -> posted.unit().equals(value.unit()))) {
       doubts.add(
           "%s is posted by the %s, not by the %s"
@@ -123,7 +124,7 @@ final class FixingPosts {
   }
 
   private NavigableMap<Integer, Long> posted(Series series) {
-    NavigableMap<Integer, Long> level = new TreeMap<>();
+    NavigableMap<Integer, Long> level = fixings.bareValues(publisher, series.index());
     for (int date : fixings.dates(publisher, series.index())) {
       var postings = fixings.postings(publisher, series.index(), series.unit(), date);
       if (!postings.isEmpty()) {
@@ -142,8 +143,11 @@ final class FixingPosts {
             + ". If that is right, confirm it");
   }
 
+  /** The index in each of its units. */
   private List<Series> named(String index) {
-    return alike(index).stream().filter(series -> IndexNames.match(series.index(), index)).toList();
+    return alike(index).stream()
+        .filter(series -> !series.unit().isEmpty() && IndexNames.match(series.index(), index))
+        .toList();
   }
 
   private List<Series> alike(String index) {

@@ -21,9 +21,7 @@ final class Maturities {
 
   /** Other steps may have changed the outcome since a settlement at maturity was queued. */
   static Step repriced(Step queued, ContractSteps before) {
-    return queued.id() == STEP_ID && queued.kind() == Step.Kind.SETTLE
-        ? settlement(queued.by(), before)
-        : queued;
+    return Contracts.isAtMaturity(queued) ? settlement(queued.by(), before) : queued;
   }
 
   /** Its maturity if that has come, and otherwise the next height at which it could. */
