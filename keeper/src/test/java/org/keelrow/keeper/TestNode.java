@@ -24,7 +24,12 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
   TestNode(Identity identity, List<Endpoint> keepers, MapCache cache) throws InterruptedException {
     this.cache = cache;
     this.transport = new Transport(identity, null, 1);
-    this.log = KeeperLog.open(transport, keepers, cache, this);
+    try {
+ this.log = KeeperLog.open(transport, keepers, cache, this);
+} catch (IllegalStateException e) {
+ transport.close();
+ throw e;
+}
     this.random = new Random(cache.records.hashCode());
   }
 

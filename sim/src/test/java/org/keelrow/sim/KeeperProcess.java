@@ -202,7 +202,8 @@ final class KeeperProcess implements Replica.Storage, Source {
   private void fromPeer(int peer, Message message) {
     switch (message) {
       case Message.Probe probe -> {
-        if (replica.onProbe(peer, probe) instanceof Message.Summary summary) {
+        Message.Summary summary = replica.onProbe(peer, probe);
+ if (summary != null) {
           send(peer, summary);
         }
       }

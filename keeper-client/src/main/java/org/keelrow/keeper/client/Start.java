@@ -96,7 +96,8 @@ final class Start {
           }
           adopt.accept(restore);
         }
-        if (writer.nextSource() instanceof OptionalInt source && source.isPresent()) {
+        OptionalInt source = writer.nextSource();
+ if ( source.isPresent()) {
           int keeper = source.getAsInt();
           Position claim = Objects.requireNonNull(writer.claimOf(keeper));
           int second = claim.isSealed() ? keeper : secondFor(keeper, claim);

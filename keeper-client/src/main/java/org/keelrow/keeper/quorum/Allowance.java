@@ -1,8 +1,9 @@
 package org.keelrow.keeper.quorum;
 
 /**
- * How often one keeper may change a view: a few times at once, then once a second. Each change
- * voids the answers that are on their way, so without a limit one keeper could stop all saves.
+ * How often one keeper may change a view or have a proof checked: a few times at once, then once a
+ * second. A change voids the answers that are on their way, and a check takes time, so without a
+ * limit one keeper could stop all saves.
  */
 final class Allowance {
   private static final int TICKS_EACH = 10;

@@ -52,7 +52,8 @@ final class Hearing {
   OptionalInt nextAhead(Position held) {
     for (int turn = 0; turn < Writer.KEEPERS; turn++) {
       lastAsked = (lastAsked + 1) % Writer.KEEPERS;
-      if (heads[lastAsked] instanceof Position head && head.isAfter(held)) {
+      Position head = heads[lastAsked];
+ if (head != null && head.isAfter(held)) {
         return OptionalInt.of(lastAsked);
       }
     }

@@ -35,7 +35,7 @@ final class Peer {
   /** Whether it says that it holds a pledge from this life of ours or the one before. */
   boolean vouches;
 
-  final Allowance viewChanges = new Allowance();
+  final Allowance allowance = new Allowance();
 
   /** Whether it would still need the third keeper to let a node start. */
   boolean pledgedToThird;

@@ -158,14 +158,14 @@ public final class Replica {
 
   /** To be called about ten times a second. */
   public void tick() {
-    peers.forEach(peer -> peer.viewChanges.tick());
+    peers.forEach(peer -> peer.allowance.tick());
   }
 
   /** Returns null if the probe is to go unanswered. */
   public @Nullable Summary onProbe(int peer, Probe probe) {
     Peer sender = peers.get(peer);
     boolean restarted = sender.incarnation != probe.incarnation();
-    if ((restarted || probe.pledge() == Pledge.TAKE_BACK) && !sender.viewChanges.take()) {
+    if ((restarted || probe.pledge() == Pledge.TAKE_BACK) && !sender.allowance.take()) {
       return null;
     }
     // The peer may have forgotten an answer that it gave the node. If ours completed that quorum
@@ -195,7 +195,7 @@ public final class Replica {
   }
 
   public void onSummary(int peer, Summary summary, Witness witness) {
-    if (summary.promise().epoch() > promise.epoch() && !witness.isGenuine(summary.promise())) {
+    if (summary.promise().epoch() > promise.epoch() && !(peers.get(peer).allowance.take() && witness.isGenuine(summary.promise()))) {
       return;
     }
     promise(summary.promise());
@@ -242,7 +242,8 @@ public final class Replica {
   public OptionalInt nextSource() {
     for (int turn = 0; turn < PEERS && takesEntries(); turn++) {
       lastSource = (lastSource + 1) % PEERS;
-      if (peers.get(lastSource).head instanceof Position theirs && theirs.isAfter(head())) {
+      Position theirs = peers.get(lastSource).head;
+ if (theirs != null && theirs.isAfter(head())) {
         return OptionalInt.of(lastSource);
       }
     }

@@ -69,6 +69,6 @@ final class Tail {
   }
 
   private static long size(Entry entry) {
-    return entry.writes().length + ENTRY_OVERHEAD;
+    return (long) entry.writes().length + ENTRY_OVERHEAD;
   }
 }

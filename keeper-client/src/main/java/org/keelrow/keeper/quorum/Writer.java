@@ -69,7 +69,7 @@ public final class Writer {
   }
 
   private final Keeper[] keepers = {new Keeper(), new Keeper(), new Keeper()};
-  private final Allowance[] viewChanges = {new Allowance(), new Allowance(), new Allowance()};
+  private final Allowance[] allowances = {new Allowance(), new Allowance(), new Allowance()};
   private final Hearing hearing = new Hearing();
   private final Network network;
   private final LongFunction<Promise> epochAbove;
@@ -246,7 +246,7 @@ public final class Writer {
     }
     Keeper keeper = keepers[index];
     boolean sameView = state.view() == keeper.state.view();
-    if (isImpossible(state)) {
+    if (isImpossible(index, state)) {
       return; // It is as if the keeper had said nothing.
     }
     keeper.silentTicks = 0;
@@ -269,7 +269,7 @@ public final class Writer {
     if (phase == Phase.FENCING) {
       hearing.onHead(index, state.head());
     }
-    if (keeper.needsRound && viewChanges[index].take()) {
+    if (keeper.needsRound && allowances[index].take()) {
       newRound();
     } else if (phase != Phase.FENCING) {
       advance();
@@ -282,7 +282,7 @@ public final class Writer {
     spareNobody();
     for (int index = 0; index < KEEPERS; index++) {
       Keeper keeper = keepers[index];
-      viewChanges[index].tick();
+      allowances[index].tick();
       keeper.ticks++;
       int silent = ++keeper.silentTicks;
       boolean settled = phase == Phase.WRITING && isInStep(index) && keeper.toldSaved == saved;
@@ -299,9 +299,9 @@ public final class Writer {
     }
   }
 
-  private boolean isImpossible(State state) {
+  private boolean isImpossible(int index, State state) {
     if (state.promise().epoch() > epoch()) {
-      return !witness.isGenuine(state.promise());
+      return !(allowances[index].take() && witness.isGenuine(state.promise()));
     }
     return state.promise().epoch() == epoch()
         && (state.matched() < State.NO_MATCH

@@ -85,7 +85,8 @@ class SimKeeper implements Replica.Storage {
   void fromPeer(int peer, Message message) {
     switch (message) {
       case Probe probe -> {
-        if (replica.onProbe(peer, probe) instanceof Summary summary) {
+        Summary summary = replica.onProbe(peer, probe);
+ if (summary != null) {
           sendAfterSync(peer, summary);
         }
       }

@@ -1,0 +1,183 @@
+package org.keelrow.keeper.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.RecordCipher;
+import org.keelrow.keeper.seal.StateDigest;
+import org.keelrow.keeper.wire.Source;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Identity;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+/** A node's disk holds state 1, and a keeper offers a full copy of state 2. */
+class RestoreTest {
+  private static final Identity NODE = Identity.generate();
+  private static final Identity OTHER = Identity.generate();
+
+  @TempDir Path folder;
+
+  static Stream<Named<Consumer<List<Write>>>> lies() {
+    return Stream.of(
+        Named.of("leaves a record out", copy -> copy.remove(2)),
+        Named.of("brings back an old record", copy -> copy.set(2, copyOf(NODE, 1).get(2))),
+        Named.of("adds an old record", copy -> copy.add(copyOf(NODE, 1).get(2))),
+        Named.of("repeats a record for another", copy -> copy.set(2, copy.get(1))),
+        Named.of("deletes a record", copy -> copy.add(new Write(copy.get(1).key(), null))),
+        Named.of(
+            "swaps two parties' records",
+            copy -> copy.set(2, new Write(copy.get(2).key(), copy.get(1).value()))),
+        Named.of("sends another node's state", copy -> Collections.copy(copy, copyOf(OTHER, 2))),
+        Named.of("passes an old state off as new", copy -> Collections.copy(copy, copyOf(NODE, 1))),
+        Named.of("sends records in clear", copy -> Collections.copy(copy.subList(1, 4), records(2))),
+        Named.of("sends no seal", List::removeFirst));
+  }
+
+  @ParameterizedTest
+  @MethodSource("lies")
+  void aCopyThatIsNotOneWholeStateChangesNothing(Consumer<List<Write>> lie) throws Exception {
+    List<Write> copy = copyOf(NODE, 2);
+    lie.accept(copy);
+    for (Disk disk : List.of(new Disk(), diskAt(1))) {
+      Map<Blob, Blob> before = Map.copyOf(disk.records);
+      Restore restore = new Restore(NODE, disk);
+      assertThatThrownBy(() -> restore.from(keeper(2, copy), position(2)))
+          .isInstanceOf(IOException.class);
+      assertThat(disk.records).isEqualTo(before);
+
+      restore.from(keeper(2, copyOf(NODE, 2)), position(2));
+      assertThat(disk.records).isEqualTo(diskAt(2).records).hasSize(3);
+    }
+  }
+
+  @Test
+  void aTrueCopyOfAnEarlierStateDoesNotReplaceTheDisk() throws Exception {
+    Disk disk = diskAt(2);
+    assertThatThrownBy(() -> new Restore(NODE, disk).from(keeper(1, copyOf(NODE, 1)), position(3)))
+        .isInstanceOf(IOException.class);
+    assertThat(disk.records).isEqualTo(diskAt(2).records);
+  }
+
+  @Test
+  void aCrashWhileACopyReplacesTheRecordsLosesNeither() throws Exception {
+    Disk disk = diskAt(1);
+    disk.failing = true;
+    assertThatThrownBy(() -> new Restore(NODE, disk).from(keeper(2, copyOf(NODE, 2)), position(2)))
+        .hasMessage("the power is cut");
+    assertThat(disk.records).isEmpty();
+
+    disk.failing = false;
+    assertThat(new Restore(NODE, disk).reached()).isEqualTo(position(2));
+    assertThat(disk.records).isEqualTo(diskAt(2).records);
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  private static Position position(int state) {
+    return new Position(Position.FIRST_SEALED_EPOCH, state);
+  }
+
+  private static List<Write> records(int state) {
+    return Stream.of(1, 2, 3)
+        .map(
+            party ->
+                new Write(
+                    Records.prefix(party, Records.Kind.PARTY),
+                    new byte[] {(byte) state, party.byteValue()}))
+        .toList();
+  }
+
+  private static List<Write> copyOf(Identity node, int state) {
+    List<Write> copy = new ArrayList<>();
+    records(state).stream().map(new RecordCipher(node)::seal).forEach(copy::add);
+    StateDigest digest = new StateDigest();
+    copy.forEach(digest::add);
+    copy.addFirst(new Notary(node).copy(position(state), 0, digest));
+    return copy;
+  }
+
+  private Disk diskAt(int state) throws IOException, InterruptedException {
+    Disk disk = new Disk();
+    new Restore(NODE, disk).from(keeper(state, copyOf(NODE, state)), position(state));
+    return disk;
+  }
+
+  private static Source keeper(int state, List<Write> copy) {
+    return new Source() {
+      @Override
+      public Message fetch(List<Position> after) {
+        return new Copy(position(state), 0, true, Writes.encode(copy));
+      }
+
+      @Override
+      public void readCopy(Copy first, PartSink sink) throws IOException, InterruptedException {
+        sink.accept(first.writes());
+      }
+    };
+  }
+
+  private final class Disk implements Cache {
+    final Map<Blob, Blob> records = new HashMap<>();
+    boolean failing;
+    private byte @Nullable [] watermark;
+
+    @Override
+    public byte @Nullable [] watermark() {
+      return watermark;
+    }
+
+    @Override
+    public Path spareFile() {
+      return folder.resolve("copy");
+    }
+
+    @Override
+    public void clear() {
+      records.clear();
+      watermark = null;
+    }
+
+    @Override
+    public void apply(List<Write> writes, byte @Nullable [] next) {
+      if (failing) {
+        throw new IllegalStateException("the power is cut");
+      }
+      for (Write write : writes) {
+        byte[] value = write.value();
+        records.compute(new Blob(write.key()), (_, _) -> value == null ? null : new Blob(value));
+      }
+      watermark = next;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      throw new UnsupportedOperationException("a copy needs no old record");
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+      throw new UnsupportedOperationException("a copy needs no old record");
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package org.keelrow.keeper;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message.Append;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+/** Real keepers that lose or change what they hold. One lies by having its own log tampered with. */
+@Timeout(120)
+class UntrustedKeepersTest {
+  private static final int LIAR = 0;
+
+  @TempDir Path folder;
+  private Keepers keepers;
+  private final MapCache disk = new MapCache();
+
+  @BeforeEach
+  void start() throws Exception {
+    keepers = new Keepers(folder);
+    keepers.awaitCounting(0, 1, 2);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    keepers.close();
+  }
+
+  @Test
+  void aKeepersDiskShowsNeitherARecordNorItsName() throws Exception {
+    try (TestNode node = node(disk)) {
+      byte[] key = Records.key(1, Records.Kind.NOTE, "secret reference".getBytes(ISO_8859_1));
+      node.append(List.of(new Write(key, "secret price".getBytes(ISO_8859_1))));
+      node.awaitSaved();
+    }
+    assertRestores(disk);
+    keepers.stop(0, 1, 2);
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(file, ISO_8859_1).contains("secret")).as("%s", file).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aForgedRecordReachesNeitherTheNodeNorAnotherKeeper() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(10);
+      Keepers.await("the liar has it all", () -> head(LIAR).equals(head(1)) && head(1).equals(head(2)));
+    }
+    Position head = head(LIAR);
+    byte[] forged = Writes.encode(List.of(new Write(Records.prefix(1, Records.Kind.PARTY), new byte[9])));
+    List<Entry> entries = List.of(new Entry(head, head.epoch(), forged));
+    at(LIAR, liar -> liar.onAppend(new Append(1, head.epoch(), Position.START, 1, head.seq() + 1, entries)));
+
+    assertRestores(disk);
+    keepers.stop(LIAR);
+    keepers.awaitPledged(1, 2);
+    assertRestores(disk);
+  }
+
+  @Test
+  void aMadeUpEpochStopsNeitherTheNodeNorItsOtherKeepers() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(1);
+      long epoch = head(1).isAfter(head(2)) ? head(1).epoch() : head(2).epoch();
+      at(LIAR, liar -> liar.onAppend(new Append(1, epoch + (1L << 50), Position.START, 1, 0, List.of())));
+      Keepers.await("the others have seen through it", () -> node.fenced || at(1, Replica::isVouchedFor));
+      assertThat(node.fenced).isFalse();
+      node.save(10);
+    }
+  }
+
+  @Test
+  void threeEmptyKeepersAreRefilledFromTheNodesDisk() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(1500); // More than one part of a copy.
+    }
+    MapCache before = disk.copy();
+    wipeAll();
+
+    node(disk).close();
+    assertThat(disk.records.size()).isEqualTo(before.records.size());
+    assertThat(disk.records).isEqualTo(before.records);
+    assertRestores(before);
+  }
+
+  @Test
+  void threeOldDisksDoNotTakeTheNodeBack() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(10);
+    }
+    keepers.stop(0, 1, 2);
+    List<Path> backups = List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
+    keepers.start(0, 1, 2);
+    try (TestNode node = node(disk)) {
+      node.save(10);
+    }
+    MapCache before = disk.copy();
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.rollBack(keeper, backups.get(keeper));
+    }
+    keepers.start(0, 1, 2);
+
+    node(disk).close();
+    assertThat(disk.records).isEqualTo(before.records);
+    assertRestores(before);
+  }
+
+  @Test
+  void aLogBegunOnEmptyDisksDoesNotReplaceTheNodesOwn() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(10);
+    }
+    MapCache before = disk.copy();
+    wipeAll();
+    try (TestNode unmounted = node(new MapCache())) {
+      unmounted.save(1);
+    }
+
+    assertThatThrownBy(() -> node(disk).close()).hasMessageContaining("begun on an empty disk");
+    assertThat(disk.records).isEqualTo(before.records);
+  }
+
+  private void wipeAll() throws IOException {
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.wipe(keeper);
+    }
+    keepers.start(0, 1, 2);
+  }
+
+  private Position head(int keeper) {
+    return at(keeper, Replica::head);
+  }
+
+  private <T> T at(int keeper, Function<Replica, T> task) {
+    KeeperServer server = keepers.get(keeper);
+    return server.loop().call(() -> task.apply(server.vault().replica(keepers.node.fingerprint())));
+  }
+
+  private TestNode node(MapCache cache) throws InterruptedException {
+    return new TestNode(keepers.node, keepers.endpoints(), cache);
+  }
+
+  private void assertRestores(MapCache expected) throws InterruptedException {
+    try (TestNode wiped = node(new MapCache())) {
+      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(expected.records);
+    }
+  }
+}
