@@ -153,6 +153,19 @@ class KeptFoldersTest {
   }
 
   @Test
+  void aNodesRecordsAreSealedAndComeBackOnAnEmptyDisk() throws Exception {
+    try (NewKeepers keepers = new NewKeepers(folder);
+        RocksCache kept = new RocksCache(folder.resolve("node/records"));
+        RocksCache empty = new RocksCache(folder.resolve("empty/records"))) {
+      List<Event> before = events(kept, ALICE, 0);
+      keepers.startOn(kept);
+      keepers.startOn(empty);
+      assertRecords(empty);
+      assertThat(events(empty, ALICE, 0)).isNotEmpty().isEqualTo(before);
+    }
+  }
+
+  @Test
   void aKeepersFolderOpens() throws IOException {
     try (Vault vault = new Vault(folder.resolve("keeper"), Limits.DEFAULT)) {
       assertThat(vault.accounts()).containsExactlyInAnyOrder(0, 1, 2, 3);

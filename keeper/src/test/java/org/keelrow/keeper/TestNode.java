@@ -25,11 +25,11 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
     this.cache = cache;
     this.transport = new Transport(identity, null, 1);
     try {
- this.log = KeeperLog.open(transport, keepers, cache, this);
-} catch (IllegalStateException e) {
- transport.close();
- throw e;
-}
+      this.log = KeeperLog.open(transport, keepers, cache, this);
+    } catch (IllegalStateException e) {
+      transport.close();
+      throw e;
+    }
     this.random = new Random(cache.records.hashCode());
   }
 

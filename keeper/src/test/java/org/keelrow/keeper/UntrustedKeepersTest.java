@@ -23,7 +23,9 @@ import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
-/** Real keepers that lose or change what they hold. One lies by having its own log tampered with. */
+/**
+ * Real keepers that lose or change what they hold. One lies by having its own log tampered with.
+ */
 @Timeout(120)
 class UntrustedKeepersTest {
   private static final int LIAR = 0;
@@ -63,12 +65,17 @@ class UntrustedKeepersTest {
   void aForgedRecordReachesNeitherTheNodeNorAnotherKeeper() throws Exception {
     try (TestNode node = node(disk)) {
       node.save(10);
-      Keepers.await("the liar has it all", () -> head(LIAR).equals(head(1)) && head(1).equals(head(2)));
+      Keepers.await(
+          "the liar has it all", () -> head(LIAR).equals(head(1)) && head(1).equals(head(2)));
     }
     Position head = head(LIAR);
-    byte[] forged = Writes.encode(List.of(new Write(Records.prefix(1, Records.Kind.PARTY), new byte[9])));
+    byte[] forged =
+        Writes.encode(List.of(new Write(Records.prefix(1, Records.Kind.PARTY), new byte[9])));
     List<Entry> entries = List.of(new Entry(head, head.epoch(), forged));
-    at(LIAR, liar -> liar.onAppend(new Append(1, head.epoch(), Position.START, 1, head.seq() + 1, entries)));
+    at(
+        LIAR,
+        liar ->
+            liar.onAppend(new Append(1, head.epoch(), Position.START, 1, head.seq() + 1, entries)));
 
     assertRestores(disk);
     keepers.stop(LIAR);
@@ -81,8 +88,12 @@ class UntrustedKeepersTest {
     try (TestNode node = node(disk)) {
       node.save(1);
       long epoch = head(1).isAfter(head(2)) ? head(1).epoch() : head(2).epoch();
-      at(LIAR, liar -> liar.onAppend(new Append(1, epoch + (1L << 50), Position.START, 1, 0, List.of())));
-      Keepers.await("the others have seen through it", () -> node.fenced || at(1, Replica::isVouchedFor));
+      at(
+          LIAR,
+          liar ->
+              liar.onAppend(new Append(1, epoch + (1L << 50), Position.START, 1, 0, List.of())));
+      Keepers.await(
+          "the others have seen through it", () -> node.fenced || at(1, Replica::isVouchedFor));
       assertThat(node.fenced).isFalse();
       node.save(10);
     }

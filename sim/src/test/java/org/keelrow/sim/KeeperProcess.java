@@ -203,7 +203,7 @@ final class KeeperProcess implements Replica.Storage, Source {
     switch (message) {
       case Message.Probe probe -> {
         Message.Summary summary = replica.onProbe(peer, probe);
- if (summary != null) {
+        if (summary != null) {
           send(peer, summary);
         }
       }

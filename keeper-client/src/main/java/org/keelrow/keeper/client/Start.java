@@ -97,7 +97,7 @@ final class Start {
           adopt.accept(restore);
         }
         OptionalInt source = writer.nextSource();
- if ( source.isPresent()) {
+        if (source.isPresent()) {
           int keeper = source.getAsInt();
           Position claim = Objects.requireNonNull(writer.claimOf(keeper));
           int second = claim.isSealed() ? keeper : secondFor(keeper, claim);

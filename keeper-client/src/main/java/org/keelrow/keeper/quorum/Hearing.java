@@ -53,7 +53,7 @@ final class Hearing {
     for (int turn = 0; turn < Writer.KEEPERS; turn++) {
       lastAsked = (lastAsked + 1) % Writer.KEEPERS;
       Position head = heads[lastAsked];
- if (head != null && head.isAfter(held)) {
+      if (head != null && head.isAfter(held)) {
         return OptionalInt.of(lastAsked);
       }
     }

@@ -195,7 +195,8 @@ public final class Replica {
   }
 
   public void onSummary(int peer, Summary summary, Witness witness) {
-    if (summary.promise().epoch() > promise.epoch() && !(peers.get(peer).allowance.take() && witness.isGenuine(summary.promise()))) {
+    if (summary.promise().epoch() > promise.epoch()
+        && !(peers.get(peer).allowance.take() && witness.isGenuine(summary.promise()))) {
       return;
     }
     promise(summary.promise());
@@ -243,7 +244,7 @@ public final class Replica {
     for (int turn = 0; turn < PEERS && takesEntries(); turn++) {
       lastSource = (lastSource + 1) % PEERS;
       Position theirs = peers.get(lastSource).head;
- if (theirs != null && theirs.isAfter(head())) {
+      if (theirs != null && theirs.isAfter(head())) {
         return OptionalInt.of(lastSource);
       }
     }

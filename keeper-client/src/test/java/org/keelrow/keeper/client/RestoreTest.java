@@ -51,7 +51,8 @@ class RestoreTest {
             copy -> copy.set(2, new Write(copy.get(2).key(), copy.get(1).value()))),
         Named.of("sends another node's state", copy -> Collections.copy(copy, copyOf(OTHER, 2))),
         Named.of("passes an old state off as new", copy -> Collections.copy(copy, copyOf(NODE, 1))),
-        Named.of("sends records in clear", copy -> Collections.copy(copy.subList(1, 4), records(2))),
+        Named.of(
+            "sends records in clear", copy -> Collections.copy(copy.subList(1, 4), records(2))),
         Named.of("sends no seal", List::removeFirst));
   }
 

@@ -86,7 +86,7 @@ class SimKeeper implements Replica.Storage {
     switch (message) {
       case Probe probe -> {
         Summary summary = replica.onProbe(peer, probe);
- if (summary != null) {
+        if (summary != null) {
           sendAfterSync(peer, summary);
         }
       }

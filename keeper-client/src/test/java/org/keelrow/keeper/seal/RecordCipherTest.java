@@ -64,8 +64,11 @@ class RecordCipherTest {
       Write sealed = cipher.seal(plain);
 
       assertThat(bytes(later.open(sealed))).isEqualTo(bytes(plain));
-      assertThat(bytes(later.seal(plain))).isEqualTo(bytes(cipher.seal(plain))).isEqualTo(bytes(sealed));
-      assertThat(bytes(sealed).length - bytes(plain).length).isLessThanOrEqualTo(RecordCipher.OVERHEAD);
+      assertThat(bytes(later.seal(plain)))
+          .isEqualTo(bytes(cipher.seal(plain)))
+          .isEqualTo(bytes(sealed));
+      assertThat(bytes(sealed).length - bytes(plain).length)
+          .isLessThanOrEqualTo(RecordCipher.OVERHEAD);
     }
   }
 
