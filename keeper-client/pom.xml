@@ -20,5 +20,9 @@
       <groupId>org.keelrow</groupId>
       <artifactId>keelrow-net</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
   </dependencies>
 </project>

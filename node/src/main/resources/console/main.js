@@ -98,7 +98,7 @@ function start() {
       clock.height = Number(node.height);
       clock.blockMs = node.params.block_ms;
       caller.role = node.caller.role;
-      const state = node.ready ? `${node.keepers_in_step} of 3 keepers` : node.waiting_for;
+      const state = node.waiting_for || `${node.keepers_in_step} of 3 keepers`;
       const tone = !node.ready ? 'bad' : node.keepers_in_step < 3 ? 'warn' : 'good';
       say(tone, `${node.name} · block ${count(node.height)} · ${state}`);
       if (!parties) {

@@ -42,7 +42,7 @@ public final class Fleet implements AutoCloseable {
   }
 
   public boolean isReady(Child child) {
-    return child.isAlive() && readiness.isReady(child.config());
+    return child.isAlive() && readiness.hasStarted(child.config());
   }
 
   /** Waits until all serve. Throws, with the end of its log, if one exits or takes too long. */

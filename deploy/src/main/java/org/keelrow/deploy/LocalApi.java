@@ -2,8 +2,6 @@ package org.keelrow.deploy;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +9,6 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.Optional;
-import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
@@ -30,23 +27,6 @@ public record LocalApi(NodeSettings settings) {
   public Optional<TrustManager> trust() {
     return Optional.ofNullable(settings.tls())
         .map(tls -> new PinnedTrust(fingerprint(tls.certificate())::equals));
-  }
-
-  boolean isReady(int patienceMs) {
-    try {
-      var request =
-          (HttpURLConnection) uri().resolve("/ready").toURL().openConnection(Proxy.NO_PROXY);
-      if (request instanceof HttpsURLConnection secure) {
-        secure.setSSLSocketFactory(socketsTrusting(trust().orElseThrow()));
-      }
-      request.setConnectTimeout(patienceMs);
-      request.setReadTimeout(patienceMs);
-      int status = request.getResponseCode();
-      request.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
-    } catch (IOException down) {
-      return false;
-    }
   }
 
   public static SSLSocketFactory socketsTrusting(TrustManager trust) {

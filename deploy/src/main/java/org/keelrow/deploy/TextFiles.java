@@ -3,6 +3,7 @@ package org.keelrow.deploy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.keelrow.net.PlainFiles;
 /** Text files that hold no secret. */
 public final class TextFiles {
   private static final int TAIL_LINES = 15;
+  private static final int TAIL_BYTES = 64 << 10;
 
   private TextFiles() {}
 
@@ -25,8 +27,18 @@ public final class TextFiles {
 
   /** The last lines of a log. */
   public static String tail(Path file) {
-    List<String> all = lines(file);
+    List<String> all = lastLines(file);
     return String.join("\n", all.subList(Math.max(0, all.size() - TAIL_LINES), all.size()));
+  }
+
+  /** The lines in the last part of a log, which may be large or missing. */
+  static List<String> lastLines(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(Math.max(0, Files.size(file) - TAIL_BYTES));
+      return new String(in.readAllBytes(), UTF_8).lines().toList();
+    } catch (IOException e) {
+      return List.of();
+    }
   }
 
   public static void write(Path file, String text) {

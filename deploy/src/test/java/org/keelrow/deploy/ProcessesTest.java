@@ -22,6 +22,7 @@ import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.chain.Params;
 
 @Timeout(120)
@@ -82,6 +83,23 @@ class ProcessesTest {
           .hasMessageContaining("ledger-1 stopped")
           .hasMessageContaining("PEM");
     }
+  }
+
+  @Test
+  void aReplicaWhoseSignatureLibraryDoesNotLoadStopsAndSaysSo() throws Exception {
+    Home home = ledgerOnly().home("ledger-0");
+    String nowhere = "-Dcom.amazon.corretto.crypto.provider.tmpdir=" + home.configFile() + "/x";
+    TomlFiles.write(home.resourcesFile(), new Resources(1, 128, List.of(nowhere)));
+    Child replica = new Child(home);
+    replica.start();
+    try {
+      while (replica.isAlive()) {
+        Thread.sleep(20);
+      }
+    } finally {
+      replica.kill();
+    }
+    assertThat(home.log()).content().contains("the signature library's native part did not load");
   }
 
   @Test

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.damage.Damage;
+import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
@@ -24,11 +26,14 @@ public final class KeeperMain implements AutoCloseable {
   private final Watch watch;
   private final ConfigWatch reloader;
   private final Monitor monitor;
+  private final Scrubber scrubber;
 
   /** Starts a keeper with the config that was read from this file. */
   public KeeperMain(Path configFile, ProcessConfig config) throws IOException {
     Network network = GenesisFile.read(config.genesis()).network();
     Transport transport = Transport.of(config);
+    Damage damage = new Damage(config.data());
+    damage.setAside("log", "records");
     try {
       server =
           new KeeperServer(
@@ -36,6 +41,7 @@ public final class KeeperMain implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw new ConfigException(configFile, String.valueOf(e.getMessage()));
     }
+    scrubber = new Scrubber(damage, server.vault()::check);
     ledger = new LedgerClient(transport, config.ledger(), network);
     // The watchtower repeats an answer until a block shows it, so receipts tell it nothing.
     watch = new Watch(server, network.params(), ledger::submit);
@@ -45,7 +51,11 @@ public final class KeeperMain implements AutoCloseable {
     monitor =
         Monitor.start(
             config,
-            new Problems().watch(this::waitingFor),
+            new Problems()
+                .watch(this::behind)
+                .watch(watch::problem)
+                .watch(server::quotaProblem)
+                .watch(damage::problem),
             scrape -> {
               server.report(scrape);
               watch.report(scrape);
@@ -54,23 +64,42 @@ public final class KeeperMain implements AutoCloseable {
 
   public static void main(String[] args) throws Exception {
     Service.run(
-        args, ProcessConfig.Role.KEEPER, config -> new KeeperMain(Path.of(args[0]), config));
+        args,
+        ProcessConfig.Role.KEEPER,
+        config -> {
+          noteDamageBeforeACrash(new Damage(config.data()));
+          return new KeeperMain(Path.of(args[0]), config);
+        });
+  }
+
+  /** Any thread may be the first to meet damage, and so may the start. */
+  private static void noteDamageBeforeACrash(Damage damage) {
+    Thread.UncaughtExceptionHandler crash = Thread.getDefaultUncaughtExceptionHandler();
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          try {
+            damage.note(failure);
+          } finally {
+            crash.uncaughtException(thread, failure);
+          }
+        });
   }
 
   @Override
   public void close() throws IOException {
     monitor.close();
+    scrubber.close();
     reloader.close();
     watch.close();
     ledger.close();
     server.close();
   }
 
-  private @Nullable Problem waitingFor() {
+  private @Nullable Problem behind() {
     long behind = server.nodesBehind();
-    if (behind > 0) {
-      return Problem.waitingFor("keepers", "the other keepers of " + behind + " of its nodes");
-    }
-    return watch.hasSeenABlock() ? null : Problem.waitingFor("ledger", "the ledger");
+    return behind == 0
+        ? null
+        : Problem.waitingFor(
+            "keepers", "the other keepers of " + behind + " of its nodes, and does not count yet");
   }
 }

@@ -3,11 +3,13 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
@@ -87,6 +89,18 @@ public final class KeeperServer implements AutoCloseable {
 
   void report(Scrape scrape) {
     new Figures(vault, loop, quotas).addTo(scrape, peers.roster().peersByNode().keySet());
+  }
+
+  @Nullable Problem quotaProblem() {
+    long over =
+        loop.call(
+            () ->
+                peers.roster().peersByNode().keySet().stream()
+                    .filter(node -> quotas.excess(node) != null)
+                    .count());
+    return over == 0
+        ? null
+        : Problem.fault("quota", "has too little quota or disk for " + over + " of its nodes");
   }
 
   Vault vault() {

@@ -14,10 +14,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.net.Problem;
 import org.keelrow.net.Scrape;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
@@ -63,6 +65,8 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   /** A block's reviews are spread over this long, or they would take every core at once. */
   private final long spreadNanos;
 
+  private final long staleAfterNanos;
+  private volatile long freshUntilNanos = System.nanoTime();
   private volatile long blockAtNanos = System.nanoTime();
 
   // Used by the watch's thread only.
@@ -73,6 +77,7 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     this.vault = server.vault();
     this.loop = server.loop();
     this.submit = submit;
+    this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
     this.tower = new Watchtower(params);
     this.spreadNanos = Duration.ofMillis(params.spreadMs()).toNanos();
   }
@@ -131,8 +136,16 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     news.release();
   }
 
-  boolean hasSeenABlock() {
-    return height >= 0;
+  @Override
+  public void onCurrent(long asOfNanos) {
+    freshUntilNanos = asOfNanos + staleAfterNanos;
+  }
+
+  /** Null while it would learn of a dispute in good time. */
+  @Nullable Problem problem() {
+    return System.nanoTime() - freshUntilNanos < 0
+        ? null
+        : Problem.waitingFor("ledger", "news from the ledger");
   }
 
   void report(Scrape scrape) {

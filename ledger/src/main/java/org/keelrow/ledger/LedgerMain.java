@@ -5,6 +5,7 @@ import org.keelrow.net.ConfigException;
 import org.keelrow.net.ConfigWatch;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
+import org.keelrow.protocol.crypto.SignatureLibrary;
 
 /** Runs one replica of the ledger from a config file. */
 public final class LedgerMain {
@@ -17,6 +18,7 @@ public final class LedgerMain {
   }
 
   private static AutoCloseable start(Path file, ProcessConfig config) {
+    SignatureLibrary.assertHealthy();
     try {
       var server = new LedgerServer(config);
       // So that a replica can be replaced with no restart.

@@ -61,6 +61,7 @@ public final class Monitor implements AutoCloseable {
    */
   public static Monitor start(ProcessConfig config, Problems problems, Consumer<Scrape> metrics) {
     Address address = Objects.requireNonNullElse(config.monitor(), Address.loopback(0));
+    problems.watch(() -> DiskSpace.problem(config.data()));
     try {
       var monitor = new Monitor(config, problems, metrics, HttpServer.create(address.resolve(), 0));
       monitor.server.setExecutor(Thread::startVirtualThread);

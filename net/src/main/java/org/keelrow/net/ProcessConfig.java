@@ -73,6 +73,7 @@ public record ProcessConfig(
    * @param tls required unless {@code api} is a loopback address
    * @param archive the folder for its parties' old events; by default, beside the data folder
    * @param keepEvents how many of each party's newest events stay at the keepers, however old
+   * @param address what other nodes dial, if that is not {@code listen}
    */
   public record NodeSettings(
       @JsonProperty(required = true) Address api,
@@ -81,14 +82,15 @@ public record ProcessConfig(
       Map<String, Object> policy,
       @Nullable ApiTls tls,
       @Nullable Path archive,
-      @JsonProperty("keep_events") @Nullable Long keepEvents) {
+      @JsonProperty("keep_events") @Nullable Long keepEvents,
+      @Nullable Address address) {
     public NodeSettings {
       require(keepEvents == null || keepEvents >= 1, "keep_events must be at least 1");
     }
 
     public NodeSettings(
         Address api, Path tokens, Path keys, Map<String, Object> policy, @Nullable ApiTls tls) {
-      this(api, tokens, keys, policy, tls, null, null);
+      this(api, tokens, keys, policy, tls, null, null, null);
     }
   }
 

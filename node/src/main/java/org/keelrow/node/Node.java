@@ -77,6 +77,7 @@ public final class Node implements Host, AutoCloseable {
   private final Transport transport;
   private final Peers peers;
   private final Crew crew;
+  private final Checkup checkup;
 
   /** As of the last tick, so that parties take no lock for it. */
   private volatile boolean overQuota;
@@ -108,6 +109,8 @@ public final class Node implements Host, AutoCloseable {
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params()));
     }
+    this.checkup = new Checkup(this, this::submitOwn, saver, transport, signers.size());
+    problems.watch(cache.damage()::problem);
     RoundPace pace = new RoundPace();
     OpenPace opens = new OpenPace();
     this.feed =
@@ -152,6 +155,7 @@ public final class Node implements Host, AutoCloseable {
             .scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
     CompletableFuture.anyOf(feed.start(ledger, genesis), fenced).get();
     transport.listen(config.listen(), feed::isListed, peers.listener());
+    checkup.start(store);
     if (state.compareAndSet(State.LOADING, State.SERVING)) {
       archiver.start();
       LOG.info(
@@ -258,12 +262,17 @@ public final class Node implements Host, AutoCloseable {
   public void close() throws InterruptedException {
     state.set(State.STOPPED);
     archiver.stop();
+    checkup.close();
     ledger.close();
     stopShards();
     saver.close();
     transport.close();
     store.close();
     cache.close();
+  }
+
+  private void submitOwn(int account, String requestId, Command command, Consumer<Reply> callback) {
+    Objects.requireNonNull(hosted.get(account)).submit(account, requestId, command, callback);
   }
 
   private void stopShards() throws InterruptedException {

@@ -8,6 +8,7 @@ import org.keelrow.net.Monitor;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
 import org.keelrow.node.api.ApiServer;
+import org.keelrow.protocol.crypto.SignatureLibrary;
 
 /** Runs a node from the config file that is its one argument. */
 public final class NodeMain {
@@ -21,6 +22,7 @@ public final class NodeMain {
   }
 
   private static AutoCloseable start(Path configFile, ProcessConfig config) throws Exception {
+    SignatureLibrary.assertHealthy();
     Node node = new Node(config);
     node.fenced().thenRun(() -> Runtime.getRuntime().halt(EXIT_FENCED));
     // Both take seconds, and neither needs the other.

@@ -10,9 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Jvm;
-import org.keelrow.deploy.Readiness;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
@@ -30,24 +30,42 @@ public final class Background {
 
   private Background() {}
 
-  /** Starts the supervisor unless there is one, and waits until every process serves. */
+  /**
+   * Starts the supervisor unless there is one, and waits until every process serves or has a fault.
+   */
   public static void start(Site site) {
     Path log = site.folder().resolve("run.log");
     Optional<ProcessHandle> supervisor =
         RunLock.holder(site).or(() -> detach(log, "run", site.folder().toString()));
-    try (Readiness readiness = new Readiness(site)) {
-      for (Home home : site.homes()) {
-        var config = home.config();
-        await(
-            () -> {
-              if (supervisor.filter(ProcessHandle::isAlive).isEmpty()) {
-                throw Failure.refused("The network did not start:\n" + TextFiles.tail(log));
-              }
-              return RunLock.process(site, home).isPresent() && readiness.isReady(config);
-            },
-            START_PATIENCE,
-            home.name() + " is not ready yet, and goes on trying. See " + home.log() + ".");
+    for (Home home : site.homes()) {
+      awaitSettled(
+          site,
+          home,
+          () -> {
+            if (supervisor.filter(ProcessHandle::isAlive).isEmpty()) {
+              throw Failure.refused("The network did not start:\n" + TextFiles.tail(log));
+            }
+            return true;
+          });
+    }
+  }
+
+  /** Waits until a process that is {@code wanted} is ready, or waiting longer would not help. */
+  static Condition awaitSettled(Site site, Home home, BooleanSupplier wanted) {
+    long started = System.nanoTime();
+    while (true) {
+      boolean isWanted = wanted.getAsBoolean();
+      Condition now = Condition.of(site, home);
+      if (isWanted && now.isSettled()) {
+        return now;
       }
+      if (System.nanoTime() - started > START_PATIENCE.toNanos()) {
+        throw new Failure(
+            Failure.Exit.UNAVAILABLE,
+            "%s is not ready yet, and goes on trying. It %s. See %s."
+                .formatted(home.name(), now.why(), home.log()));
+      }
+      LockSupport.parkNanos(POLL.toNanos());
     }
   }
 

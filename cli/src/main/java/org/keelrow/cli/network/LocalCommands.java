@@ -9,13 +9,14 @@ import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
+import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Readiness;
-import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.protocol.chain.Params;
 import picocli.CommandLine.Command;
@@ -36,14 +37,16 @@ public final class LocalCommands {
       long height,
       String card,
       String api,
-      List<String> parties) {}
+      List<String> parties,
+      String version,
+      List<Problem> problems) {}
 
   private LocalCommands() {}
 
   @Command(
       description =
           "Start a network in the background. With no --dir, make one with play money if need be")
-  static void up(
+  static int up(
       @Option(
               names = "--new",
               description = "Make a small network with play money in --dir, if it holds none")
@@ -71,7 +74,9 @@ public final class LocalCommands {
       screen.note("Starting the network in " + site.folder());
       Background.start(site);
     }
-    screen.show(table(states(site)));
+    List<State> states = states(site);
+    show(states, screen);
+    return exit(states);
   }
 
   @Command(description = "Stop this machine's processes. Their state is kept")
@@ -93,7 +98,7 @@ public final class LocalCommands {
     }
   }
 
-  @Command(description = "Show this machine's processes. Exits with 4 unless all serve")
+  @Command(description = "Show this machine's processes. Exits with 4 unless all can do their job")
   static int status(
       @Option(names = "--json", description = "Print JSON") boolean json,
       @Mixin SiteOption folder,
@@ -103,8 +108,12 @@ public final class LocalCommands {
     if (json) {
       screen.raw(new ObjectMapper().writeValueAsString(Map.of("processes", states)) + "\n");
     } else {
-      screen.show(table(states));
+      show(states, screen);
     }
+    return exit(states);
+  }
+
+  private static int exit(List<State> states) {
     return (states.stream().allMatch(State::ready) ? Failure.Exit.DONE : Failure.Exit.UNAVAILABLE)
         .ordinal();
   }
@@ -117,8 +126,9 @@ public final class LocalCommands {
 
   private static State state(Site site, Home home, Readiness readiness) {
     ProcessConfig config = home.config();
-    long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
-    boolean ready = pid != 0 && readiness.isReady(config);
+    Condition condition = Condition.of(site, home);
+    long pid = condition.pid();
+    boolean ready = condition.isReady();
     Optional<ReplicaState> replica =
         ready && config.role() == ProcessConfig.Role.LEDGER
             ? readiness.describe(config)
@@ -126,7 +136,10 @@ public final class LocalCommands {
     String state =
         replica
             .map(known -> Words.of(known.role()))
-            .orElse(ready ? "ready" : pid == 0 ? "down" : "starting");
+            .orElse(
+                ready
+                    ? "ready"
+                    : pid == 0 ? "down" : condition.isSettled() ? "not ready" : "starting");
     return new State(
         home.name(),
         Words.of(config.role()),
@@ -136,11 +149,22 @@ public final class LocalCommands {
         replica.map(ReplicaState::height).orElse(0L),
         Cards.of(home.endpoint()),
         home.isNode() ? home.api().uri().toString() : "",
-        home.parties());
+        home.parties(),
+        condition.version(),
+        condition.problems());
+  }
+
+  private static void show(List<State> states, Screen screen) {
+    screen.show(table(states));
+    for (State state : states) {
+      for (Problem problem : state.problems) {
+        screen.say("%s %s. [%s]".formatted(state.name, problem.detail(), problem.cause()));
+      }
+    }
   }
 
   private static Table table(List<State> states) {
-    Table table = Table.of("process", "state", ">pid", "API and console", "");
+    Table table = Table.of("process", "state", ">pid", "version", "API and console", "");
     for (State state : states) {
       List<String> parties = state.parties;
       String detail =
@@ -149,7 +173,13 @@ public final class LocalCommands {
               : parties.size() > PARTIES_NAMED
                   ? Words.number(parties.size()) + " parties"
                   : String.join(", ", parties);
-      table.row(state.name, state.state, state.pid == 0 ? "" : state.pid, state.api, detail);
+      table.row(
+          state.name,
+          state.state,
+          state.pid == 0 ? "" : state.pid,
+          state.version,
+          state.api,
+          detail);
     }
     return table;
   }

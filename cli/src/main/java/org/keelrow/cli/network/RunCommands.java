@@ -4,12 +4,11 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
+import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
-import org.keelrow.deploy.Readiness;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.Supervisor;
@@ -38,8 +37,15 @@ public final class RunCommands {
       @Parameters(paramLabel = "PROCESS", description = "As 'keelrow status' names it") String name,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
-    if (!restartIfRunning(folder.existing(), folder.home(name))) {
-      throw Failure.refused(name + " is not running. See 'keelrow status'.");
+    Site site = folder.existing();
+    Home home = folder.home(name);
+    ProcessHandle old =
+        RunLock.process(site, home)
+            .orElseThrow(() -> Failure.refused(name + " is not running. See 'keelrow status'."));
+    old.destroy();
+    Condition next = Background.awaitSettled(site, home, () -> !old.isAlive());
+    if (!next.isReady()) {
+      throw new Failure(Failure.Exit.UNAVAILABLE, name + " has restarted, but " + next.why() + ".");
     }
     screen.say(name + " is serving again.");
   }
@@ -58,24 +64,5 @@ public final class RunCommands {
     Table table = Table.facts();
     known.forEach((endpoint, name) -> table.row(name, Cards.of(endpoint)));
     screen.show(table);
-  }
-
-  /** Returns whether it was running, once its successor serves. */
-  private static boolean restartIfRunning(Site site, Home home) {
-    Optional<ProcessHandle> old = RunLock.process(site, home);
-    if (old.isEmpty()) {
-      return false;
-    }
-    old.get().destroy();
-    try (Readiness readiness = new Readiness(site)) {
-      var config = home.config();
-      Background.await(
-          () ->
-              RunLock.process(site, home).filter(now -> !now.equals(old.get())).isPresent()
-                  && readiness.isReady(config),
-          Background.START_PATIENCE,
-          home.name() + " is not serving yet, and goes on trying. See " + home.log() + ".");
-    }
-    return true;
   }
 }

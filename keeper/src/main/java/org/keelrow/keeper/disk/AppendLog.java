@@ -9,15 +9,19 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.damage.Damage;
 
 /**
  * Checksummed records in numbered files. An address is a file's number in the high half and an
@@ -37,6 +41,10 @@ final class AppendLog implements AutoCloseable {
   private final Path folder;
   private final Limits limits;
   private final TreeSet<Integer> segments = new TreeSet<>();
+
+  /** For each retained file, the address up to which it is known to hold whole records. */
+  private final Map<Integer, Long> wholeBelow = new ConcurrentHashMap<>();
+
   private final LogFile file = new LogFile();
   private @Nullable CompletableFuture<FileChannel> next;
   private long end;
@@ -72,6 +80,7 @@ final class AppendLog implements AutoCloseable {
           end += HEADER + record.length;
           visitor.accept(record, at);
         }
+        wholeBelow.put(segment, end);
       }
     }
     end = address(segment(Math.max(end, atLeast)) + 1);
@@ -113,6 +122,7 @@ final class AppendLog implements AutoCloseable {
       if (dirty) {
         file.sync();
         dirty = false;
+        wholeBelow.put(segment(end), end);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot sync the log in " + folder, e);
@@ -156,6 +166,30 @@ final class AppendLog implements AutoCloseable {
     return records;
   }
 
+  /**
+   * Reads every retained record again. Any thread may call it.
+   *
+   * @throws Damage.Found if one is not as it was written
+   */
+  void check(Runnable afterEach) throws IOException {
+    for (int segment : List.copyOf(wholeBelow.keySet())) {
+      long at = address(segment);
+      try (FileChannel old = FileChannel.open(path(segment), READ)) {
+        for (long below = wholeBelow.getOrDefault(segment, at); at < below; afterEach.run()) {
+          byte[] record = read(old, at);
+          if (record == null) {
+            throw new Damage.Found(path(segment) + " has a bad record at byte " + (int) at);
+          }
+          at += HEADER + record.length;
+        }
+      } catch (Damage.Found | NoSuchFileException e) {
+        if (wholeBelow.containsKey(segment)) { // Otherwise the file has just been reused.
+          throw new Damage.Found(e.toString());
+        }
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
     file.close();
@@ -173,6 +207,7 @@ final class AppendLog implements AutoCloseable {
   private CompletableFuture<FileChannel> prepare(int segment) {
     List<Path> surplus = new ArrayList<>();
     while (segments.size() >= limits.segments() && mayGo(segments.first())) {
+      wholeBelow.remove(segments.first());
       surplus.add(path(segments.removeFirst()));
     }
     segments.add(segment);

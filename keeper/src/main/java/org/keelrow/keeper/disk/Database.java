@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
@@ -203,6 +204,10 @@ final class Database implements AutoCloseable {
     handles.forEach(ColumnFamilyHandle::close);
     db.close();
     tuning.close();
+  }
+
+  void check(Scrubber scrubber) throws RocksDBException {
+    scrubber.check(db, handles);
   }
 
   static byte[] prefix(int space) {

@@ -14,11 +14,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Records;
+import org.rocksdb.RocksDBException;
 
 /**
  * All that a keeper holds for its nodes. A change is on disk after the next {@link #sync}. One
@@ -175,6 +177,12 @@ public final class Vault implements AutoCloseable {
     writeBehind.close();
     log.close();
     database.close();
+  }
+
+  /** Reads all of its files once. The scrubber's thread calls it. */
+  public void check(Scrubber scrubber) throws IOException, RocksDBException {
+    database.check(scrubber);
+    log.check(scrubber::restIfDue);
   }
 
   void log(Change change) {

@@ -1,6 +1,7 @@
 package org.keelrow.keeper.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,9 +12,32 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.damage.Damage;
 
 class AppendLogTest {
   private static final int HEADER = 8;
+
+  @Test
+  void aCheckFindsAFlippedBitAndIsNotFooledByReusedFiles(@TempDir Path folder) throws IOException {
+    try (AppendLog log = new AppendLog(folder, new Limits(4096, 3, 1 << 20))) {
+      Runnable writeAFile =
+          () -> {
+            log.append(new byte[2000]);
+            log.append(new byte[2000]);
+            log.sync();
+            log.release(log.end());
+          };
+      writeAFile.run();
+      for (int pass = 0; pass < 3; pass++) {
+        log.check(writeAFile);
+      }
+      Path last = folder.resolve("%010d.log".formatted(log.end() >> 32));
+      byte[] bytes = Files.readAllBytes(last);
+      bytes[3000] ^= 1;
+      Files.write(last, bytes);
+      assertThatThrownBy(() -> log.check(() -> {})).isInstanceOf(Damage.Found.class);
+    }
+  }
 
   @Test
   void aDamagedFileGivesExactlyTheRecordsBeforeTheDamage(@TempDir Path folder) throws IOException {

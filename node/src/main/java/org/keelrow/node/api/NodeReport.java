@@ -19,7 +19,7 @@ final class NodeReport {
     String why = host.problems().whyNotReady();
     return NodeStatus.newBuilder()
         .setName(host.config().name())
-        .setReady(why.isEmpty())
+        .setReady(health.isReady())
         .setWaitingFor(why)
         .setHeight(health.height())
         .setLedgerLagMs(health.ledgerLag().toMillis())

@@ -12,6 +12,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
+import org.keelrow.keeper.damage.Damage;
+import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -51,6 +53,8 @@ public final class RocksCache implements Cache, AutoCloseable {
   private final RateLimiter pace = new RateLimiter(96 << 20, 8_000);
   private final SstFileManager deletions = gradualDeletions();
   private final Options options;
+  private final Damage damage;
+  private final Scrubber scrubber;
 
   // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -78,7 +82,16 @@ public final class RocksCache implements Cache, AutoCloseable {
             // A hot record is in the write-behind buffer, and its neighbours are not hot.
             .setTableFormatConfig(
                 new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
-    this.db = open();
+    this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
+    RocksDB opened = openUndamaged();
+    this.db = opened;
+    this.scrubber =
+        new Scrubber(damage, pass -> pass.check(opened, List.of(opened.getDefaultColumnFamily())));
+  }
+
+  /** Of the data folder, in which this cache's folder is. */
+  public Damage damage() {
+    return damage;
   }
 
   @Override
@@ -150,6 +163,7 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   @Override
   public void close() {
+    scrubber.close();
     lock.writeLock().lock();
     try {
       if (db != null) {
@@ -184,18 +198,37 @@ public final class RocksCache implements Cache, AutoCloseable {
     }
   }
 
+  /** A damaged cache is set aside, and the keepers then fill an empty one. */
+  private RocksDB openUndamaged() {
+    String name = folder.getFileName().toString();
+    damage.setAside(name);
+    try {
+      return open();
+    } catch (UncheckedIOException e) {
+      if (!damage.note(e)) {
+        throw e;
+      }
+      damage.setAside(name);
+      return open();
+    }
+  }
+
   private RocksDB open() {
     try {
       Files.createDirectories(folder);
       ensureALog();
       RocksDB opened = RocksDB.open(options, folder.toString());
-      byte[] format = opened.get(FORMAT_KEY);
-      if (format != null && !Arrays.equals(format, FORMAT)) {
+      try {
+        byte[] format = opened.get(FORMAT_KEY);
+        if (format != null && !Arrays.equals(format, FORMAT)) {
+          throw new IOException("another release wrote it in format " + format[0]);
+        }
+        opened.put(FORMAT_KEY, FORMAT);
+        return opened;
+      } catch (RocksDBException | IOException e) {
         opened.close();
-        throw new IOException("another release wrote it in format " + format[0]);
+        throw e;
       }
-      opened.put(FORMAT_KEY, FORMAT);
-      return opened;
     } catch (RocksDBException | IOException e) {
       throw new UncheckedIOException(
           "cannot open " + folder + ": " + e.getMessage(), new IOException(e));
@@ -236,6 +269,7 @@ public final class RocksCache implements Cache, AutoCloseable {
       }
       return call.on(db);
     } catch (RocksDBException e) {
+      damage.note(e);
       throw new UncheckedIOException("cannot use " + folder, new IOException(e));
     } finally {
       lock.readLock().unlock();

@@ -2,6 +2,7 @@ package org.keelrow.node.store;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
@@ -65,6 +68,39 @@ class RocksCacheTest {
     try (RocksCache cache = new RocksCache(running)) {
       assertThat(cache.watermark()).isNull();
       assertThat(cache.get(LOST)).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "MANIFEST-*", "*.sst"})
+  void aCacheThatCannotBeOpenedIsSetAsideAndStartsEmpty(String glob) throws IOException {
+    Path records = running.resolve("records");
+    for (int start = 0; start < 2; start++) { // The second moves the log into a table.
+      try (RocksCache cache = new RocksCache(records)) {
+        cache.apply(List.of(new Write(LOST, LOST)), LOST);
+      }
+    }
+    try (var files = Files.newDirectoryStream(records, glob)) {
+      for (Path file : files) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[glob.endsWith("sst") ? bytes.length - 1 : 12] ^= 1; // A table is opened from its end.
+        Files.write(file, bytes);
+      }
+    }
+
+    try (RocksCache cache = new RocksCache(records)) {
+      assertThat(cache.watermark()).isNull();
+      assertThat(cache.get(LOST)).isNull();
+    }
+    assertThat(running.resolve("damaged")).isDirectoryRecursivelyContaining("glob:**.sst");
+  }
+
+  @Test
+  void aCacheThatIsInUseIsNotTakenForDamaged() {
+    Path records = running.resolve("records");
+    try (RocksCache first = new RocksCache(records)) {
+      assertThatThrownBy(() -> new RocksCache(records)).hasMessageContaining("cannot open");
+      assertThat(first.damage().problem()).isNull();
     }
   }
 

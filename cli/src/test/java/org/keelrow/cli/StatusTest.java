@@ -1,0 +1,181 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Blueprint.Node;
+import org.keelrow.deploy.Blueprint.Party;
+import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.Ports;
+import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.doc.Amounts;
+
+/** One network of real processes goes through faults that it must report or mend. */
+class StatusTest {
+  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Ports ports = Ports.reserve();
+  @TempDir Path folder;
+
+  @AfterEach
+  void down() {
+    keelrow("down").done();
+    ports.close();
+  }
+
+  @Test
+  void readyMeansThatItCanDoItsJob() throws Exception {
+    Site site = Layout.write(blueprint(), folder);
+    keelrow("up");
+    aPartyWithNoMoneyForFeesShowsUntilItIsPaid(site.home("bob"));
+    aWrongKeyShowsAndANewAddressIsPublished(site.home("alice"), site.home("bob"));
+    aDamagedKeeperAndCacheMendThemselves(site.home("keeper-0"), site.home("alice"));
+    aKeeperThatDoesNotCountIsNotReady(site);
+  }
+
+  private void aPartyWithNoMoneyForFeesShowsUntilItIsPaid(Home bob) throws Exception {
+    awaitStatus(4, "bob has too little in the ledger account of bob");
+    assertThat(get(bob, "/ready")).startsWith("503").contains("too little");
+    assertThat(get(bob, "/metrics")).contains("keelrow_problem{cause=\"fees\",kind=\"fault\"} 1");
+    keelrow("transfer bob 1,000 --as alice").done();
+    awaitStatus(0, "ready");
+    assertThat(get(bob, "/ready")).startsWith("200");
+  }
+
+  private void aWrongKeyShowsAndANewAddressIsPublished(Home alice, Home bob) throws Exception {
+    String keys = Files.readString(alice.keysFile());
+    String moved = ports.next().toString();
+    Files.writeString(alice.keysFile(), (keys.startsWith("0") ? "1" : "0") + keys.substring(1));
+    Files.writeString(
+        bob.configFile(),
+        Files.readString(bob.configFile()).replace(bob.config().listen().toString(), moved));
+    stop(bob);
+    assertThat(keelrow("restart alice").failed(4)).contains("channels or contracts of alice");
+    assertThat(get(alice, "/ready")).startsWith("503");
+    awaitStatus(4, "[key_missing]");
+
+    Files.writeString(alice.keysFile(), keys);
+    keelrow("restart alice").done();
+    awaitStatus(0, "ready");
+    assertThat(keelrow("parties --json --as alice").done()).contains(moved);
+    keelrow("channel withdraw bob 5 --as alice").done();
+  }
+
+  private void aDamagedKeeperAndCacheMendThemselves(Home keeper, Home node) throws Exception {
+    keelrow("restart keeper-0").done(); // A start moves the log into tables.
+    String channels = keelrow("channel list --as alice").done();
+    for (Home home : List.of(keeper, node)) {
+      await("a table at " + home.name(), () -> flipABitInATable(home));
+    }
+    for (Home home : List.of(keeper, node)) {
+      await("mending at " + home.name(), () -> Files.exists(home.data().resolve("damaged")));
+    }
+    awaitStatus(0, "keeper-0 set damaged files aside");
+    assertThat(keelrow("channel list --as alice").done()).isEqualTo(channels);
+    assertThat(Files.readString(keeper.log()).split("Starting keeper", -1))
+        .as("the first start, the restart and one more")
+        .hasSize(4);
+  }
+
+  private void aKeeperThatDoesNotCountIsNotReady(Site site) throws Exception {
+    for (String name : List.of("keeper-1", "keeper-2")) {
+      Files.delete(site.home(name).configFile());
+      await(name + " to stop", () -> RunLock.process(site, site.home(name)).isEmpty());
+    }
+    stop(site.home("keeper-0"));
+    awaitStatus(4, "keeper-0 waits for the other keepers of 2 of its nodes");
+  }
+
+  private static boolean flipABitInATable(Home home) throws IOException {
+    try (Stream<Path> files = Files.list(home.data().resolve("records"))) {
+      List<Path> tables = files.filter(file -> file.toString().endsWith(".sst")).sorted().toList();
+      if (!tables.isEmpty()) {
+        try (var table = new RandomAccessFile(tables.getLast().toFile(), "rw")) {
+          int first = table.read();
+          table.seek(0);
+          table.write(first ^ 1);
+        }
+      }
+      return !tables.isEmpty();
+    }
+  }
+
+  private void stop(Home home) {
+    ProcessHandle process = RunLock.process(new Site(folder), home).orElseThrow();
+    process.destroy();
+    process.onExit().join();
+  }
+
+  private void awaitStatus(int exit, String text) throws Exception {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    Outcome status;
+    do {
+      Thread.sleep(100);
+      status = keelrow("status");
+    } while (!(status.exit() == exit && status.out().contains(text))
+        && System.nanoTime() - end < 0);
+    assertThat(status.out()).contains(text);
+    assertThat(status.exit()).as(status.out()).isEqualTo(exit);
+  }
+
+  private static void await(String what, Callable<Boolean> done) throws Exception {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (!done.call()) {
+      assertThat(System.nanoTime() - end).as("time past the limit for " + what).isNegative();
+      Thread.sleep(50);
+    }
+  }
+
+  private static String get(Home node, String path) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var request =
+          HttpRequest.newBuilder(node.api().uri().resolve(path))
+              .header("Authorization", "Bearer " + node.operatorToken());
+      var response = http.send(request.build(), BodyHandlers.ofString());
+      return response.statusCode() + " " + response.body();
+    }
+  }
+
+  private Outcome keelrow(String line) {
+    return Outcome.of(line + " --dir " + folder);
+  }
+
+  private Blueprint blueprint() {
+    return new Blueprint(
+        new Params(200, 300, 90, 9000, Params.AS_MANY_AS_FIT, 1, 500),
+        null,
+        Stream.of("ledger-0", "ledger-1", "ledger-2").map(this::server).toList(),
+        KEEPERS.stream().map(this::server).toList(),
+        Stream.of("alice", "bob")
+            .map(name -> new Node(server(name), ports.next(), KEEPERS, Map.of()))
+            .toList(),
+        List.of(new Party("alice", "alice", 1_000_000, null), new Party("bob", "bob", 0, null)),
+        List.of(new Genesis.Channel(0, 1, new Amounts(100_000, 100_000))));
+  }
+
+  private Server server(String name) {
+    return new Server(name, ports.next(), null, Resources.LIGHT);
+  }
+}

@@ -1,0 +1,62 @@
+package org.keelrow.deploy;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.keelrow.net.DiskSpace;
+import org.keelrow.net.Monitor;
+import org.keelrow.net.Problem;
+import org.keelrow.net.ProcessConfig;
+
+/**
+ * How one of a supervisor's processes is doing, in its own words if it answers.
+ *
+ * @param pid 0 while it is down
+ * @param version empty unless it answers
+ */
+public record Condition(long pid, String version, List<Problem> problems) {
+  public static Condition of(Site site, Home home) {
+    ProcessConfig config = home.config();
+    long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
+    if (pid != 0) {
+      return Monitor.ask(config)
+          .map(report -> new Condition(pid, report.version(), report.problems()))
+          .orElseGet(() -> silent(pid, config, "silent", "does not answer"));
+    }
+    boolean supervised = RunLock.holder(site).isPresent();
+    return silent(0, config, "down", "is down" + (supervised ? lastWords(home) : ""));
+  }
+
+  public boolean isReady() {
+    return problems.stream().noneMatch(Problem::preventsReadiness);
+  }
+
+  /** Whether it waits for nothing, so that only an operator would change its condition. */
+  public boolean isSettled() {
+    return problems.stream().noneMatch(problem -> problem.kind() == Problem.Kind.WAITING);
+  }
+
+  /** All of its problems, as words that follow its name. */
+  public String why() {
+    return problems.stream().map(Problem::detail).collect(joining("; "));
+  }
+
+  private static Condition silent(long pid, ProcessConfig config, String cause, String detail) {
+    Problem silence = new Problem(Problem.Kind.WAITING, cause, detail);
+    return new Condition(
+        pid,
+        "",
+        Stream.of(silence, DiskSpace.problem(config.data())).filter(Objects::nonNull).toList());
+  }
+
+  /** The last line that is not a frame of a stack trace names the root cause. */
+  private static String lastWords(Home home) {
+    return TextFiles.lastLines(home.log()).reversed().stream()
+        .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+        .findFirst()
+        .map(line -> ", and its log ends with: " + line)
+        .orElse("");
+  }
+}

@@ -1,0 +1,101 @@
+package org.keelrow.keeper.damage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.PlainFiles;
+import org.keelrow.net.Problem;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What is known of damage in a data folder. A process that finds any leaves a note and stops. Its
+ * next start sets the files aside, and goes on as one with an empty disk. Nothing is deleted, since
+ * those files may yet be the best copy.
+ */
+public record Damage(Path data) {
+  private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
+  private static final String NOTE = "damage.txt";
+
+  /** A file does not hold what was written to it. */
+  public static final class Found extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public Found(String message) {
+      super(message);
+    }
+  }
+
+  /** Leaves the note if a failure comes from damage, and says whether it does. */
+  public boolean note(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof Found || (cause instanceof RocksDBException rocks && isDamage(rocks))) {
+        if (!isNoted()) {
+          LOG.error("A file in {} is damaged: {}", data, cause.getMessage());
+          PlainFiles.write(data.resolve(NOTE), (cause.getMessage() + "\n").getBytes(UTF_8));
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean isNoted() {
+    return Files.exists(data.resolve(NOTE));
+  }
+
+  /** If there is a note, moves these parts of the folder away. After a crash it goes on. */
+  public void setAside(String... parts) {
+    if (!isNoted()) {
+      return;
+    }
+    try {
+      Path note = data.resolve(NOTE);
+      Instant found = Files.getLastModifiedTime(note).toInstant();
+      Path aside = Files.createDirectories(aside().resolve(found.toString().replace(':', '-')));
+      for (String part : parts) {
+        if (Files.exists(data.resolve(part))) {
+          Files.move(data.resolve(part), aside.resolve(part));
+        }
+      }
+      PlainFiles.syncFolder(data);
+      Files.move(note, aside.resolve(NOTE));
+      PlainFiles.syncFolder(data);
+      LOG.warn("Moved damaged files to {}. Their contents will be copied from keepers", aside);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot set aside the damaged files in " + data, e);
+    }
+  }
+
+  /** Null unless there is damage, or files that were set aside are still there. */
+  public @Nullable Problem problem() {
+    if (isNoted()) {
+      return Problem.fault("disk_damaged", "has a damaged file, and stops in order to mend it");
+    }
+    return Files.exists(aside())
+        ? Problem.warning(
+            "disk_damaged", "set damaged files aside: once it is ready, delete data/damaged")
+        : null;
+  }
+
+  private Path aside() {
+    return data.resolve("damaged");
+  }
+
+  /** A full disk, a lock, a permission or a lack of descriptors says nothing against the files. */
+  private static boolean isDamage(RocksDBException e) {
+    Status status = e.getStatus();
+    return status != null
+        && (status.getCode() == Status.Code.Corruption
+            || (status.getCode() == Status.Code.IOError
+                && String.valueOf(e.getMessage())
+                    .matches("(?s).*(No such file or directory|Input/output error).*")));
+  }
+}

@@ -1,0 +1,142 @@
+package org.keelrow.keeper.damage;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads all of a process's files again and again, so that damage is found before the read that
+ * matters. It works in short slices for a fiftieth of the time, however slow the disk is. On damage
+ * its thread ends with an exception, which stops the process.
+ */
+public final class Scrubber implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+  private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final int REST_PER_WORK = 49;
+
+  /** A long pass also pushes useful pages out of the system's cache, so it comes seldom. */
+  private static final int REST_PER_PASS = 9;
+
+  private static final long LEAST_REST_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Reads everything once, and calls {@link #restIfDue} often. */
+  @FunctionalInterface
+  public interface Pass {
+    void run(Scrubber scrubber) throws IOException, RocksDBException;
+  }
+
+  private final Damage damage;
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private long sliceBegan = System.nanoTime();
+
+  public Scrubber(Damage damage, Pass pass) {
+    this.damage = damage;
+    Thread.ofPlatform().name("scrubber").daemon().start(() -> run(pass));
+  }
+
+  /** Reads every block of a database's tables, each of which has a checksum. */
+  public void check(RocksDB db, List<ColumnFamilyHandle> families) throws RocksDBException {
+    for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
+      checkIndex(db, table);
+      restIfDue();
+    }
+    try (ReadOptions uncached = new ReadOptions().setFillCache(false)) {
+      for (ColumnFamilyHandle family : families) {
+        for (byte[] from = new byte[0]; from != null; restIfDue()) {
+          // A new one for each slice, since an iterator keeps replaced files on the disk.
+          try (RocksIterator records = db.newIterator(family, uncached)) {
+            records.seek(from);
+            for (int read = 0; records.isValid() && (read == 0 || !isRestDue()); read++) {
+              records.next();
+            }
+            records.status();
+            from = records.isValid() ? records.key() : null;
+          }
+        }
+      }
+    }
+  }
+
+  public void restIfDue() {
+    if (isRestDue()) {
+      rest(REST_PER_WORK * Math.min(System.nanoTime() - sliceBegan, 100 * SLICE_NANOS));
+    }
+  }
+
+  /** Returns once it reads no more. */
+  @Override
+  public void close() {
+    closing.countDown();
+    ended.join();
+  }
+
+  private void run(Pass pass) {
+    try {
+      for (long took = 0; ; ) {
+        rest(Math.max(LEAST_REST_NANOS, REST_PER_PASS * took));
+        long began = System.nanoTime();
+        try {
+          pass.run(this);
+        } catch (IOException | RocksDBException e) {
+          if (!damage.note(e)) {
+            LOG.warn("Could not check the files in {}: {}", damage.data(), e.toString());
+          }
+        }
+        took = System.nanoTime() - began;
+      }
+    } catch (CancellationException closed) {
+      LOG.debug("Stopped checking {}", damage.data());
+    } finally {
+      ended.complete(true);
+    }
+  }
+
+  /** A running database has these blocks in memory, so only its next start would read them. */
+  private static void checkIndex(RocksDB db, LiveFileMetaData table) throws RocksDBException {
+    try (Options options = new Options();
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(table.path() + table.fileName());
+    } catch (RocksDBException e) {
+      if (db.getLiveFilesMetaData().stream().anyMatch(t -> t.fileName().equals(table.fileName()))) {
+        throw e; // Otherwise a merge has just replaced it.
+      }
+    }
+  }
+
+  private boolean isRestDue() {
+    return System.nanoTime() - sliceBegan >= SLICE_NANOS;
+  }
+
+  /** Also looks for the note, which any other reader may have left. */
+  private void rest(long nanos) {
+    try {
+      for (long left = nanos; left > 0; left -= LEAST_REST_NANOS) {
+        if (damage.isNoted()) {
+          throw new IllegalStateException("stopping, to mend the damaged files at the next start");
+        }
+        if (closing.await(Math.min(left, LEAST_REST_NANOS), NANOSECONDS)) {
+          throw new CancellationException();
+        }
+      }
+    } catch (InterruptedException e) {
+      throw new CancellationException();
+    }
+    sliceBegan = System.nanoTime();
+  }
+}

@@ -1,0 +1,140 @@
+package org.keelrow.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Problem;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+
+/** Looks for parties that cannot act although their node runs: for want of a key, or of money. */
+final class PartyChecks {
+  private static final int ASKED_A_TURN = 200;
+  private static final int NAMED = 3;
+  private static final Set<Phase> OVER = Set.of(Phase.INVITED, Phase.ENDED, Phase.FAILED);
+
+  private final Host host;
+  private final Submitter parties;
+  private final int keys;
+  private final Set<Integer> keyless = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> shortOfFees = ConcurrentHashMap.newKeySet();
+  private final List<Integer> toAsk = new ArrayList<>();
+
+  /**
+   * @param keys how many the node was given
+   */
+  PartyChecks(Host host, Submitter parties, int keys) {
+    this.host = host;
+    this.parties = parties;
+    this.keys = keys;
+  }
+
+  /** Once the parties are loaded, finds those that were left out and begins to report. */
+  void start(Store store) {
+    for (int account = nextAccount(store, 0); account >= 0; ) {
+      if (!host.accounts().contains(account)
+          && hasMoneyAtStake(new Views(account, host.network(), store))) {
+        keyless.add(account);
+      }
+      account = account == Integer.MAX_VALUE ? -1 : nextAccount(store, account + 1);
+    }
+    host.problems().watch(this::missingKeys).watch(this::unlistedKeys).watch(this::fees);
+  }
+
+  /** Asks the next few parties about their money. One thread calls it, about once a second. */
+  void turn() {
+    if (toAsk.isEmpty()) {
+      toAsk.addAll(host.accounts());
+    }
+    long fee = host.network().params().fee();
+    for (int asked = 0; asked < ASKED_A_TURN && !toAsk.isEmpty(); asked++) {
+      int account = toAsk.removeLast();
+      parties.submit(
+          account,
+          "",
+          new Command.Summarise(false),
+          reply -> {
+            if (reply instanceof Summary party) {
+              long needed = Math.max(party.feeReserve(), party.channels() > 0 ? fee : 0);
+              if (party.balance().free() < needed) {
+                shortOfFees.add(account);
+              } else {
+                shortOfFees.remove(account);
+              }
+            }
+          });
+    }
+  }
+
+  private @Nullable Problem missingKeys() {
+    keyless.removeIf(host.accounts()::contains);
+    if (!keyless.isEmpty()) {
+      return Problem.fault(
+          "key_missing",
+          "holds open channels or contracts of "
+              + names(keyless)
+              + ", and no key that it can use for them");
+    }
+    return keys == 0 ? Problem.fault("key_missing", "has no key in its keys file") : null;
+  }
+
+  private @Nullable Problem unlistedKeys() {
+    int unlisted = keys - host.accounts().size();
+    return unlisted <= 0
+        ? null
+        : Problem.fault(
+            "key_unlisted",
+            "has keys that the ledger does not list at this node (%d): mistyped, not sponsored yet, or another node's"
+                .formatted(unlisted));
+  }
+
+  private @Nullable Problem fees() {
+    return shortOfFees.isEmpty()
+        ? null
+        : Problem.fault(
+            "fees",
+            "has too little in the ledger account of "
+                + names(shortOfFees)
+                + " to pay for hand-offs and claims");
+  }
+
+  private String names(Set<Integer> accounts) {
+    List<String> names = new TreeSet<>(accounts).stream().limit(NAMED).map(this::name).toList();
+    int others = accounts.size() - names.size();
+    return String.join(", ", names) + (others > 0 ? " and " + others + " more" : "");
+  }
+
+  private String name(int account) {
+    Status.Listing listing = host.directory().listing(account);
+    return listing == null ? "account " + account : listing.profile().name();
+  }
+
+  /** The first account from this one on that has records, or -1. */
+  private static int nextAccount(Store store, int from) {
+    int[] found = {-1};
+    store.scan(
+        new byte[0],
+        Records.prefix(from, Records.Kind.PARTY),
+        (key, _) -> {
+          found[0] = Records.account(key);
+          return false;
+        });
+    return found[0];
+  }
+
+  private static boolean hasMoneyAtStake(Views party) {
+    boolean[] none = {true};
+    party.channels(0, channel -> none[0] &= channel.status().closed());
+    party.contracts(Hash.ZERO, contract -> none[0] &= OVER.contains(contract.phase()));
+    return !none[0];
+  }
+}
