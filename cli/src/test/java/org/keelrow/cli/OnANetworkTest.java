@@ -61,6 +61,11 @@ class OnANetworkTest {
   }
 
   @Test
+  void aNewLedgerAlreadyFollowsTheLatestRules() {
+    assertThat(keelrow("replica upgrade").done()).containsPattern("edition 2.* from block [01] on");
+  }
+
+  @Test
   void aDeskTradesFromQuoteToSettlement() {
     assertThat(as("charterer", "quote" + FORWARD).done())
         .contains("dubai", "runs out at $18,333.34");

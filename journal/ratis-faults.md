@@ -1,0 +1,58 @@
+# Ratis under slow disks and damaged files
+
+## The problem
+
+A review of 0.4.0 lost an acknowledged entry with one slow disk and two elections, and stopped the
+ledger with one damaged byte. Our tests had killed, paused and rolled back replicas, but none had
+held up a sync or changed a byte. We read Ratis 3.3.0's source for both kinds, and wrote
+`RandomFaultsTest`, which mixes them with elections, one-way cuts, late messages and restarts.
+
+## Slow disks
+
+| fault | how we knew | remedy |
+|---|---|---|
+| An append counts as a repeat if one in flight starts at the same index, and is acknowledged unwritten. | The review; `SlowDiskTest` fails on 0.4.0. | One append or snapshot enters Ratis at a time. |
+| The term is checked before the entries are added. A vote in between overlooks entries that are then acknowledged to the old leader. | From the source. The test shows that 0.4.0 acknowledges after such a vote; we did not provoke the loss itself. | The term is checked again after the sync. |
+| A leader whose disk stands still commits nothing, and its heartbeats keep it in office. | No write for 60 s in the test on 0.4.0. | After 5 s it sends nothing more, and does not stand. |
+| A snapshot that arrives while the last one is loading is never loaded. | From the source only. | It is refused until then. |
+
+The review had tried turning off Ratis's "compose" setting, which acknowledges before the sync, and
+letting in one append *with entries* at a time. We hold heartbeats back too. By the source, a heartbeat's
+previous entry may match one that is only in flight, which would commit the stale entry at that index.
+It costs nothing, since a leader sends one call at a time anyway.
+
+The tests stall a disk by putting a task that waits into the queue of Ratis's log writer. That needs no
+native code, but it holds up the write as well as the sync.
+
+## Damaged files
+
+On 0.4.0 a damaged snapshot or `raft-meta` stopped the start with a stack trace. A damaged `.md5`
+left a replica that ran with nothing applied. `raft-meta.conf` has no checksum, and one byte there
+changes who the replicas are. A leader with a bad snapshot could never fill an empty replica.
+
+We weighed three answers to damage that is found at a start.
+
+- **Stop, and tell the operator.** Of three replicas, one that is down blocks every other restart. Kept only for a ledger of one.
+- **Start empty, like a wiped disk.** Simple, but it throws away knowledge. Two replicas that did so at
+  once would elect a laggard, and three would start again from the genesis in silence.
+- **Start empty, and remember it.** Chosen. The old folder is renamed, and while it exists the replica never
+  stands. Our first thought was that it should not vote at all. Then a full stop with one damaged byte
+  never ends, because [one vote in doubt is struck out](ledger-old-disks.md) and only two are left. So the first
+  damaged vote serves as the one that is struck, and a second never counts.
+
+A byte damaged in the open log file looks like a torn write, and Ratis cuts the log there. The
+replica now knows better if the cut is below the last entry that it [showed to clients](replica-digests.md).
+We keep one snapshot and not two: the log before the newer was purged, so the older could never be used.
+A running replica has its whole state in memory, so it mends a bad file with a new snapshot. It reads its files
+with a pause of 200 times the reading, between 3 s and 5 minutes. The page cache can hide damage from that; a start finds it then.
+
+## Evidence
+
+Of 16 seeds, 9 failed on 0.4.0. After the changes, 495 of the first 496 passed. In the other, the faults left no
+quorum for as long as the writers ran, and the test wrongly demanded an acknowledgement. It now
+requires that every writer is served again after the faults end. FUZZ
+A seed fixes the faults, but not the timing of threads. The test closes replicas in good order, so it loses no unsynced write.
+
+One hazard from the source is left. A follower whose uncommitted tail reaches past a snapshot that it receives keeps the
+stale entries before that point until its next snapshot or start. As a leader it could hand them to a follower with the same tail.
+No seed showed it, and that follower's digest would halt it.
