@@ -36,6 +36,7 @@ final class Cheats {
   private final Replays replays;
   private final Underpayments underpayments;
   private final EarlySettlements earlySettlements;
+  private final SwitchedAsks switchedAsks;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -68,6 +69,7 @@ final class Cheats {
     plots = new Plots(world, loot, claims, forgeries, quietAt);
     replays = new Replays(world, forgeries);
     underpayments = new Underpayments(world, loot, forgeries);
+    switchedAsks = new SwitchedAsks(world, loot, forgeries, dice.fork());
     earlySettlements = new EarlySettlements(world, loot, forgeries, dice.fork());
     answerPercent = dice.oneOf(0, 60, 100);
     hijackPercent = dice.oneOf(0, 0, 10, 30);
@@ -109,6 +111,7 @@ final class Cheats {
     if (dice.percent(forgePercent)) {
       soon(forgeries::any);
     }
+    soon(switchedAsks::step);
     if (forgePercent > 0) {
       soon(earlySettlements::propose);
     }

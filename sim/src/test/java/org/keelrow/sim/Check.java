@@ -16,6 +16,8 @@ enum Check {
   NO_BOND_LOST,
   /** Promise 6. */
   MONEY_CONSERVED,
+  /** Promise 8. */
+  SIGNED_AS_SEEN,
   /** Promise 9. */
   PAYOUT_SET,
   /** The keepers' promise: what a node was told is saved is never lost. */

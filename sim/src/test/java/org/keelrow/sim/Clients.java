@@ -27,6 +27,9 @@ final class Clients {
 
     @Nullable Reply outcome;
 
+    /** For a decision, what its owner had read. */
+    DealAudit.@Nullable Shown shown;
+
     /** For a withdrawal, whose ask its owner means. The two ends' ids may collide. */
     @Nullable Side asker;
 

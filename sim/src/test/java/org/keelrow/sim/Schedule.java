@@ -42,6 +42,7 @@ final class Schedule {
     // With no more blocks, every party catches up with the last one.
     world.chain.pause(9 * Clock.BLOCK);
     world.run(1);
+    new DealAudit(world, clients).run();
     new PayoutAudit(world, clients).run();
     new Audit(world, clients).run();
   }

@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.command.Reply;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -70,6 +72,8 @@ enum Situation {
                                       && other.expiry() > one.expiry()
                                       && other.expiry() - one.expiry() < run.world.window()))),
   A_WITHDRAWN_ASK(run -> did(run, Command.WithdrawAsk.class)),
+  A_STALE_ASK(run -> wasStale(run, Command.Settle.class)),
+  AN_APPROVAL_OF_A_STALE_ASK(run -> wasStale(run, Command.Decide.class)),
   A_DEPOSIT(run -> did(run, Command.Deposit.class)),
   A_WITHDRAWAL(run -> did(run, Command.Withdraw.class)),
   A_TRANSFER(run -> did(run, Command.Transfer.class)),
@@ -120,6 +124,12 @@ enum Situation {
   private static boolean did(Schedule run, Class<? extends Command> kind) {
     return run.clients.requests.stream()
         .anyMatch(request -> request.isDone() && kind.isInstance(request.command));
+  }
+
+  private static boolean wasStale(Schedule run, Class<? extends Command> kind) {
+    return run.clients.requests.stream()
+        .filter(request -> kind.isInstance(request.command))
+        .anyMatch(request -> request.outcome instanceof Reply.Failed failed && failed.code() == Refusal.STALE);
   }
 
   /** The size of the largest group with the same key. */

@@ -65,6 +65,9 @@ final class Workload {
     if (dice.percent(15)) {
       world.clock.at(dice.between(3 * Clock.BLOCK, end / 2), this::flurry);
     }
+    if (dice.percent(15)) {
+      world.clock.at(dice.between(3 * Clock.BLOCK, end - 4 * Clock.BLOCK), this::race);
+    }
     publisher.schedule();
     boolean large = world.plan.seed() / 10 % 3 == 1;
     if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT && dice.percent(large ? 30 : 8)) {
@@ -80,7 +83,7 @@ final class Workload {
     }
     for (int trader = 0; trader < world.plan.traders(); trader++) {
       if (world.plan.isHonest(trader) && dice.percent(30)) {
-        approveByHand(world.host(trader));
+        new Owner(world, clients, world.host(trader)).schedule();
       }
     }
   }
@@ -98,6 +101,28 @@ final class Workload {
     for (int i = 0; i < 20; i++) {
       world.clock.after(dice.between(0, 3 * Clock.BLOCK), () -> update(terms.address(), end));
     }
+  }
+
+  /** Both ends ask, and pay or unwind, within moments of each other. */
+  private void race() {
+    ContractTerms terms = dice.pick(contracts);
+    long within = dice.percent(30) ? 3 * Clock.BLOCK : dice.oneOf(60, 300);
+    for (int i = 0; i < 6; i++) {
+      int end = dice.oneOf(terms.first(), terms.second());
+      Command command =
+          i < 2
+              ? new Command.Settle(terms.address(), dice.between(0, 900_00), seenBy(end, terms))
+              : new Command.Update(terms.address(), operation(terms), 0, seenBy(end, terms));
+      world.clock.after(dice.between(0, within), () -> clients.ask(end, command));
+    }
+  }
+
+  /** An owner mostly says which version it has read, and sometimes how long its ask is to stand. */
+  private Ask.Scope seenBy(int end, ContractTerms terms) {
+    ContractView view = world.host(end).views().contract(terms.address());
+    return new Ask.Scope(
+        view == null || dice.percent(20) ? 0 : view.version().number(),
+        dice.percent(15) ? dice.between(1, 3L * world.window()) * Plan.BLOCK_MS : 0);
   }
 
   private void command() {
@@ -198,11 +223,11 @@ final class Workload {
     Command command =
         switch (dice.pick(kinds)) {
           case 0, 6 ->
-              new Command.Settle(contract, dice.percent(50) ? null : dice.between(0, 900_00));
+              new Command.Settle(contract, dice.percent(terms.rules().equals(BalanceRules.NAME) ? 50 : 5) ? null : dice.between(0, 900_00), seenBy(end, terms));
           case 1, 2 -> new Command.Reroute(contract, route());
           case 3, 4 -> new Command.HandOff(contract);
           case 5 -> new Command.Freeze(contract);
-          default -> new Command.Update(contract, operation(terms));
+          default -> new Command.Update(contract, operation(terms), 0, seenBy(end, terms));
         };
     clients.ask(end, command);
     if (dice.percent(withdrawPercent)) {
@@ -272,24 +297,6 @@ final class Workload {
         new Command.Publish(new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer)));
   }
 
-  /** An owner that trusts nobody, and mostly approves what it is asked, a little later. */
-  private void approveByHand(Host host) {
-    clients.ask(host.account, new Command.SetPolicy(Policy.DEFAULT));
-    world.clock.every(
-        2 * Clock.BLOCK,
-        () -> {
-          for (ContractView contract : host.contracts()) {
-            for (Ask ask : contract.asks()) {
-              if (ask.stage() == Ask.Stage.WAITING && ask.step().by() != contract.side()) {
-                long id = ask.step().id();
-                clients.ask(
-                    host.account, new Command.Decide(contract.address(), id, dice.percent(85)));
-              }
-            }
-          }
-          return world.clock.now() < world.plan.blocks() * Clock.BLOCK;
-        });
-  }
 
   private long price() {
     return dice.between(PRICE * 94 / 100, PRICE * 106 / 100);

@@ -66,6 +66,7 @@ final class Decisions {
   }
 
   /** Shows the one ask that waits, and gives its id only if a person then says yes. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
   private static long confirmed(Order order, Contract contract) {
     Session session = order.session();
     long ask = only(order, contract, ContractAsk::getNeedsDecision, NONE_WAITS);
