@@ -18,8 +18,8 @@ import org.keelrow.rules.ForwardState;
 
 /**
  * Promise 8: whenever an honest end signs what its owner asked for or approved, those are the terms
- * that the owner saw, and they act on the position that it saw. It goes by every signature, also
- * on versions that never completed.
+ * that the owner saw, and they act on the position that it saw. It goes by every signature, also on
+ * versions that never completed.
  */
 record DealAudit(World world, Clients clients) {
   /** An ask as an owner read it, with the contract's version then. */
@@ -75,14 +75,18 @@ record DealAudit(World world, Clients clients) {
       boolean samePosition =
           signed(request.account, terms.address(), version.base()).stream()
               .anyMatch(
-                  base -> seen.stream().anyMatch(it -> position(terms, it).equals(position(terms, base))));
+                  base ->
+                      seen.stream()
+                          .anyMatch(it -> position(terms, it).equals(position(terms, base))));
       Check.SIGNED_AS_SEEN.that(
           proposals.stream()
               .anyMatch(
                   steps -> {
                     boolean asSeen = samePosition;
                     for (Step step : steps) {
-                      if (named.test(step) && needsConsent(terms, step) && !(asSeen && sameTerms.test(step))) {
+                      if (named.test(step)
+                          && needsConsent(terms, step)
+                          && !(asSeen && sameTerms.test(step))) {
                         return false;
                       }
                       asSeen &= step.isPathOnly() || isMark(terms, step);

@@ -105,7 +105,8 @@ final class Owner {
 
   private boolean wasOpenedUnseen(ContractView contract) {
     boolean offered = false;
-    for (Clients.Request request : clients.requests.subList(requestsBefore, clients.requests.size())) {
+    for (Clients.Request request :
+        clients.requests.subList(requestsBefore, clients.requests.size())) {
       if (request.command instanceof Command.Open) {
         offered |= request.contract().equals(contract.address());
       } else if (request.account == host.account

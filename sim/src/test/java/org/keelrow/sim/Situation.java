@@ -1,15 +1,15 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.protocol.command.Reply;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.rules.Refusal;
 
 /** What the quick seeds must get into, so that passing them means something. */
 enum Situation {
@@ -129,7 +129,9 @@ enum Situation {
   private static boolean wasStale(Schedule run, Class<? extends Command> kind) {
     return run.clients.requests.stream()
         .filter(request -> kind.isInstance(request.command))
-        .anyMatch(request -> request.outcome instanceof Reply.Failed failed && failed.code() == Refusal.STALE);
+        .anyMatch(
+            request ->
+                request.outcome instanceof Reply.Failed failed && failed.code() == Refusal.STALE);
   }
 
   /** The size of the largest group with the same key. */

@@ -63,7 +63,8 @@ final class SwitchedAsks {
     if (open == null || move == 0) {
       ask(terms, base, side, world.clock.now());
     } else if (move < 3) {
-      send(terms, side, new ContractMessage.Deny(base.contract(), side, open.id(), Refusal.EXPIRED));
+      send(
+          terms, side, new ContractMessage.Deny(base.contract(), side, open.id(), Refusal.EXPIRED));
       ask(terms, base, side, open.id());
     } else if (move < 6 || !terms.rules().equals(BalanceRules.NAME)) {
       propose(terms, base, side, List.of(open));
@@ -88,7 +89,8 @@ final class SwitchedAsks {
     Blob state = base.state();
     if (steps.getFirst().kind() == Step.Kind.APPLY) {
       try {
-        state = StandardRules.BALANCE.apply(terms.params(), state, side, steps.getFirst().operation());
+        state =
+            StandardRules.BALANCE.apply(terms.params(), state, side, steps.getFirst().operation());
       } catch (Refused nothingLeft) {
         return;
       }
@@ -97,10 +99,20 @@ final class SwitchedAsks {
     Step last = steps.getLast();
     var version =
         new ContractVersion(
-            base.contract(), number, base.number(), base.lease(), last.kind() == Step.Kind.SETTLE, last.gain(), state);
-    Signature signature = Stamps.keyOf(terms.account(side)).sign(version.digest(world.network.id()));
+            base.contract(),
+            number,
+            base.number(),
+            base.lease(),
+            last.kind() == Step.Kind.SETTLE,
+            last.gain(),
+            state);
+    Signature signature =
+        Stamps.keyOf(terms.account(side)).sign(version.digest(world.network.id()));
     if (number > base.number()) {
-      send(terms, side, new ContractMessage.Propose(world.height(), new Proposal<>(version, steps, signature)));
+      send(
+          terms,
+          side,
+          new ContractMessage.Propose(world.height(), new Proposal<>(version, steps, signature)));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.chain.Params;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -17,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -37,9 +37,11 @@ import org.keelrow.rules.Waits;
 /** How far standing policy, and an approval once given, can commit a party. */
 class TrustLimitsTest {
   /** As 0.4.0 saved them: the default policy with account 0 trusted, and with anyone trusted. */
-  private static final String TRUSTING = "000100a08d0690a10f0101008080808080808010808080808080801000a09c010000";
+  private static final String TRUSTING =
+      "000100a08d0690a10f0101008080808080808010808080808080801000a09c010000";
 
-  private static final String TRUSTING_ANYONE = "0100a08d0690a10f0101008080808080808010808080808080801000a09c010000";
+  private static final String TRUSTING_ANYONE =
+      "0100a08d0690a10f0101008080808080808010808080808080801000a09c010000";
 
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
@@ -140,7 +142,17 @@ class TrustLimitsTest {
     long cutOff = world.height() + LEASE;
     ForwardTerms terms =
         new ForwardTerms(
-                Side.FIRST, Workload.INDEX, publisher, Workload.DATES, cutOff, 10, LotUnit.DAY, PRICE, 1, STAKE, STAKE)
+                Side.FIRST,
+                Workload.INDEX,
+                publisher,
+                Workload.DATES,
+                cutOff,
+                10,
+                LotUnit.DAY,
+                PRICE,
+                1,
+                STAKE,
+                STAKE)
             .with(Waits.usual(cutOff, LEASE));
     return scene.clients.ask(
         ALICE, new Command.Open(BOB, terms.rules(), terms.toBlob(), "", Route.via(PATH)));

@@ -223,7 +223,12 @@ final class Workload {
     Command command =
         switch (dice.pick(kinds)) {
           case 0, 6 ->
-              new Command.Settle(contract, dice.percent(terms.rules().equals(BalanceRules.NAME) ? 50 : 5) ? null : dice.between(0, 900_00), seenBy(end, terms));
+              new Command.Settle(
+                  contract,
+                  dice.percent(terms.rules().equals(BalanceRules.NAME) ? 50 : 5)
+                      ? null
+                      : dice.between(0, 900_00),
+                  seenBy(end, terms));
           case 1, 2 -> new Command.Reroute(contract, route());
           case 3, 4 -> new Command.HandOff(contract);
           case 5 -> new Command.Freeze(contract);
@@ -296,7 +301,6 @@ final class Workload {
         hub,
         new Command.Publish(new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer)));
   }
-
 
   private long price() {
     return dice.between(PRICE * 94 / 100, PRICE * 106 / 100);

@@ -194,7 +194,8 @@ final class LeaseRounds {
     if (c.height < c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline())) {
       lease.failedAt = 0;
     }
-    lease.closingSince = lease.hasSignedClose() ? lease.closingSince : 0;
+    lease.closingSince =
+        lease.hasSignedClose() || SpareLeases.isWaitedOut(c, lease) ? lease.closingSince : 0;
     lease.declinedBy = LeaseState.NOBODY;
     dropPassed(lease);
   }

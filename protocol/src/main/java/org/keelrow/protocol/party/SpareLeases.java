@@ -23,6 +23,14 @@ final class SpareLeases {
         .count();
   }
 
+  /** Whether the second end is waiting to be rid of it. A renewal must not start that wait anew. */
+  static boolean isWaitedOut(Context c, LeaseState lease) {
+    return lease.closingSince > 0
+        && lease.isLast()
+        && !lease.collected
+        && !lease.address.equals(c.contractOf(lease).standing().lease());
+  }
+
   /** A complete version has moved the contract from one lease to another. */
   static void onMoved(Context c, ContractState contract, Hash from, LeaseState to) {
     if (to.closingSince > 0) {
