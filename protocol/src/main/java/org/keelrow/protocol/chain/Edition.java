@@ -30,7 +30,11 @@ public record Edition(int number, List<String> contracts) implements Writable {
   }
 
   public static Edition read(In in) {
-    return new Edition(in.id(), in.list(MAX_CONTRACTS, i -> i.text(MAX_NAME)));
+    int number = in.id();
+    List<String> names = in.list(MAX_CONTRACTS, i -> i.text(MAX_NAME));
+    Edition edition = new Edition(number, names);
+    Malformed.unless(edition.contracts.equals(names), "an edition's names are out of order");
+    return edition;
   }
 
   public boolean isFirst() {
