@@ -18,11 +18,12 @@ can tell a lease between its own accounts from a real one, so a price is the onl
 
 ## What a node keeps
 - Others' channels are kept only while a lease could cross them.
-- A party records at most 10,000 channels that it neither opened nor funded, and forgets one that closes unused. A deposit by its owner takes up any other.
+- A party records at most 10,000 channels that it neither opened nor funded. A deposit by its owner takes up any other.
 - A claim on a contract that it never had takes 8 bytes in a set, where it took an entry of about 80.
 - At a start, finished disputes with no record are dropped from the snapshot as it streams in.
 
-A first plan skipped only channels that hold nothing. One cent each defeats that.
+A first plan skipped only channels that hold nothing. One cent each defeats that. A second forgot a stranger's channel once it closed unused, and its test crashed at once on a pending deposit.
+A lease that was only offered names its channel too, so closed ones stay, and count towards the 10,000.
 
 **Every node still holds all publishers' fixings**, bounded by their price alone. Following a publisher only once a contract names it was worked through on paper, and not built.
 A party must have every fixing before it judges an open or a maturity, so each such place would need a state of waiting for a snapshot, where a slip gives a wrong payout.

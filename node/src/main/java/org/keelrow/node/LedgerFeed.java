@@ -1,15 +1,15 @@
 package org.keelrow.node;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import org.keelrow.ledger.client.Follower;
@@ -24,6 +24,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.store.Store;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +41,9 @@ final class LedgerFeed implements Follower {
   private final Sentry sentry;
   private final BiFunction<Integer, Signer, Setup> setups;
   private final Map<Integer, Shard> hosted;
-  private final Set<Fingerprint> listedNodes = ConcurrentHashMap.newKeySet();
+
+  /** Each once for every account whose listing names it. */
+  private final Multiset<Fingerprint> listedNodes = ConcurrentHashMultiset.create();
 
   private final CompletableFuture<Following> following = new CompletableFuture<>();
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
@@ -49,16 +52,20 @@ final class LedgerFeed implements Follower {
 
   // Used by the follower's thread only, once it has started.
   private final Map<Blob, Signer> unhosted;
-  private final Set<Integer> followed = new HashSet<>();
+  private final Set<Integer> followed;
+  private final StartingSnapshot first;
 
   /**
    * @param hosted gets the shard of each party once it is loaded
+   * @param followed gets the accounts whose statuses the ledger sends
    */
   LedgerFeed(
       Fingerprint self,
       Directory directory,
       List<Shard> shards,
       Map<Integer, Shard> hosted,
+      Set<Integer> followed,
+      Store store,
       Sentry sentry,
       Map<Blob, Signer> signers,
       BiFunction<Integer, Signer, Setup> setups) {
@@ -66,6 +73,8 @@ final class LedgerFeed implements Follower {
     this.directory = directory;
     this.shards = shards;
     this.hosted = hosted;
+    this.followed = followed;
+    this.first = new StartingSnapshot(store, directory, followed::contains);
     this.sentry = sentry;
     this.unhosted = new HashMap<>(signers);
     this.setups = setups;
@@ -82,7 +91,7 @@ final class LedgerFeed implements Follower {
     return loaded;
   }
 
-  /** Whether any account's listing has named this node. */
+  /** Whether any account's listing names this node. */
   boolean isListed(Fingerprint node) {
     return listedNodes.contains(node);
   }
@@ -96,14 +105,23 @@ final class LedgerFeed implements Follower {
   }
 
   @Override
-  public void onBlock(Block block) {
+  public boolean takeEarly(long at, List<Status> statuses) {
+    if (!loaded.isDone()) {
+      first.add(at, statuses);
+    }
+    return !loaded.isDone();
+  }
+
+  @Override
+  public void onBlock(Block arrived) {
+    Block block = loaded.isDone() ? arrived : first.endingWith(arrived);
+    noteNodes(block);
     sentry.onBlock(block, followed::contains);
     directory.apply(block);
     Map<Shard, List<Setup>> starting = new HashMap<>();
     List<Integer> toFollow = new ArrayList<>();
     for (Status status : block.statuses()) {
       if (status instanceof Status.Listing listing) {
-        listedNodes.add(Fingerprint.of(listing.profile().node().encode()));
         if (!unhosted.containsKey(listing.key()) || !isForThisNode(listing.profile())) {
           continue;
         }
@@ -135,6 +153,28 @@ final class LedgerFeed implements Follower {
     if (loaded.complete(null) && !unhosted.isEmpty()) {
       LOG.info("{} of the node's keys wait for the ledger to list them here", unhosted.size());
     }
+  }
+
+  /** Comes before the directory takes the block, since it compares the listings. */
+  private void noteNodes(Block block) {
+    Map<Integer, Status.Listing> latest = new HashMap<>();
+    for (Status status : block.statuses()) {
+      if (status instanceof Status.Listing listing) {
+        latest.put(listing.account(), listing);
+      }
+    }
+    latest.forEach(
+        (account, listing) -> {
+          listedNodes.add(nodeOf(listing));
+          Status.Listing before = directory.listing(account);
+          if (before != null) {
+            listedNodes.remove(nodeOf(before));
+          }
+        });
+  }
+
+  private static Fingerprint nodeOf(Status.Listing listing) {
+    return Fingerprint.of(listing.profile().node().encode());
   }
 
   /** Two nodes with one key would each sign from records that the other never sees. */

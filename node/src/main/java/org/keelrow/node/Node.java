@@ -56,7 +56,8 @@ public final class Node implements Host, AutoCloseable {
   private final Genesis genesis;
   private final Network network;
   private final Duration staleAfter;
-  private final Directory directory = new Directory(Ed25519.SCHEME);
+  private final Set<Integer> followed = ConcurrentHashMap.newKeySet();
+  private final Directory directory = new Directory(Ed25519.SCHEME, followed::contains);
   private final Tally tally = new Tally();
   private final List<Shard> shards = new ArrayList<>();
 
@@ -119,6 +120,8 @@ public final class Node implements Host, AutoCloseable {
             directory,
             shards,
             hosted,
+            followed,
+            store,
             new Sentry(store, this::toLedger),
             signers,
             (account, signer) ->

@@ -3,6 +3,8 @@ package org.keelrow.protocol.chain;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
@@ -49,8 +52,20 @@ public final class Directory implements Keyring {
   private volatile int channelsMade;
   private volatile int handOffPlaces;
 
+  /** The first eight bytes of each claimed contract's address. Guarded by itself. */
+  private final LongSet claimed = new LongOpenHashSet();
+
+  private final IntPredicate hosted;
+
+  /** A directory of everything. */
   public Directory(Scheme scheme) {
+    this(scheme, _ -> true);
+  }
+
+  /** A directory that forgets others' channels while no lease can cross them. */
+  public Directory(Scheme scheme, IntPredicate hosted) {
     this.scheme = scheme;
+    this.hosted = hosted;
   }
 
   public void apply(Block block) {
@@ -62,10 +77,9 @@ public final class Directory implements Keyring {
     }
     for (Status status : block.statuses()) {
       if (status instanceof Status.Channel channel) {
-        channelsMade = Math.max(channelsMade, channel.id() + 1);
-        channels.put(channel.id(), channel);
-        link(channel.first(), channel);
-        link(channel.second(), channel);
+        note(channel);
+      } else if (status instanceof Status.Contract contract) {
+        noteClaim(contract.address());
       } else if (status instanceof Status.Fixing fixing) {
         fixings.add(fixing);
       } else if (status instanceof Status.Rules adopted) {
@@ -136,6 +150,19 @@ public final class Directory implements Keyring {
     return hubLinks.getOrDefault(account, Collections.emptyNavigableMap());
   }
 
+  public void noteClaim(Hash contract) {
+    synchronized (claimed) {
+      claimed.add(contract.w0());
+    }
+  }
+
+  /** Whether a contract of one of the process's parties has ever been claimed. */
+  public boolean isClaimed(Hash contract) {
+    synchronized (claimed) {
+      return claimed.contains(contract.w0());
+    }
+  }
+
   public Status.Rules rules() {
     return rules;
   }
@@ -172,6 +199,19 @@ public final class Directory implements Keyring {
     }
   }
 
+  private void note(Status.Channel channel) {
+    channelsMade = Math.max(channelsMade, channel.id() + 1);
+    if ((channel.holds() > 0 && channel.isUsable())
+        || hosted.test(channel.first())
+        || hosted.test(channel.second())) {
+      channels.put(channel.id(), channel);
+    } else if (channels.remove(channel.id()) == null) {
+      return;
+    }
+    link(channel.first(), channel);
+    link(channel.second(), channel);
+  }
+
   private void link(int account, Status.Channel channel) {
     int peer = channel.peerOf(account);
     List<Integer> pair = List.of(account, peer);
@@ -180,7 +220,7 @@ public final class Directory implements Keyring {
     if (before != null) {
       usable.add(before);
     }
-    if (channel.isUsable()) {
+    if (channel.isUsable() && channels.containsKey(channel.id())) {
       usable.add(channel.id());
     } else {
       usable.remove(channel.id());

@@ -119,7 +119,10 @@ final class ChannelFunds {
     long id = Requests.idOf("rebalance", out -> out.count(channel.id()));
     if (free > marks.high()) {
       withdraw(c, channel, id, free - middle);
-    } else if (free < marks.low() && isChosen(channel) && !Errands.isDepositing(c, channel)) {
+    } else if (free < marks.low()
+        && Channels.isChosen(c, channel.status)
+        && !Errands.isDepositing(c, channel)) {
+      // Only into a channel that it chose, or any stranger could draw its money in.
       // Spending down to the reserve would leave the party unable to take another lease.
       long spare =
           Errands.spendable(c)
@@ -129,11 +132,6 @@ final class ChannelFunds {
         Errands.deposit(c, channel, id, Math.min(middle - free, spare));
       }
     }
-  }
-
-  /** Whether this party opened or funded it. Otherwise any stranger could draw its money in. */
-  private static boolean isChosen(ChannelState channel) {
-    return channel.side == Side.FIRST || channel.status.deposited().of(channel.side) > 0;
   }
 
   private static boolean hasLanded(ChannelState channel, Withdrawal withdrawal) {

@@ -67,7 +67,7 @@ final class Commands {
               deposit,
               () ->
                   Errands.deposit(
-                      c, channel(c, deposit.channel()), id, positive(deposit.amount())));
+                      c, Channels.named(c, deposit.channel()), id, positive(deposit.amount())));
       case Command.Withdraw withdraw ->
           errand(
               c,
@@ -75,7 +75,7 @@ final class Commands {
               withdraw,
               () ->
                   ChannelFunds.withdraw(
-                      c, channel(c, withdraw.channel()), id, positive(withdraw.amount())));
+                      c, Channels.named(c, withdraw.channel()), id, positive(withdraw.amount())));
       case Command.Transfer transfer ->
           errand(
               c,
@@ -183,7 +183,7 @@ final class Commands {
     Refusal.INVALID.unless(
         close.reason().getBytes(StandardCharsets.UTF_8).length <= Command.CloseChannel.MAX_REASON,
         "the reason is too long");
-    ChannelState channel = channel(c, close.channel());
+    ChannelState channel = Channels.named(c, close.channel());
     ChannelClaims.claim(
         c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
     if (!channel.status.isUsable()) {
@@ -232,14 +232,6 @@ final class Commands {
       throw Refusal.NOT_FOUND.because("no such lease");
     }
     return lease;
-  }
-
-  private static ChannelState channel(Context c, int id) {
-    ChannelState channel = c.channels.get(id);
-    if (channel == null) {
-      throw Refusal.NOT_FOUND.because("no such channel");
-    }
-    return channel;
   }
 
   private static long positive(long amount) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Directory;
@@ -61,11 +62,11 @@ final class Context {
 
   final Map<Hash, Status.Contract> unseenContracts = new LinkedHashMap<>();
 
-  /**
-   * Claimed contracts that this party has no record of, and must never open. The snapshot at each
-   * start fills it again.
-   */
-  final Set<Hash> claimedUnknown = new HashSet<>();
+  /** While any wait, the party's view is not whole, and it does nothing else. */
+  final SequencedMap<Integer, Status.Channel> unseenChannels = new LinkedHashMap<>();
+
+  /** Channels that others opened, and that this party has put nothing into. */
+  final Set<Integer> unchosenChannels = new HashSet<>();
 
   /** The height at which each neighbour was last heard from. */
   final Map<Integer, Long> lastHeard = new HashMap<>();
@@ -92,7 +93,7 @@ final class Context {
 
   long savedBatch;
 
-  /** How many changes to proxies and steps of contracts the batch has so far. */
+  /** How many channels, changes to proxies and steps of contracts the batch has so far. */
   int changesInBatch;
 
   Context(Setup setup) {
@@ -182,7 +183,7 @@ final class Context {
   }
 
   boolean hasUnseen() {
-    return !unseen.isEmpty() || !unseenContracts.isEmpty();
+    return !unseen.isEmpty() || !unseenContracts.isEmpty() || !unseenChannels.isEmpty();
   }
 
   /** The channel of one of this party's hops. */
@@ -210,6 +211,7 @@ final class Context {
   }
 
   void changed(ChannelState channel) {
+    changesInBatch += channel.dirty ? 0 : 1;
     channels.changed(channel);
     stirredChannels.add(channel);
   }

@@ -264,7 +264,7 @@ final class ContractAsks {
       return;
     }
     Refusal.DISPUTED.unless(
-        !contract.isDisputed() && !c.claimedUnknown.contains(contract.address),
+        !contract.isDisputed() && !c.directory.isClaimed(contract.address),
         "the contract is claimed on the ledger");
     Refusal.CONTRACT_ENDED.unless(
         !ContractSteps.guarded(() -> ContractSteps.isMature(c, contract)),

@@ -25,7 +25,6 @@ final class ContractClaims {
   static void onStatus(Context c, Status.Contract status) {
     ContractState contract = c.contracts.get(status.address());
     if (contract == null) {
-      c.claimedUnknown.add(status.address());
       return;
     }
     if (status.equals(contract.status)) {

@@ -166,9 +166,6 @@ final class Contracts {
             contract.versions.held.number() > 0 ? maturity : 0);
     if (c.height > forget && !contract.isPinned()) {
       c.contracts.delete(contract);
-      if (contract.status != null) {
-        c.claimedUnknown.add(contract.address);
-      }
     } else if (forget < In.MAX_CENTS) {
       contract.wakeBy(forget + 1);
     }

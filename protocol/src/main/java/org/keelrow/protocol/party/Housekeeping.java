@@ -29,6 +29,9 @@ final class Housekeeping {
         (_, value) -> {
           ChannelState channel = ChannelState.decode(c.account, value);
           c.channels.hold(channel);
+          if (!Channels.isChosen(c, channel.status)) {
+            c.unchosenChannels.add(channel.id());
+          }
           c.busyChannels.add(channel);
           c.stirredChannels.add(channel);
         });

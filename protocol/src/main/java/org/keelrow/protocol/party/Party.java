@@ -75,11 +75,12 @@ public final class Party {
     for (Status status : statuses) {
       switch (status) {
         case Status.Balance balance -> Errands.onBalance(c, balance);
-        case Status.Channel channel -> ChannelClaims.onStatus(c, channel);
+        case Status.Channel channel -> c.unseenChannels.put(channel.id(), channel);
         case Status.Contract contract -> c.unseenContracts.put(contract.address(), contract);
         default -> {}
       }
     }
+    Channels.takeStatuses(c);
     for (Delivery delivery : early.reversed()) {
       if (delivery.message.height() <= height) {
         inbox.addFirst(delivery);
@@ -188,6 +189,9 @@ public final class Party {
   }
 
   private Effects flush(boolean fresh, int mostDue) {
+    if (!Channels.takeStatuses(c)) {
+      return effects();
+    }
     for (int i = 0; i < mostDue && !c.unseenContracts.isEmpty(); i++) {
       c.contract(c.unseenContracts.keySet().iterator().next());
     }
