@@ -63,7 +63,7 @@ const card = (page, name) => page.getByRole('region', { name });
 async function fill(page, fields) {
   for (const [name, value] of Object.entries(fields)) {
     const field = page.locator(`dialog [name=${name}]`);
-    await (['side', 'unit'].includes(name) ? field.selectOption(value) : field.fill(value));
+    await (value === true ? field.check() : ['side', 'unit'].includes(name) ? field.selectOption(value) : field.fill(value));
   }
 }
 
@@ -172,13 +172,14 @@ try {
   await step('settling alone pays by the index at maturity, and not by the mark', async () => {
     const index = `ALONE-${run}`;
     await follow(desk, 'Desk');
-    await act(desk, 'New trade', { ...trade('shipowner', index), index, life: '25s' }, 'Open');
+    await act(desk, 'New trade', { ...trade('shipowner', index), index, life: '25s', confirm: true }, 'Open');
     await openContract(desk, index);
     await act(desk, 'Mark', { price: '24' });
     await act(desk, 'Settle alone');
     await see(desk.locator('h1'), /disputed|frozen/);
-    const week = [1, 2, 3].map((day) => ({ index, date: `${month}-0${day}`, value: 2_555_000 }));
-    await api(nodeOf.publisher, 'Execute', { party: 'publisher', request_id: index, post_fixings: { values: week } });
+    const values = Array.from({ length: 31 }, (_, day) => new Date(Date.parse(`${month}-01`) + day * 86_400_000))
+      .map((date) => ({ index, date: date.toISOString().slice(0, 10), value: 2_555_000, unit: 'TONNE' }));
+    await api(nodeOf.publisher, 'Execute', { party: 'publisher', request_id: index, post_fixings: { values, confirm: true } });
     await see(desk.locator('h1'), 'frozen');
     await look(desk, 'frozen');
     await see(desk.locator('h1'), 'ended');

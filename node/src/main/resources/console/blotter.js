@@ -2,7 +2,7 @@
 
 import { call } from './api.js';
 import { html, show } from './dom.js';
-import { count, dollars, price, words } from './format.js';
+import { count, dollars, price, size, unitOf } from './format.js';
 import { action, complain, dialog, notice } from './forms.js';
 import { panel } from './panels.js';
 import { suggestions } from './trade.js';
@@ -13,7 +13,7 @@ const MAX_BYTES = 6_000_000;
 const LINES_SHOWN = 20;
 
 const describe = (row) =>
-  `${row.buying ? 'buy' : 'sell'} ${count(row.lots)} ${row.index} ${row.month} at ${price(row.price, row.unit)} a ${words(row.unit)}`;
+  `${row.buying ? 'buy' : 'sell'} ${size(row.lots, row.unit)} ${row.index} ${row.month} at ${price(row.price, row.unit)} a ${unitOf(row.unit)}`;
 
 export function blotterPanel(party) {
   const unmatched = paged('ListBlotter', 'rows', { party, unmatched_only: true }, (rows) =>

@@ -2,7 +2,7 @@
 
 import { shared } from './api.js';
 import { html } from './dom.js';
-import { clock, count, dollars, price, readCount, readDollars, readNames, readPrice, words } from './format.js';
+import { clock, count, dollars, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import {
   describe, describeAsk, describeCollateral, effectOf, firstsGainAt, isBuyer, nameOf, peerOf, positionOf, runsOut, sides,
@@ -52,7 +52,7 @@ function figures(contract, { unit }) {
   const now = positionOf(contract);
   const caps = sides(contract, contract.buyer_runs_out_at, contract.seller_runs_out_at);
   const worth = [
-    ['Mark', price(now.mark, unit), `a ${words(unit)}, in version ${count(contract.state.version)}`],
+    ['Mark', price(now.mark, unit), `a ${unitOf(unit)}, in version ${count(contract.state.version)}`],
     ['Value to you', gain(contract.value), valuedBy(contract)],
   ];
   if (contract.phase === 'ENDED') return tiles(...worth, ['Paid to you', dollars(contract.payout), 'your stake, with that gain or loss']);
@@ -67,7 +67,7 @@ function terms(_, contract) {
   const { forward, balance, raw } = contract.terms;
   return facts(
     ['Opened by', `${contract.first.name}, who pays the interest`],
-    forward && ['At the open', `you ${isBuyer(contract) ? 'buy' : 'sell'} ${count(forward.lots)} lots at ${price(forward.price, forward.unit)} a ${words(forward.unit)}`],
+    forward && ['At the open', `you ${isBuyer(contract) ? 'buy' : 'sell'} ${size(forward.lots, forward.unit)} lots at ${price(forward.price, forward.unit)} a ${unitOf(forward.unit)}`],
     forward && ['Collateral', describeCollateral(positionOf(contract))],
     forward && ['Settles on', `the average of ${forward.index}, as published by ${forward.publisher}`],
     forward && ['Pricing dates', describeDates(forward)],
@@ -136,7 +136,7 @@ function actions(party, contract) {
 }
 
 /** It starts empty: the other end can move the last mark, so that is no price to suggest. */
-const priceField = (contract) => ({ name: 'price', label: `Price a ${words(contract.terms.forward.unit)}` });
+const priceField = (contract) => ({ name: 'price', label: `Price a ${unitOf(contract.terms.forward.unit)}` });
 
 /** Ties an ask to the contract as this form shows it. */
 const asSeen = (read, contract) => ({ seen_version: contract.state.version, ...lifetimeIn(read) });
@@ -155,10 +155,10 @@ function updates(contract) {
     },
     {
       verb: 'Unwind',
-      about: `Settles some of the ${count(now.lots)} lots, and frees their collateral.`,
+      about: `Settles some of the ${size(now.lots, contract.terms.forward.unit)} lots, and frees their collateral.`,
       fields: [{ name: 'lots', label: 'Lots' }, priceField(contract), LIFETIME],
       command: (read) => ({
-        ...update({ unwind: { lots: read('lots', readCount), price: priceIn(read, contract) } }),
+        ...update({ unwind: { lots: read('lots', readLots(contract.terms.forward.unit)), price: priceIn(read, contract) } }),
         ...asSeen(read, contract),
       }),
     },

@@ -4,7 +4,7 @@ import { call, shared } from './api.js';
 import { blotterPanel } from './blotter.js';
 import { asksTable } from './contract.js';
 import { html } from './dom.js';
-import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, words } from './format.js';
+import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, size, unitOf } from './format.js';
 import { action, ask, complain } from './forms.js';
 import { capUsed, describe, nameOf, peerOf, positionOf } from './forward.js';
 import { eventsPanel, feeWarning } from './money.js';
@@ -62,9 +62,9 @@ async function positions(party) {
   return table((await shared('GetPositions', { party })).positions, {
     Index: ({ index, month }) => link(index, 'desk', party, { index, month }),
     Month: (row) => row.month,
-    Unit: (row) => words(row.unit),
-    '>Bought': (row) => count(row.lots_bought),
-    '>Sold': (row) => count(row.lots_sold),
+    Unit: (row) => unitOf(row.unit),
+    '>Bought': (row) => size(row.lots_bought, row.unit),
+    '>Sold': (row) => size(row.lots_sold, row.unit),
     '>Average price': (row) => price(row.average_price, row.unit),
     '>Average mark': (row) => price(row.average_mark, row.unit),
     '>Latest fixing': (row) => (row.latest_fixing ? price(row.latest_fixing, row.unit) : 'none'),

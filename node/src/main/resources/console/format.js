@@ -1,6 +1,7 @@
 // Money, rates and times in words, and back. Money is BigInt cents: it never passes through a float.
 
-const UNITS_PER_LOT = { DAY: 1n, TONNE: 1000n, CONTAINER: 1n };
+const UNITS_PER_LOT = { DAY: 1n, TONNE: 1000n, CONTAINER: 1n, HALF_DAY: 1n };
+const partsOf = (unit) => (unit === 'HALF_DAY' ? 2n : 1n);
 const NO_LIMIT = 1n << 53n;
 
 export const count = (number) => BigInt(number).toLocaleString('en-US');
@@ -23,7 +24,11 @@ export const change = (cents) => (BigInt(cents) > 0n ? '+' : '') + dollars(cents
 export const percent = (ppm) => `${decimal(BigInt(ppm), 10_000n)}%`;
 
 /** A lot's price as a desk quotes it: for one day, tonne or container. */
-export const price = (cents, unit) => money(BigInt(cents), 100n * UNITS_PER_LOT[unit]);
+export const price = (cents, unit) => money(BigInt(cents) * partsOf(unit), 100n * UNITS_PER_LOT[unit]);
+export const unitOf = (unit) => (unit === 'HALF_DAY' ? 'day' : words(unit));
+
+/** Desks count a time charter in days, so fifteen half days are 7.5. */
+export const size = (lots, unit) => (Number(lots) / Number(partsOf(unit))).toLocaleString('en-US');
 
 /** Empty for a limit that is not set. */
 export const limit = (cents) => (BigInt(cents) >= NO_LIMIT ? '' : dollars(cents));
@@ -39,7 +44,8 @@ function scaled(text, scale) {
 }
 
 export const readCount = (text) => scaled(text, 1n);
-export const readPrice = (unit) => (text) => scaled(text.replace(/^\$/, ''), 100n * UNITS_PER_LOT[unit]);
+export const readPrice = (unit) => (text) => scaled(text.replace(/^\$/, ''), (100n * UNITS_PER_LOT[unit]) / partsOf(unit));
+export const readLots = (unit) => (text) => scaled(text, partsOf(unit));
 export const readDollars = readPrice('DAY');
 
 /** The sign must be typed, since 0.08 could mean either 8% or 0.08%. */

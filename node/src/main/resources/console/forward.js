@@ -1,6 +1,6 @@
 // What a contract's fields mean for the party that looks at it.
 
-import { change, count, dollars, plural, price, shortId, words } from './format.js';
+import { change, dollars, price, shortId, size, unitOf } from './format.js';
 
 export const nameOf = (contract) => contract.reference || shortId(contract.id);
 export const peerOf = (contract) => (contract.end === 'FIRST' ? contract.second : contract.first).name;
@@ -40,7 +40,7 @@ export function describe(contract) {
   const terms = contract.terms.forward;
   if (!terms) return contract.terms.balance ? 'running balance' : contract.terms.raw.rules;
   const side = isBuyer(contract) ? 'buy' : 'sell';
-  return `${side} ${count(positionOf(contract).lots)} ${terms.index} ${terms.month} at ${price(terms.price, terms.unit)}`;
+  return `${side} ${size(positionOf(contract).lots, terms.unit)} ${terms.index} ${terms.month} at ${price(terms.price, terms.unit)}`;
 }
 
 export function describeCollateral({ own, theirs }) {
@@ -52,7 +52,7 @@ export function describeAsk(contract, ask) {
   if (contract.state.lease) return describeStep(contract, ask);
   const terms = contract.terms.forward;
   const open = terms
-    ? `Open: you ${describe(contract)} a ${words(terms.unit)}; collateral ${describeCollateral(positionOf(contract))}`
+    ? `Open: you ${describe(contract)} a ${unitOf(terms.unit)}; collateral ${describeCollateral(positionOf(contract))}`
     : `Open: ${describe(contract)}`;
   return ask.operation ? `${open}. Then at once: ${describeStep(contract, ask)}` : open;
 }
@@ -66,7 +66,8 @@ function describeStep(contract, ask) {
   if (operation.mark) return `Mark at ${price(operation.mark, terms.unit)}`;
   if (operation.pay) return `Pay ${dollars(operation.pay)}`;
   if (operation.unwind) {
-    return `Unwind ${plural(operation.unwind.lots, 'lot')} at ${price(operation.unwind.price, terms.unit)}`;
+    const lots = size(operation.unwind.lots, terms.unit);
+    return `Unwind ${lots} ${lots === '1' ? 'lot' : 'lots'} at ${price(operation.unwind.price, terms.unit)}`;
   }
   if (operation.collateral) {
     const { buyer, seller } = operation.collateral;

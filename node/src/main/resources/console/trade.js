@@ -2,10 +2,10 @@
 
 import { call, list } from './api.js';
 import { show } from './dom.js';
-import { clock, count, dollars, percent, readCount, readDollars, readNames, readPrice, readSpan } from './format.js';
+import { clock, count, dollars, percent, readDollars, readLots, readNames, readPrice, readSpan } from './format.js';
 import { caller, dialog, execute } from './forms.js';
 import { runsOut } from './forward.js';
-import { facts, note, table } from './widgets.js';
+import { facts, note, table, warning } from './widgets.js';
 
 const SUGGESTED = 200;
 
@@ -46,6 +46,7 @@ export async function newTrade(party) {
     { name: 'theirs', label: 'Their collateral', hint: 'the same as yours', optional: true },
     VIA,
     LIFETIME,
+    { name: 'confirm', label: 'Open even if the publisher does not post this index in this unit', type: 'checkbox' },
   ];
   const quote = async (read, output) => {
     const trade = readTrade(read);
@@ -53,7 +54,10 @@ export async function newTrade(party) {
     return true;
   };
   const open = (read) =>
-    execute(party, `The trade with ${read('peer')}`, { open: { ...readTrade(read), reference: read('reference') }, ...lifetimeIn(read) });
+    execute(party, `The trade with ${read('peer')}`, {
+      open: { ...readTrade(read), reference: read('reference'), confirm: read('confirm') },
+      ...lifetimeIn(read),
+    });
   dialog({ title: 'New trade', fields, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
 }
 
@@ -67,7 +71,7 @@ function untilUsualMaturity(text) {
 
 function readTrade(read) {
   const buying = read('side') === 'buy';
-  const unit = read('unit').toUpperCase();
+  const unit = read('unit') === 'day' && /\.50*$/.test(read('lots')) ? 'HALF_DAY' : read('unit').toUpperCase();
   const own = read('own', readDollars);
   const theirs = read('theirs') ? read('theirs', readDollars) : own;
   const forward = {
@@ -76,7 +80,7 @@ function readTrade(read) {
     publisher: read('publisher'),
     month: read('month'),
     cut_off: clock.heightIn(read('life') ? read('life', readSpan) : read('month', untilUsualMaturity)),
-    lots: read('lots', readCount),
+    lots: read('lots', readLots(unit)),
     unit,
     price: read('price', readPrice(unit)),
     buyer_collateral: buying ? own : theirs,
@@ -89,13 +93,15 @@ function drawQuote(party, { peer, terms: { forward } }, quote) {
   const caps = [quote.buyer_runs_out_at, quote.seller_runs_out_at].map((at) => runsOut(at, forward.unit));
   const [own, theirs] = forward.buyer === 'FIRST' ? caps : caps.reverse();
   return [
+    quote.warning && warning(quote.warning),
     facts(
       ['Path', [party, ...quote.path.map((each) => each.hub.name), peer].join(' → ')],
       ['Interest you pay', `${dollars(quote.interest_per_term)} a term of ${clock.length(quote.term_blocks)}`],
       ['For its whole life', `${dollars(quote.interest_for_life)} over ${count(quote.terms)} terms`],
       ['A hand-off', `${dollars(quote.hand_off_fees)} in fees at most, and a bond of ${dollars(quote.hand_off_bond)}`],
       ['Collateral runs out', `yours ${own}, theirs ${theirs}`],
-      ['Matures', clock.when(quote.maturity)]),
+      ['Matures', clock.when(quote.maturity)],
+      ['With late values', `by ${clock.when(quote.latest_maturity)}`]),
     table(quote.path, {
       Hub: (row) => row.hub.name,
       '>Rate': (row) => percent(row.rate_ppm),

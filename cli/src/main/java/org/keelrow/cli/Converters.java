@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.keelrow.api.sheet.Dates;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.Contract;
@@ -16,6 +17,7 @@ import org.keelrow.api.v1.Lease;
 import org.keelrow.cli.network.Cards;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Percent;
+import org.keelrow.cli.text.Size;
 import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
 import org.keelrow.net.Address;
@@ -32,13 +34,18 @@ final class Converters {
   /** They reach only the commands that the root already has. */
   static void addTo(CommandLine root) {
     root.registerConverter(Dollars.class, Dollars::parse)
+        .registerConverter(Size.class, Size::parse)
+        .registerConverter(Period.class, explained(Period::read))
         .registerConverter(Percent.class, Percent::parse)
         .registerConverter(Duration.class, Times::parseSpan)
         .registerConverter(YearMonth.class, explained(Dates::month))
         .registerConverter(Address.class, explained(Address::parse))
         .registerConverter(Endpoint.class, explained(Cards::parse))
         .registerConverter(Fingerprint.class, explained(Fingerprint::parse))
-        .registerConverter(Forward.Unit.class, choice(Forward.Unit.values()))
+        .registerConverter(
+            Forward.Unit.class,
+            choice(
+                new Forward.Unit[] {Forward.Unit.DAY, Forward.Unit.TONNE, Forward.Unit.CONTAINER}))
         .registerConverter(Contract.Phase.class, choice(Contract.Phase.values()))
         .registerConverter(Lease.Stage.class, choice(Lease.Stage.values()))
         .registerConverter(AccessToken.Role.class, choice(AccessToken.Role.values()));

@@ -104,6 +104,41 @@ class OnANetworkTest {
   }
 
   @Test
+  void aStripOfHalfDaysOpensOnlyOnWhatItsPublisherPosts() throws IOException {
+    Path values = folder.resolve("values.csv");
+    Files.writeString(values, "index,date,value,unit\nTC,2025-12-01,21000,day\n");
+    as("dubai", "fixings post " + values).done();
+    Files.writeString(values, "index,date,value,unit\nTC,2025-12-02,2100,day\n");
+    assertThat(as("dubai", "fixings post " + values).failed(1)).contains("$2,100.00", "confirm");
+
+    String open =
+        "contract open sell --with tanker-pool --publisher dubai --month Q1-99 --lots 7.5 --unit day"
+            + " --price 21,250 --collateral 90,000 --ref S1 --wait 2s --index ";
+    assertThat(as("charterer", open + "C5").failed(1)).contains("does not post C5; it posts TC");
+    assertThat(as("charterer", open + "tc").failed(3)).contains("--request-id");
+    for (int month = 1; month <= 3; month++) {
+      String reference = "S1#" + month + "of3";
+      await("contract list --waiting --as tanker-pool", reference);
+      assertThat(as("tanker-pool", "contract show " + reference).done())
+          .contains(
+              "you buy 7.5 lots of tc for 2099-0" + month + " at $21,250.00 a day", "forward.2")
+          .containsPattern("You could then lose +up to \\$30,000.00");
+      as("charterer", "contract withdraw " + reference).done();
+    }
+
+    String blotter =
+        "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher\n";
+    String row = "S2,tanker-pool,buy,TC,Q1-99,5,tonne,21,900,900,dubai\n";
+    Files.writeString(values, blotter + row);
+    as("charterer", "blotter import " + values).done();
+    await("blotter list --as charterer", "posts TC by the day, not by the tonne");
+    Files.writeString(values, blotter + row.replace("Q1-99", "2099-01"));
+    assertThat(as("charterer", "blotter import " + values).failed(1)).contains("cancel it first");
+    as("charterer", "blotter cancel S2").done();
+    as("charterer", "blotter import --dry-run " + values).done();
+  }
+
+  @Test
   void anAskThatWasReplacedOrOvertakenIsNotApproved() {
     String open = "contract open --ref R1 --wait 1ms" + FORWARD;
     as("athens", open).failed(3);

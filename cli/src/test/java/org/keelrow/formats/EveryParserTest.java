@@ -22,10 +22,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.sheet.Units;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Request;
 import org.keelrow.check.record.Entry;
 import org.keelrow.check.record.RecordFile;
@@ -227,8 +230,8 @@ class EveryParserTest {
     List<String> columns = List.of("date", "month", "lots", "unit", "price");
     for (Row row : Sheet.read(file, columns, List.of("lots", "price"))) {
       row.date("date");
-      row.month("month");
-      row.count("lots");
+      row.read("month", Period::read);
+      Lots.of(row.number("lots"), Forward.Unit.DAY);
       row.read("unit", Units::read);
       row.cents("price", 1000);
     }

@@ -52,6 +52,7 @@ public record ForwardTerms(
     Refusal.INVALID.unless(
         step > 0 && step <= LeaseTerms.MAX_TOTAL, "the rounding step is out of range");
     Limits.checkStakes(buyerCollateral, sellerCollateral);
+    Refusal.INVALID.unless(waits != null || unit.parts() == 1, "forward.1 has no half days");
     if (waits != null) {
       Refusal.INVALID.unless(!IndexNames.key(index).isEmpty(), "an index name cannot be blank");
       Refusal.INVALID.unless(

@@ -28,7 +28,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     for (int date : fixings.dates(terms.publisher(), terms.index())) {
       Posting counted = counted(postings(date), waits, fixings.height());
       if (counted != null && counted.value().isPresent()) {
-        return counted.value();
+        return ofALot(counted);
       }
     }
     return OptionalLong.empty();
@@ -40,11 +40,15 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
       for (int date : fixings.dates(terms.publisher(), terms.index())) {
         List<Posting> postings = postings(date);
         if (!postings.isEmpty() && postings.getLast().value().isPresent()) {
-          return postings.getLast().value();
+          return ofALot(postings.getLast());
         }
       }
     }
     return latest();
+  }
+
+  private OptionalLong ofALot(Posting posting) {
+    return OptionalLong.of(posting.value().orElseThrow() / terms.unit().parts());
   }
 
   private Settlement atCutOff() {
@@ -55,7 +59,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
           .valueBefore(terms.publisher(), terms.index(), date, terms.cutOff())
           .ifPresentOrElse(value -> values.put(date, value), () -> missing.add(date));
     }
-    return new Settlement(terms.cutOff(), values, missing);
+    return new Settlement(terms.cutOff(), terms.unit(), values, missing);
   }
 
   private Settlement afterWaiting(Waits waits) {
@@ -72,7 +76,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
         values.put(dates.get(i), counted.value().getAsLong());
       }
     }
-    return new Settlement(maturity, values, missing);
+    return new Settlement(maturity, terms.unit(), values, missing);
   }
 
   /** The first height from the cut-off at which every date is posted and nothing is fresh. */

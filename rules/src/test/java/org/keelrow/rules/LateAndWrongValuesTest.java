@@ -102,6 +102,31 @@ class LateAndWrongValuesTest {
   }
 
   @Test
+  void aHalfDaySettlesOnHalfTheDaysAverage() {
+    var dates = TERMS.dates();
+    var halves =
+        new ForwardTerms(
+            Side.FIRST,
+            "C7",
+            PUBLISHER,
+            dates,
+            CUT_OFF,
+            15,
+            LotUnit.HALF_DAY,
+            1_000_00,
+            1,
+            9_000_00,
+            9_000_00,
+            TERMS.waits());
+    postAll(2_100_00, 5);
+    assertThat(RULES.doubt(halves.toBlob(), fixings)).isEmpty();
+    assertThat(halves.newestFixing(fixings)).hasValue(1_050_00);
+    assertThat(RULES.outcome(halves.toBlob(), halves.opening().toBlob(), fixings))
+        .isEqualTo(750_00);
+    assertThatThrownBy(() -> terms("C7", LotUnit.HALF_DAY)).isInstanceOf(Refused.class);
+  }
+
+  @Test
   void termsThatThePublisherDoesNotPostAreDoubtedAndNeverOpenUnseen() {
     assertThat(doubt("C5", LotUnit.DAY)).as("nothing to go by").isEmpty();
     post("C7", "tonne", 1, 24_550_00, 5);

@@ -1,5 +1,6 @@
 package org.keelrow.api.sheet;
 
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
@@ -51,6 +52,10 @@ public final class Row {
 
   public long count(String column) {
     return read(column, text -> Numbers.whole(Numbers.parse(text, habits.marks()), 1, "units"));
+  }
+
+  public BigDecimal number(String column) {
+    return read(column, text -> Numbers.parse(text, habits.marks()));
   }
 
   /** Dollars as cents, times a factor: 1,000 turns a price a tonne into a price a lot. */

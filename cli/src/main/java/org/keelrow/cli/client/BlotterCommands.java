@@ -175,11 +175,11 @@ public final class BlotterCommands {
     return "%s %s %s %s at %s a %s"
         .formatted(
             row.getBuying() ? "buy" : "sell",
-            Words.number(row.getLots()),
+            Words.size(row.getLots(), row.getUnit()),
             row.getIndex(),
             row.getMonth(),
             Dollars.price(row.getPrice(), row.getUnit()),
-            Words.of(row.getUnit()));
+            Words.unit(row.getUnit()));
   }
 
   private static void follow(Session session, Duration patience) {

@@ -2,8 +2,11 @@ package org.keelrow.cli.client;
 
 import java.math.BigDecimal;
 import java.time.YearMonth;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
@@ -20,6 +23,7 @@ import org.keelrow.api.v1.Terms;
 import org.keelrow.api.v1.UpdateContract;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Size;
 import org.keelrow.cli.text.Words;
 import org.keelrow.rules.ForwardState;
 import picocli.CommandLine.Command;
@@ -46,19 +50,24 @@ public final class ContractCommands {
       @Mixin RouteOptions route,
       @Mixin AskOptions ask,
       @Mixin Order order) {
-    Terms terms = forward.terms(order.session().times());
+    List<Terms> months = forward.terms(order.session().times());
     if (!forward.hasCutOff()) {
-      order.pin("--cut-off", terms.getForward().getCutOff());
+      order.pin("--cut-off", months.getFirst().getForward().getCutOff());
     }
-    var open =
-        OpenContract.newBuilder()
-            .setPeer(forward.peer())
-            .setTerms(terms)
-            .setReference(reference)
-            .setConfirm(confirm)
-            .setRoute(route.choice());
-    order.send(
-        ask.request().setOpen(open),
+    List<String> references = Period.references(reference, months.size());
+    SequencedMap<String, Request.Builder> requests = new LinkedHashMap<>();
+    for (Terms terms : months) {
+      var open =
+          OpenContract.newBuilder()
+              .setPeer(forward.peer())
+              .setTerms(terms)
+              .setReference(references.get(requests.size()))
+              .setConfirm(confirm)
+              .setRoute(route.choice());
+      requests.put(terms.getForward().getMonth(), ask.request().setOpen(open));
+    }
+    order.sendTogether(
+        requests,
         result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
   }
 
@@ -149,7 +158,7 @@ public final class ContractCommands {
               paramLabel = "N",
               required = true,
               description = "How many; at least one must remain")
-          long lots,
+          Size size,
       @Option(
               names = "--price",
               paramLabel = "DOLLARS",
@@ -159,7 +168,10 @@ public final class ContractCommands {
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = forward(order, name);
-    var unwind = Operation.Unwind.newBuilder().setLots(lots).setPrice(price.perLot(unit(contract)));
+    var unwind =
+        Operation.Unwind.newBuilder()
+            .setLots(size.in(unit(contract)))
+            .setPrice(price.perLot(unit(contract)));
     update(order, ask.request(contract, order), contract, Operation.newBuilder().setUnwind(unwind));
   }
 

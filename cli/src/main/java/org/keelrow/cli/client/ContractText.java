@@ -80,7 +80,7 @@ final class ContractText {
           contract.getReference(),
           peer(contract),
           isBuyer(contract) ? "buy" : "sell",
-          Words.number(now.getLots()),
+          Words.size(now.getLots(), terms.getUnit()),
           terms.getIndex(),
           terms.getMonth(),
           Dollars.price(terms.getPrice(), terms.getUnit()),
@@ -154,7 +154,7 @@ final class ContractText {
     facts.any("Missing dates", String.join(", ", contract.getMissingDatesList()));
     facts.row(
         "Position",
-        Words.count(now.getLots(), "lot")
+        Words.lots(now.getLots(), terms.getUnit())
             + ", marked at "
             + Dollars.price(now.getMark(), terms.getUnit()));
     facts.row(
@@ -194,7 +194,7 @@ final class ContractText {
       case UNWIND ->
           "unwind %s at %s"
               .formatted(
-                  Words.count(operation.getUnwind().getLots(), "lot"),
+                  Words.lots(operation.getUnwind().getLots(), unit),
                   Dollars.price(operation.getUnwind().getPrice(), unit));
       case COLLATERAL ->
           "collateral of %s from the buyer and %s from the seller"
@@ -215,11 +215,11 @@ final class ContractText {
     return "you %s %s of %s for %s at %s a %s"
         .formatted(
             isBuyer(contract) ? "buy" : "sell",
-            Words.count(terms.getLots(), "lot"),
+            Words.lots(terms.getLots(), terms.getUnit()),
             terms.getIndex(),
             terms.getMonth(),
             Dollars.price(terms.getPrice(), terms.getUnit()),
-            Words.of(terms.getUnit()));
+            Words.unit(terms.getUnit()));
   }
 
   private static String collateral(Contract contract) {

@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import java.util.List;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Positions;
@@ -23,14 +24,24 @@ public final class DeskCommands {
   static void quote(
       @Mixin ForwardOptions forward, @Mixin RouteOptions route, @Mixin Session session) {
     Times times = session.times();
-    Terms terms = forward.terms(times);
-    var query =
-        QuoteQuery.newBuilder()
-            .setParty(session.party())
-            .setPeer(forward.peer())
-            .setTerms(terms)
-            .setRoute(route.choice());
-    Quote quote = session.calls().getQuote(query.build());
+    List<Terms> months = forward.terms(times);
+    for (Terms terms : months) {
+      var query =
+          QuoteQuery.newBuilder()
+              .setParty(session.party())
+              .setPeer(forward.peer())
+              .setTerms(terms)
+              .setRoute(route.choice());
+      Quote quote = session.calls().getQuote(query.build());
+      if (months.size() > 1 && !session.json()) {
+        session.screen().blank();
+        session.screen().say("For " + terms.getForward().getMonth() + ":");
+      }
+      show(quote, terms, times, session);
+    }
+  }
+
+  private static void show(Quote quote, Terms terms, Times times, Session session) {
     Table hubs = Table.of("hub", ">rate", ">each term", ">whole life");
     for (Quote.Hub hub : quote.getPathList()) {
       hubs.row(
@@ -47,7 +58,9 @@ public final class DeskCommands {
     Forward asked = terms.getForward();
     Table facts =
         Table.facts()
+            .any("Warning", quote.getWarning())
             .row("Maturity", times.when(quote.getMaturity()))
+            .row("With late values", "by " + times.when(quote.getLatestMaturity()))
             .row(
                 "Terms",
                 Words.number(quote.getTerms())
@@ -99,8 +112,8 @@ public final class DeskCommands {
       table.row(
           position.getIndex(),
           position.getMonth(),
-          Words.number(position.getLotsBought()),
-          Words.number(position.getLotsSold()),
+          Words.size(position.getLotsBought(), unit),
+          Words.size(position.getLotsSold(), unit),
           Dollars.price(position.getAveragePrice(), unit),
           Dollars.price(position.getAverageMark(), unit),
           position.hasLatestFixing() ? Dollars.price(position.getLatestFixing(), unit) : "",

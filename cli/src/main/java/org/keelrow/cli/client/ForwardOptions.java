@@ -3,13 +3,18 @@ package org.keelrow.cli.client;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.YearMonth;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
+import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Terms;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Size;
 import org.keelrow.cli.text.Times;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,8 +39,9 @@ final class ForwardOptions {
       names = "--month",
       paramLabel = "YYYY-MM",
       required = true,
-      description = "It settles on the average of this month's weekdays")
-  private YearMonth month;
+      description =
+          "It settles on the average of this month's weekdays. Q1-30 or Cal-30 is one forward a month")
+  private Period period;
 
   @Option(
       names = "--publisher",
@@ -48,8 +54,8 @@ final class ForwardOptions {
       names = "--lots",
       paramLabel = "N",
       required = true,
-      description = "A lot is one day, 1,000 tonnes or one container")
-  private long lots;
+      description = "A month. A lot is one day, 1,000 tonnes or one container; days can be halved")
+  private Size size;
 
   @Option(
       names = "--unit",
@@ -69,7 +75,7 @@ final class ForwardOptions {
       names = "--collateral",
       paramLabel = "DOLLARS",
       required = true,
-      description = "Yours: the most that you can lose")
+      description = "Yours: the most that you can lose, in all the months together")
   private Dollars own;
 
   @Option(
@@ -110,24 +116,36 @@ final class ForwardOptions {
     return cutOff != 0;
   }
 
-  Terms terms(Times times) {
-    long others = (theirs == null ? own : theirs).cents();
+  /**
+   * One forward for each month. Each later cut-off follows from the first, so a repeat is the same.
+   */
+  List<Terms> terms(Times times) {
+    long first = hasCutOff() ? cutOff : times.heightAt(maturity(times.now()));
+    return IntStream.range(0, period.months()).mapToObj(n -> terms(n, first, times)).toList();
+  }
+
+  private Terms terms(int n, long firstCutOff, Times times) {
+    YearMonth month = period.first().plusMonths(n);
+    Duration later = Duration.between(Maturity.usualFor(period.first()), Maturity.usualFor(month));
+    long height = firstCutOff + blocks(later, times);
+    long mine = period.share(own.cents(), n);
+    long others = period.share((theirs == null ? own : theirs).cents(), n);
     boolean buying = side == Side.BUY;
-    long cutOffHeight = hasCutOff() ? cutOff : times.heightAt(maturity(times.now()));
+    Lots lots = size.of(unit);
     var forward =
         Forward.newBuilder()
             .setBuyer(buying ? End.FIRST : End.SECOND)
             .setIndex(index)
             .setPublisher(publisher)
             .setMonth(month.toString())
-            .setCutOff(cutOffHeight)
-            .setLongStop(longStop.isZero() ? 0 : cutOffHeight + blocks(longStop, times))
+            .setCutOff(height)
+            .setLongStop(longStop.isZero() ? 0 : height + blocks(longStop, times))
             .setCorrectionBlocks(blocks(correction, times))
-            .setLots(lots)
-            .setUnit(unit)
-            .setPrice(price.perLot(unit))
-            .setBuyerCollateral(buying ? own.cents() : others)
-            .setSellerCollateral(buying ? others : own.cents());
+            .setLots(lots.count())
+            .setUnit(lots.unit())
+            .setPrice(price.perLot(lots.unit()))
+            .setBuyerCollateral(buying ? mine : others)
+            .setSellerCollateral(buying ? others : mine);
     return Terms.newBuilder().setForward(forward).build();
   }
 
@@ -139,9 +157,9 @@ final class ForwardOptions {
     if (life != null) {
       return now.plus(life);
     }
-    Instant usual = Maturity.usualFor(month);
+    Instant usual = Maturity.usualFor(period.first());
     if (usual.isBefore(now)) {
-      throw Failure.usage(month + " is over. Choose a later month, or give --matures-in.");
+      throw Failure.usage(period.first() + " is over. Choose a later month, or give --matures-in.");
     }
     return usual;
   }

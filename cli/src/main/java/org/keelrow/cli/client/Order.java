@@ -4,7 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.keelrow.api.RequestIds;
@@ -55,20 +59,64 @@ public final class Order {
     }
   }
 
+  /** Sends named requests at once, and says how each ended. Returns only if all are done. */
+  void sendTogether(SequencedMap<String, Request.Builder> requests, Function<Result, String> done) {
+    if (requests.size() == 1) {
+      send(requests.firstEntry().getValue(), done);
+      return;
+    }
+    SequencedMap<String, CompletableFuture<Result>> sent = new LinkedHashMap<>();
+    requests.forEach(
+        (name, builder) -> {
+          Request request = identified(builder, "/" + name);
+          var client = session.client();
+          sent.put(
+              name,
+              CompletableFuture.supplyAsync(
+                  () -> client.execute(request, patience), Thread::startVirtualThread));
+        });
+    List<Failure> failures = new ArrayList<>();
+    sent.forEach(
+        (name, future) -> {
+          Result result = future.join();
+          String words = Words.of(result.getOutcome()) + ", " + Words.plain(result.getDetail());
+          try {
+            words = done.apply(require(result));
+          } catch (Failure failure) {
+            failures.add(failure);
+          }
+          if (!session.json()) {
+            session.screen().say(name + ": " + words);
+          }
+        });
+    // What may still happen matters most, since it must not be entered again.
+    failures.sort(Comparator.comparing(failure -> failure.exit() != Exit.PENDING));
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
   /**
    * Returns only if it is done.
    *
    * @param part tells apart the requests of a command that makes several
    */
   Result execute(Request.Builder request, String part) {
+    Request sent = identified(request, part);
+    return require(session.client().execute(sent, patience));
+  }
+
+  private Request identified(Request.Builder request, String part) {
     // With the node down or the token wrong, nothing is sent and so nothing is pending.
     session.status();
     if (requestId.isEmpty()) {
       requestId = RequestIds.next();
       pin("--request-id", requestId);
     }
-    request.setParty(session.party()).setRequestId(requestId + part);
-    Result result = session.client().execute(request.build(), patience);
+    return request.setParty(session.party()).setRequestId(requestId + part).build();
+  }
+
+  private Result require(Result result) {
     if (session.json()) {
       session.screen().json(result);
     }

@@ -3,6 +3,7 @@ package org.keelrow.cli.text;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Set;
+import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.Forward;
@@ -25,15 +26,23 @@ public record Dollars(BigDecimal amount) {
 
   /** As a price for one day, tonne or container, in cents a lot. */
   public long perLot(Forward.Unit unit) {
-    return times(unitsPerLot(unit));
+    try {
+      return Lots.price(times(unitsPerLot(unit)), unit);
+    } catch (SheetException e) {
+      throw unfit(e);
+    }
   }
 
   private long times(int factor) {
     try {
       return Numbers.whole(amount, 100L * factor, "cents");
     } catch (SheetException e) {
-      throw Failure.usage("$" + amount.toPlainString() + " " + e.getMessage() + ".");
+      throw unfit(e);
     }
+  }
+
+  private Failure unfit(SheetException e) {
+    return Failure.usage("$" + amount.toPlainString() + " " + e.getMessage() + ".");
   }
 
   public static int unitsPerLot(Forward.Unit unit) {
@@ -51,7 +60,8 @@ public record Dollars(BigDecimal amount) {
 
   /** A lot's price as a desk quotes it: for one day, tonne or container. */
   public static String price(long centsPerLot, Forward.Unit unit) {
-    return show(BigDecimal.valueOf(centsPerLot, 2).divide(BigDecimal.valueOf(unitsPerLot(unit))));
+    long wholeLot = centsPerLot * LotUnit.valueOf(unit.name()).parts();
+    return show(BigDecimal.valueOf(wholeLot, 2).divide(BigDecimal.valueOf(unitsPerLot(unit))));
   }
 
   private static String show(BigDecimal dollars) {

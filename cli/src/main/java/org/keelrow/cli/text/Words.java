@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.PartyRef;
 
 /** Small pieces of text. */
@@ -42,6 +44,21 @@ public final class Words {
   /** "1 lot", "2 lots". */
   public static String count(long number, String noun) {
     return number(number) + " " + noun + (number == 1 ? "" : "s");
+  }
+
+  /** Fifteen half days are "7.5". */
+  public static String size(long lots, Forward.Unit unit) {
+    return grouped(new Lots(lots, unit).size().toPlainString());
+  }
+
+  public static String lots(long lots, Forward.Unit unit) {
+    String size = size(lots, unit);
+    return size + (size.equals("1") ? " lot" : " lots");
+  }
+
+  /** What a price is for. */
+  public static String unit(Forward.Unit unit) {
+    return of(Lots.quoted(unit));
   }
 
   /** HANDED_OFF is "handed off". */

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRow.State;
@@ -82,19 +84,29 @@ final class Blotter {
 
   synchronized BlotterRow cancel(String id) {
     awaitEarlierCommands();
-    TradeNote note = saved(Inputs.text("trade_id", id, TradeNote.MAX_LABEL));
-    if (note == null) {
+    Inputs.text("trade_id", id, TradeNote.MAX_LABEL);
+    List<TradeNote> months =
+        Period.LENGTHS.stream()
+            .flatMap(length -> Period.references(id, length).stream())
+            .map(this::saved)
+            .filter(Objects::nonNull)
+            .toList();
+    if (months.isEmpty()) {
       throw new ApiError(ErrorCode.NOT_FOUND, "the blotter has no trade " + Inputs.quoted(id));
     }
-    if (note.isBinding()) {
+    if (months.stream().anyMatch(TradeNote::isBinding)) {
       throw new ApiError(ErrorCode.WRONG_STATE, "it is already agreed, so settle its contract");
     }
+    List<TradeNote> cancelled = months.stream().map(Blotter::cancelled).toList();
+    dueAt = 0;
+    save(cancelled);
+    return cancelled.getFirst().show(names);
+  }
+
+  private static TradeNote cancelled(TradeNote note) {
     String detail =
         note.contract().isZero() ? "" : "its last offer may be accepted before it is withdrawn";
-    TradeNote cancelled = note.with(State.CANCELLED, note.contract(), detail);
-    dueAt = 0;
-    save(List.of(cancelled));
-    return cancelled.show(names);
+    return note.with(State.CANCELLED, note.contract(), detail);
   }
 
   synchronized void matchIfDue() {
@@ -188,7 +200,7 @@ final class Blotter {
 
   private void giveNotice(TradeNote note, TradeMatching matching) {
     long height = matching.clock().height();
-    var notice = SaleNotices.notice(note, matching.cutOff(note.trade()), height);
+    var notice = SaleNotices.notice(note, matching.terms(note.trade()), height);
     host.submit(account, "blotter-notice/" + height + "/" + note.id(), notice, _ -> {});
     noticesOpen = true;
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.PostFixings;
@@ -189,6 +190,7 @@ final class CommandMapping {
           seen.add(Map.entry(key, date)), index + " has two values for " + value.getDate());
       long cents = Inputs.cents("value", value.getValue());
       Inputs.require(!value.getHoliday() || cents == 0, "a holiday has no value");
+      Inputs.require(value.getUnit() != Forward.Unit.HALF_DAY, "post a value for the whole DAY");
       String unit =
           value.hasUnit() && !value.getHoliday() ? TermsMapping.unit(value.getUnit()).word() : "";
       values.add(new Command.PostFixings.Value(index, date, cents, unit, value.getHoliday()));

@@ -130,7 +130,7 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
   private IndexValue show(Status.Fixing fixing) {
     IndexValue.Builder shown = IndexValue.newBuilder().setHoliday(fixing.holiday());
     for (LotUnit unit : LotUnit.values()) {
-      if (unit.word().equals(fixing.unit())) {
+      if (unit.parts() == 1 && unit.word().equals(fixing.unit())) {
         shown.setUnit(Forward.Unit.valueOf(unit.name()));
       }
     }

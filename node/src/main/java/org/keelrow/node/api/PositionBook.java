@@ -57,7 +57,7 @@ final class PositionBook {
               IndexNames.key(terms.index()),
               TermsMapping.monthOf(terms),
               terms.publisher(),
-              terms.unit());
+              terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
       sums.computeIfAbsent(key, _ -> new Sum(terms))
           .add(view, terms, ForwardState.of(version.state()));
     }
@@ -82,10 +82,12 @@ final class PositionBook {
       Amounts collateral = new Amounts(state.buyerCollateral(), state.sellerCollateral());
       long firstsGain = state.gainAt(terms, state.mark());
       long buyersOpenGain = terms.buyer().pick(firstsGain, -firstsGain) - state.realised();
+      // Half days net against days, so sizes are summed in halves.
+      long halves = 2 * state.lots() / terms.unit().parts();
       position
           .setContracts(position.getContracts() + 1)
-          .setLotsBought(position.getLotsBought() + desk.pick(state.lots(), 0))
-          .setLotsSold(position.getLotsSold() + desk.pick(0, state.lots()))
+          .setLotsBought(position.getLotsBought() + desk.pick(halves, 0))
+          .setLotsSold(position.getLotsSold() + desk.pick(0, halves))
           .setUnrealised(position.getUnrealised() + desk.pick(1, -1) * buyersOpenGain)
           .setRealised(position.getRealised() + desk.pick(1, -1) * state.realised())
           .setOwnCollateral(position.getOwnCollateral() + collateral.of(desk))
@@ -106,13 +108,20 @@ final class PositionBook {
     }
 
     Position show(Key key, Names names) {
+      boolean whole = position.getLotsBought() % 2 == 0 && position.getLotsSold() % 2 == 0;
+      LotUnit unit = whole ? key.unit() : LotUnit.HALF_DAY;
+      position.setLotsBought(position.getLotsBought() * unit.parts() / 2);
+      position.setLotsSold(position.getLotsSold() * unit.parts() / 2);
       BigInteger lots = BigInteger.valueOf(position.getLotsBought() + position.getLotsSold());
-      first.newestFixing(names.directory().fixings()).ifPresent(position::setLatestFixing);
+      first
+          .newestFixing(names.directory().fixings())
+          .ifPresent(
+              value -> position.setLatestFixing(value * first.unit().parts() / unit.parts()));
       return position
           .setIndex(first.index())
           .setMonth(key.month().toString())
           .setPublisher(names.ref(key.publisher()))
-          .setUnit(Forward.Unit.valueOf(key.unit().name()))
+          .setUnit(Forward.Unit.valueOf(unit.name()))
           .setAveragePrice(priced.divide(lots).longValueExact())
           .setAverageMark(marked.divide(lots).longValueExact())
           .build();

@@ -16,7 +16,6 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 
 /**
@@ -51,15 +50,16 @@ final class SaleNotices {
     return !contract.isOpened() && REFERENCE.matcher(contract.reference()).matches();
   }
 
-  static Command.Open notice(TradeNote note, long cutOff, long height) {
+  static Command.Open notice(TradeNote note, ForwardTerms terms, long height) {
     Trade trade = note.trade();
     return new Command.Open(
         trade.peer(),
-        ForwardRules.NAME,
-        trade.terms(cutOff).toBlob(),
+        terms.rules(),
+        terms.toBlob(),
         "notice at " + height + " of the sale " + note.id(),
         Route.via(List.of(trade.peer())),
-        Ask.Scope.LONGEST);
+        Ask.Scope.LONGEST,
+        true);
   }
 
   /** Takes note of any of the party's contracts that is a notice. */

@@ -208,7 +208,8 @@ final class TermsMapping {
   }
 
   static LotUnit unit(Forward.Unit unit) {
-    Inputs.require(unit != Forward.Unit.UNRECOGNIZED, "unit must be DAY, TONNE or CONTAINER");
+    Inputs.require(
+        unit != Forward.Unit.UNRECOGNIZED, "unit must be DAY, HALF_DAY, TONNE or CONTAINER");
     return LotUnit.valueOf(unit.name());
   }
 

@@ -5,9 +5,10 @@ import java.time.Year;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -17,6 +18,7 @@ import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.Waits;
 
 /** A forward as one desk's blotter has it. The price is in cents a lot. */
 record Trade(
@@ -63,7 +65,7 @@ record Trade(
   }
 
   /** With this desk as the first end. Refuses what the rules would. */
-  ForwardTerms terms(long cutOff) {
+  ForwardTerms terms(long cutOff, long leaseBlocks) {
     return new ForwardTerms(
         buying ? Side.FIRST : Side.SECOND,
         index,
@@ -75,7 +77,8 @@ record Trade(
         price,
         1,
         buying ? ownCollateral : theirCollateral,
-        buying ? theirCollateral : ownCollateral);
+        buying ? theirCollateral : ownCollateral,
+        Waits.usual(cutOff, leaseBlocks));
   }
 
   /** With the sides swapped, as the counterparty would enter it. */
@@ -120,9 +123,15 @@ record Trade(
         new Column("index", Trade::index),
         new Column("publisher", trade -> nameOf.apply(trade.publisher)),
         new Column("month", trade -> trade.month.toString()),
-        new Column("lots", trade -> Long.toString(trade.lots)),
-        new Column("unit", trade -> trade.unit.name().toLowerCase(Locale.ROOT)),
-        new Column("price", trade -> dollars(trade.price, trade.unit.perLot())),
+        new Column(
+            "lots",
+            trade ->
+                new Lots(trade.lots, Forward.Unit.valueOf(trade.unit.name()))
+                    .size()
+                    .toPlainString()),
+        new Column("unit", trade -> trade.unit.word()),
+        new Column(
+            "price", trade -> dollars(trade.price * trade.unit.parts(), trade.unit.perLot())),
         new Column("own_collateral", trade -> dollars(trade.ownCollateral, 1)),
         new Column("their_collateral", trade -> dollars(trade.theirCollateral, 1)));
   }

@@ -1,15 +1,21 @@
 package org.keelrow.node.api;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Numbers;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.sheet.Units;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardTerms;
@@ -48,15 +54,23 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     }
   }
 
-  /** Throws a {@link SheetException} that names the line. */
-  TradeNote read(Row row, TradeKind kind) {
+  /** A note for each of the row's months. Throws a {@link SheetException} that names the line. */
+  List<TradeNote> read(Row row, TradeKind kind) {
     kind.check(row);
+    Period period = row.read("month", Period::read);
+    List<String> ids = Period.references(row.read("trade_id", TradeFile::id), period.months());
+    return IntStream.range(0, period.months())
+        .mapToObj(month -> read(row, kind, ids.get(month), period, month))
+        .toList();
+  }
+
+  private TradeNote read(Row row, TradeKind kind, String id, Period period, int month) {
     try {
       return new TradeNote(
-          Inputs.text("trade_id", row.read("trade_id", TradeFile::id), TradeNote.MAX_LABEL),
+          Inputs.text("trade_id", id, TradeNote.MAX_LABEL),
           row.optional("trade_time").isEmpty() ? "" : row.date("trade_time").toString(),
           Inputs.text("book", row.optional("book"), TradeNote.MAX_LABEL),
-          trade(row),
+          trade(row, period, month),
           kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
           Hash.ZERO,
           "");
@@ -76,22 +90,26 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
         .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
   }
 
-  private Trade trade(Row row) {
-    LotUnit unit = LotUnit.valueOf(row.read("unit", Units::read).name());
+  private Trade trade(Row row, Period period, int month) {
+    Forward.Unit quoted = row.read("unit", Units::read);
+    BigDecimal size = row.number("lots");
+    Lots lots = row.read("lots", _ -> Lots.of(size, quoted));
+    LotUnit unit = LotUnit.valueOf(lots.unit().name());
+    long wholeLot = row.cents("price", unit.perLot());
     Trade trade =
         new Trade(
             row.read("counterparty", this::party),
             row.read("side", TradeFile::isBuy),
             Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES),
             publisher(row),
-            Inputs.month(row.month("month").toString()),
-            row.count("lots"),
+            Inputs.month(period.first().plusMonths(month).toString()),
+            lots.count(),
             unit,
-            row.cents("price", unit.perLot()),
-            row.cents("own_collateral", 1),
-            row.cents("their_collateral", 1));
+            row.read("price", _ -> Lots.price(wholeLot, lots.unit())),
+            period.share(row.cents("own_collateral", 1), month),
+            period.share(row.cents("their_collateral", 1), month));
     Inputs.require(trade.peer() != account, "the counterparty is this party itself");
-    trade.terms(Long.MAX_VALUE / 2);
+    trade.terms(1, Params.DEFAULT.lease());
     return trade;
   }
 

@@ -167,8 +167,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
 
   /** What this desk offers for a row. */
   ForwardTerms terms(Trade trade) {
-    long cutOff = cutOff(trade);
-    return trade.terms(cutOff).with(Waits.usual(cutOff, leaseBlocks));
+    return trade.terms(cutOff(trade), leaseBlocks);
   }
 
   /** What differs, worded for the side that made the offer. */
@@ -216,6 +215,9 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     Trade offered =
         Trade.of(terms, contract.side(), contract.terms().account(contract.side().other()));
     List<String> found = new ArrayList<>(trade.differences(offered, nameOf));
+    if (found.isEmpty() && offered.unit() != trade.unit()) {
+      found.add("lots of half days");
+    }
     if (!terms.dates().equals(PricingDates.weekdaysOf(offered.month()))) {
       found.add("pricing dates that are not the month's weekdays");
     }

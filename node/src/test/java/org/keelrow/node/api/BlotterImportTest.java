@@ -16,6 +16,7 @@ import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRowId;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.protocol.command.Command;
 
 /** What an import reads, refuses and saves. */
@@ -57,6 +58,41 @@ class BlotterImportTest extends ScriptedApiTestBase {
     assertThat(read.getRowsList()).containsExactly(clean);
     assertThat(read.getProblemsList()).isEmpty();
     assertThat(savedIds()).isEmpty();
+  }
+
+  @Test
+  void aQuarterOrAYearIsOneRowAMonthAndSharesItsCollateral() {
+    for (String quarter : List.of("Q2-99", "2099-Q2", "2Q99", "q2 2099")) {
+      assertThat(
+              send(upload(HEADER + GOOD.replace("2099-03", quarter)).setDryRun(true)).getRowsList())
+          .map(
+              row ->
+                  "%s %s %d %d"
+                      .formatted(
+                          row.getTradeId(),
+                          row.getMonth(),
+                          row.getLots(),
+                          row.getTheirCollateral()))
+          .containsExactly(
+              "T1#1of3 2099-04 5 26667", "T1#2of3 2099-05 5 26667", "T1#3of3 2099-06 5 26666");
+    }
+    assertThat(send(upload(HEADER + GOOD.replace("2099-03", "Cal 99"))).getAdded()).isEqualTo(12);
+    assertThat(savedIds()).hasSize(12).contains("T1#12of12");
+  }
+
+  @Test
+  void daysMayBeHalvedAndNothingElse() {
+    String days = GOOD.replace("5,tonne,24.55", "7.5,day,21250");
+    assertThat(send(upload(HEADER + days).setDryRun(true)).getRows(0))
+        .returns(15L, BlotterRow::getLots)
+        .returns(Forward.Unit.HALF_DAY, BlotterRow::getUnit)
+        .returns(10_625_00L, BlotterRow::getPrice);
+    String bad = days.replace("7.5", "7.25") + GOOD.replace("T1", "T2").replace(",5,", ",5.5,");
+    assertThat(send(upload(HEADER + bad)).getProblemsList())
+        .map(BlotterReceipt.Problem::getDetail)
+        .containsExactly(
+            "line 2, lots: '7.25' is not a whole number of half days",
+            "line 3, lots: '5.5' is not a whole number of lots");
   }
 
   @Test

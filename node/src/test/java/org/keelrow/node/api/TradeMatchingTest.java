@@ -89,7 +89,8 @@ class TradeMatchingTest {
     assertRejected(invitation(usual(row(true, 101).trade(), cutOff)), "price $1.01, not $1.00");
     assertRejected(invitation(usual(buy.trade(), cutOff - 13 * BLOCKS_AN_HOUR)), "a maturity at");
     assertRejected(invitation(terms(Side.FIRST, month, 500)), "a rounding step");
-    assertRejected(invitation(buy.trade().terms(cutOff)), "rules for late values");
+    var old = new ForwardTerms(Side.FIRST, "C5", 2, month, cutOff, 5, LotUnit.DAY, 100, 1, 30, 40);
+    assertRejected(invitation(old), "rules for late values");
     assertRejected(invitation(agreed.with(new Waits(2, cutOff + 2))), "rules for late values");
     assertRejected(invitation(terms(Side.SECOND, month, 1)), "you as the buyer, not the seller");
     assertRejected(
@@ -174,7 +175,7 @@ class TradeMatchingTest {
   }
 
   private static ForwardTerms usual(Trade trade, long cutOff) {
-    return trade.terms(cutOff).with(Waits.usual(cutOff, 86_400));
+    return trade.terms(cutOff, 86_400);
   }
 
   private ForwardTerms terms(Side buyer, PricingDates dates, long step) {
