@@ -2,6 +2,9 @@ package org.keelrow.deploy;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.net.Endpoint;
@@ -11,6 +14,7 @@ import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Edition;
 
 /** Asks a site's processes whether they serve. It goes through no proxy. */
 public final class Readiness implements AutoCloseable {
@@ -29,13 +33,16 @@ public final class Readiness implements AutoCloseable {
   }
 
   /**
-   * Whether a start is over: a replica has caught up, a keeper answers, or a node can carry out
-   * commands. A keeper may still wait for its peers, and any process may have a fault.
+   * Whether a start is over: a replica has caught up or halted, a keeper answers, or a node can
+   * carry out commands. A keeper may still wait for its peers, and any process may have a fault.
    */
   public boolean hasStarted(ProcessConfig process) {
     return switch (process.role()) {
       case LEDGER ->
-          describe(process).filter(state -> state.role() != ReplicaState.Role.STARTING).isPresent();
+          describe(process).filter(state -> state.role() != ReplicaState.Role.STARTING).isPresent()
+              || Monitor.ask(process).stream()
+                  .flatMap(report -> report.problems().stream())
+                  .anyMatch(problem -> problem.kind() == Problem.Kind.FAULT);
       case KEEPER -> Monitor.ask(process).isPresent();
       case NODE ->
           Monitor.ask(process)
@@ -48,9 +55,19 @@ public final class Readiness implements AutoCloseable {
 
   /** What a replica says of itself. */
   public Optional<ReplicaState> describe(ProcessConfig replica) {
+    return ask(replica, ledger::describe);
+  }
+
+  /** The rules that a replica follows. */
+  public Optional<Edition> edition(ProcessConfig replica) {
+    return ask(replica, ledger::editions).map(Editions::inForce);
+  }
+
+  private <T> Optional<T> ask(
+      ProcessConfig replica, IntFunction<CompletableFuture<Optional<T>>> question) {
     Fingerprint own = Identity.read(replica.identity()).fingerprint();
     int index = replicas.stream().map(Endpoint::fingerprint).toList().indexOf(own);
-    return index < 0 ? Optional.empty() : ledger.describe(index).join();
+    return index < 0 ? Optional.empty() : question.apply(index).join();
   }
 
   @Override

@@ -35,6 +35,7 @@ public final class LocalCommands {
       boolean ready,
       long pid,
       long height,
+      String edition,
       String card,
       String api,
       List<String> parties,
@@ -147,6 +148,7 @@ public final class LocalCommands {
         ready,
         pid,
         replica.map(ReplicaState::height).orElse(0L),
+        replica.flatMap(_ -> readiness.edition(config)).map(String::valueOf).orElse(""),
         Cards.of(home.endpoint()),
         home.isNode() ? home.api().uri().toString() : "",
         home.parties(),
@@ -168,8 +170,8 @@ public final class LocalCommands {
     for (State state : states) {
       List<String> parties = state.parties;
       String detail =
-          state.height > 0
-              ? "block " + Words.number(state.height)
+          !state.edition.isEmpty()
+              ? "block " + Words.number(state.height) + ", " + state.edition
               : parties.size() > PARTIES_NAMED
                   ? Words.number(parties.size()) + " parties"
                   : String.join(", ", parties);
