@@ -31,7 +31,12 @@ public final class SealBench {
     Notary notary = new Notary(node);
     Proofs proofs = new Proofs(node.fingerprint(), notary.promise(0), false);
     Writer writer =
-        new Writer((_, _) -> {}, _ -> notary.promise(Position.FIRST_SEALED_EPOCH), proofs, 1, Position.START);
+        new Writer(
+            (_, _) -> {},
+            _ -> notary.promise(Position.FIRST_SEALED_EPOCH),
+            proofs,
+            1,
+            Position.START);
     StateDigest digest = new StateDigest();
     byte[] writes = notary.entry(writer, writer.epoch(), new byte[0], digest);
     Entry entry = new Entry(Position.START, writer.epoch(), writes);
@@ -39,7 +44,8 @@ public final class SealBench {
     time("an entry, checked", writes.length, _ -> proofs.savedBefore(entry).orElseThrow());
   }
 
-  private static void writes(Identity node, String name, Records.Kind kind, int bytes, boolean old) {
+  private static void writes(
+      Identity node, String name, Records.Kind kind, int bytes, boolean old) {
     byte[] value = new byte[bytes];
     new Random(1).nextBytes(value);
     byte[] key = Records.key(1, kind, new byte[kind == Records.Kind.PARTY ? 0 : 32]);
