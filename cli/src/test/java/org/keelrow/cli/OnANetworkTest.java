@@ -284,7 +284,11 @@ class OnANetworkTest {
     assertThat(as("miller", "transfer london 5" + with).failed(1)).contains("FORBIDDEN");
 
     String id = as("miller", "token list").done().lines().toList().getLast().split(" ")[0];
+    assertThat(as("miller", "token update " + id + " --expires-in 0d").done()).contains("never");
     as("miller", "token revoke " + id).done();
+    assertThat(as("miller", "token audit --since 1h").done())
+        .containsPattern(id + " +miller +transfer +failed +FORBIDDEN")
+        .contains("create_token", "revoke_token");
     assertThat(as("miller", "money" + with).failed(1)).contains("UNAUTHENTICATED");
 
     PrivateFiles.write(

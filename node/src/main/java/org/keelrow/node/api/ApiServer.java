@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +44,16 @@ public final class ApiServer implements AutoCloseable {
   private final Server server;
   private final EventLoopGroup loops;
   private final Blotters blotters;
+  private final Audit audit;
   private final @Nullable ApiCertificate certificate;
 
   private ApiServer(
       Server server,
       EventLoopGroup loops,
       Blotters blotters,
+      Audit audit,
       @Nullable ApiCertificate certificate) {
+    this.audit = audit;
     this.certificate = certificate;
     this.blotters = blotters;
     this.loops = loops;
@@ -69,8 +73,15 @@ public final class ApiServer implements AutoCloseable {
     Tokens tokens = new Tokens(settings.tokens());
     Connections connections = new Connections(limits);
     Access access = new Access(host, new Names(host.directory()));
-    Commands commands = new Commands(host, access);
-    Blotters blotters = new Blotters(host, access.names());
+    AuditLog trail = new AuditLog(settings.tokens().resolveSibling("audit"));
+    Audit audit = new Audit(trail, access.names(), host.problems());
+    Map<String, Caller> callers = tokens.byId();
+    if (callers.values().stream().anyMatch(TradingLimits::applyTo)) {
+      audit.replay(entry -> TradingLimits.restore(entry, callers.get(entry.getToken())));
+    }
+    Commands commands = new Commands(host, access, audit);
+    Blotters blotters = new Blotters(host, access.names(), audit);
+    TokenCalls tokenCalls = new TokenCalls(access, tokens, audit);
     new PlainRoutes(access, commands).addTo(builder);
     EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(host.config().threads(), "api", true);
     Server server =
@@ -93,7 +104,8 @@ public final class ApiServer implements AutoCloseable {
             .disableServerHeader()
             .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
             .service(
-                grpc(new KeelrowService(access, commands, blotters, tokens)), Gate::beforeTheBody)
+                grpc(new KeelrowService(access, commands, blotters, tokenCalls)),
+                Gate::beforeTheBody)
             .serviceUnder("/docs", Gate.beforeTheBody(new DocService()))
             .serviceUnder(
                 "/console",
@@ -110,10 +122,12 @@ public final class ApiServer implements AutoCloseable {
           "node.api: cannot listen on " + settings.api() + ": " + e.getCause());
     }
     blotters.resume();
+    audit.start();
+    host.problems().watch(tokens::expiring);
     if (certificate != null) {
       certificate.keepFresh(limits.certificateGap(), host.problems());
     }
-    ApiServer started = new ApiServer(server, loops, blotters, certificate);
+    ApiServer started = new ApiServer(server, loops, blotters, audit, certificate);
     LOG.info("The API is on {}:{}", settings.api().host(), started.port());
     announce(settings, started.port());
     return started;
@@ -138,6 +152,7 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     blotters.close();
+    audit.close();
     if (certificate != null) {
       certificate.stop();
     }

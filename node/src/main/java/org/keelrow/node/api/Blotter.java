@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -68,13 +69,15 @@ final class Blotter {
     this.pace = new OfferPace(host.network().params());
   }
 
-  synchronized BlotterReceipt upload(BlotterUpload upload) {
+  /** The check sees the change before it is saved, and may refuse it. */
+  synchronized BlotterReceipt upload(BlotterUpload upload, Consumer<TradeImport> check) {
     if (!upload.getDryRun()) {
       awaitEarlierCommands();
     }
     TradeImport change =
         new TradeImport(new TradeFile(account, names, upload), matching(), this::saved);
     if (change.mayBeSaved()) {
+      check.accept(change);
       change.tradeIds().forEach(pace::forget);
       dueAt = 0;
       save(change.changes());

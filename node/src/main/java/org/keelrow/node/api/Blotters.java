@@ -1,13 +1,21 @@
 package org.keelrow.node.api;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
+import org.keelrow.api.v1.BlotterReceipt;
+import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterTotals;
+import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.codec.Blob;
 import org.slf4j.Logger;
@@ -16,15 +24,22 @@ import org.slf4j.LoggerFactory;
 /** The hosted parties' blotters: reads them, and keeps each matching on a thread of its own. */
 final class Blotters implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Blotters.class);
+  private static final int IDS_AUDITED = 1000;
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
 
   private final Host host;
   private final Names names;
   private final Map<Integer, Blotter> blotters = new ConcurrentHashMap<>();
+  private final Audit audit;
+
+  /** A file takes many times its size while it is read, so the node reads one at a time. */
+  private final Semaphore imports = new Semaphore(1, true);
+
   private volatile boolean closed;
 
-  Blotters(Host host, Names names) {
+  Blotters(Host host, Names names, Audit audit) {
+    this.audit = audit;
     this.host = host;
     this.names = names;
   }
@@ -42,7 +57,40 @@ final class Blotters implements AutoCloseable {
         });
   }
 
-  Blotter of(int account) {
+  BlotterReceipt upload(Caller caller, int account, BlotterUpload upload) {
+    audit.requireRoom(caller);
+    imports.acquireUninterruptibly();
+    try {
+      return of(account).upload(upload, change -> admit(caller, account, change));
+    } finally {
+      imports.release();
+    }
+  }
+
+  BlotterRow cancel(Caller caller, int account, String tradeId) {
+    audit.requireRoom(caller);
+    BlotterRow row = of(account).cancel(tradeId);
+    audit.done(caller, entry(account, "cancel_blotter_row").setDetail(tradeId));
+    return row;
+  }
+
+  /** A row opens with no more approval, so it counts against a trading token's limit at once. */
+  private void admit(Caller caller, int account, TradeImport change) {
+    long key = ThreadLocalRandom.current().nextLong() | 1;
+    long atRisk =
+        TradingLimits.applyTo(caller) ? TradingLimits.charge(caller, key, change.collateral()) : 0;
+    String ids =
+        change.changes().stream().map(TradeNote::id).limit(IDS_AUDITED).collect(joining(" "));
+    String detail = change.changes().size() + " rows changed: " + ids;
+    audit.done(
+        caller, entry(account, "import_blotter").setDetail(detail).setKey(key).setAtRisk(atRisk));
+  }
+
+  private AuditEntry.Builder entry(int account, String action) {
+    return AuditEntry.newBuilder().setParty(names.nameOf(account)).setAction(action);
+  }
+
+  private Blotter of(int account) {
     return blotters.computeIfAbsent(
         account,
         _ -> {

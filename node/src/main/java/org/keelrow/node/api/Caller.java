@@ -1,16 +1,44 @@
 package org.keelrow.node.api;
 
+import java.time.Instant;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
 
 /** Whoever holds one token. Open streams keep it, so that a revocation reaches them too. */
 final class Caller {
-  private final AccessToken token;
+  private final DailyUse use = new DailyUse();
+  private volatile AccessToken token;
+  private volatile long expiresAtMs;
   private volatile boolean revoked;
 
   Caller(AccessToken token) {
     this.token = token;
+    this.expiresAtMs = expiryOf(token);
+  }
+
+  void change(AccessToken next) {
+    token = next;
+    expiresAtMs = expiryOf(next);
+  }
+
+  DailyUse use() {
+    return use;
+  }
+
+  /** The greatest long if it never does. */
+  long expiresAtMs() {
+    return expiresAtMs;
+  }
+
+  /** The token with its use of its limit. */
+  AccessToken show() {
+    return token.toBuilder().setAtRisk(use.total(System.currentTimeMillis())).build();
+  }
+
+  private static long expiryOf(AccessToken token) {
+    String time = token.getExpiresAt();
+    return time.isEmpty() ? Long.MAX_VALUE : Instant.parse(time).toEpochMilli();
   }
 
   /** Without its secret. */
@@ -30,6 +58,9 @@ final class Caller {
   void requireValid() {
     if (revoked) {
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+    }
+    if (expiresAtMs != Long.MAX_VALUE && System.currentTimeMillis() >= expiresAtMs) {
+      throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token expired at " + token.getExpiresAt());
     }
   }
 

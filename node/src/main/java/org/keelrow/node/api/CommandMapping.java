@@ -15,6 +15,7 @@ import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.OpenContract;
+import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.RouteChoice;
@@ -40,13 +41,15 @@ final class CommandMapping {
 
   private CommandMapping() {}
 
-  static Role roleFor(Request.CommandCase command) {
-    return switch (command) {
-      case OPEN, UPDATE, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, FREEZE, HAND_OFF, POST_FIXINGS ->
-          Role.TRADING;
+  /** {@link TradingLimits} narrows what a trading token may do. */
+  static Role roleFor(Request request) {
+    Operation operation = request.getUpdate().getOperation();
+    return switch (request.getCommandCase()) {
+      case UPDATE -> operation.hasPay() || operation.hasRaw() ? Role.ADMIN : Role.TRADING;
+      case OPEN, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, FREEZE, HAND_OFF -> Role.TRADING;
       case ACCEPT_RATE -> Role.TRADING;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
-      case TRANSFER, SPONSOR, PUBLISH, SET_POLICY -> Role.ADMIN;
+      case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }

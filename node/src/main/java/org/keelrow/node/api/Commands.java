@@ -37,6 +37,7 @@ final class Commands {
   private final Host host;
   private final Access access;
   private final Names names;
+  private final Audit audit;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
 
   /** A change that reads a value first. One at a time, so that none undoes another. */
@@ -46,14 +47,17 @@ final class Commands {
    * A request that has passed every check.
    *
    * @param id the contract that an open will make; otherwise empty
+   * @param key names it in the audit trail; 0 if it is only counted there
    */
-  record Accepted(Request request, int account, Command command, String id) {
+  record Accepted(
+      Caller caller, Request request, int account, Command command, String id, long key) {
     long waitMs() {
       return request.getWaitMs() == 0 ? DEFAULT_WAIT_MS : request.getWaitMs();
     }
   }
 
-  Commands(Host host, Access access) {
+  Commands(Host host, Access access, Audit audit) {
+    this.audit = audit;
     this.host = host;
     this.access = access;
     this.names = access.names();
@@ -61,8 +65,18 @@ final class Commands {
 
   /** Throws for a request that is refused, which {@link #refusal} then words. */
   Accepted accept(Caller caller, Request request) {
-    int account =
-        access.party(caller, request.getParty(), CommandMapping.roleFor(request.getCommandCase()));
+    try {
+      return check(caller, request);
+    } catch (ApiError refused) {
+      if (refused.code() == ErrorCode.FORBIDDEN) {
+        audit.forbidden(caller, request, refused.detail());
+      }
+      throw refused;
+    }
+  }
+
+  private Accepted check(Caller caller, Request request) {
+    int account = access.party(caller, request.getParty(), CommandMapping.roleFor(request));
     String requestId = Inputs.text("request_id", request.getRequestId(), MAX_REQUEST_ID);
     Inputs.require(!requestId.isEmpty(), "request_id is required, so that a retry is safe");
     Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
@@ -71,7 +85,26 @@ final class Commands {
         command instanceof Command.Open open
             ? open.terms(account, requestId).address().toString()
             : "";
-    return new Accepted(request, account, command, id);
+    long key = 0;
+    if (Audit.isCounted(request)) {
+      audit.count(caller, account, request);
+    } else {
+      audit.requireRoom(caller);
+      key = Audit.keyOf(account, request);
+      long atRisk =
+          TradingLimits.applyTo(caller)
+              ? new TradingLimits(host).admit(caller, account, command, key)
+              : 0;
+      audit.asked(caller, account, request, key, atRisk);
+    }
+    return new Accepted(caller, request, account, command, id, key);
+  }
+
+  private void record(Accepted accepted, Reply reply) {
+    Caller caller = accepted.caller();
+    boolean failed = reply instanceof Reply.Failed why && !why.code().isTransient();
+    long givenBack = failed ? caller.use().giveBack(accepted.key()) : 0;
+    audit.ended(caller, accepted.account(), accepted.request(), accepted.key(), reply, givenBack);
   }
 
   /** A refusal that depends on the directory goes to the party, which makes it final. */
@@ -108,6 +141,9 @@ final class Commands {
         accepted,
         reply -> {
           share.commands.add(-bytes);
+          if (accepted.key() != 0) {
+            record(accepted, reply);
+          }
           callback.accept(reply);
         });
   }

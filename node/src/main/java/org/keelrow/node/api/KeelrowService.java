@@ -7,12 +7,13 @@ import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditPage;
+import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -67,7 +68,7 @@ import org.keelrow.protocol.command.Summary;
 /** Every call of the schema: who may make it, and where its work is done. */
 final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private final Host host;
-  private final Tokens tokens;
+  private final TokenCalls tokens;
   private final Access access;
   private final Names names;
   private final Commands commands;
@@ -79,10 +80,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private final NodeReport node;
   private final Map<Integer, InterestBook> interest = new ConcurrentHashMap<>();
 
-  /** A file takes many times its size while it is read, so the node reads one at a time. */
-  private final Semaphore imports = new Semaphore(1, true);
-
-  KeelrowService(Access access, Commands commands, Blotters blotters, Tokens tokens) {
+  KeelrowService(Access access, Commands commands, Blotters blotters, TokenCalls tokens) {
     this.host = access.host();
     this.tokens = tokens;
     this.access = access;
@@ -240,22 +238,13 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void importBlotter(BlotterUpload upload, StreamObserver<BlotterReceipt> out) {
-    answer(
-        out,
-        caller -> {
-          Blotter blotter = blotter(caller, upload.getParty());
-          imports.acquireUninterruptibly();
-          try {
-            return blotter.upload(upload);
-          } finally {
-            imports.release();
-          }
-        });
+    answer(out, caller -> blotters.upload(caller, trader(caller, upload.getParty()), upload));
   }
 
   @Override
   public void cancelBlotterRow(BlotterRowId row, StreamObserver<BlotterRow> out) {
-    answer(out, caller -> blotter(caller, row.getParty()).cancel(row.getTradeId()));
+    answer(
+        out, caller -> blotters.cancel(caller, trader(caller, row.getParty()), row.getTradeId()));
   }
 
   @Override
@@ -290,43 +279,31 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void createToken(AccessToken wanted, StreamObserver<AccessToken> out) {
-    operate(
-        out,
-        operator -> {
-          boolean monitor = wanted.getRole() == Role.MONITOR;
-          Inputs.require(!monitor || wanted.getParty().isEmpty(), "a MONITOR token has no party");
-          String party =
-              monitor ? "" : names.nameOf(access.party(operator, wanted.getParty(), Role.OPERATOR));
-          return tokens.create(party, wanted.getRole(), wanted.getLabel());
-        });
+    answer(out, caller -> tokens.create(caller, wanted));
   }
 
   @Override
   public void listTokens(TokenQuery query, StreamObserver<TokenList> out) {
-    operate(
-        out,
-        _ -> {
-          Integer only = names.optional("party", query.getParty());
-          return TokenList.newBuilder()
-              .addAllTokens(
-                  tokens.all().stream()
-                      .filter(
-                          token ->
-                              only == null
-                                  || token.getRole() == Role.MONITOR
-                                  || token.getParty().equals(names.nameOf(only)))
-                      .toList())
-              .build();
-        });
+    answer(out, caller -> tokens.list(caller, query));
+  }
+
+  @Override
+  public void updateToken(AccessToken change, StreamObserver<AccessToken> out) {
+    answer(out, caller -> tokens.update(caller, change));
   }
 
   @Override
   public void revokeToken(TokenId token, StreamObserver<AccessToken> out) {
-    operate(out, _ -> tokens.revoke(token.getId()));
+    answer(out, caller -> tokens.revoke(caller, token.getId()));
   }
 
-  private Blotter blotter(Caller caller, String party) {
-    return blotters.of(access.reader(caller, party, Role.TRADING));
+  @Override
+  public void listAudit(AuditQuery query, StreamObserver<AuditPage> out) {
+    answer(out, caller -> tokens.trail(caller, query));
+  }
+
+  private int trader(Caller caller, String party) {
+    return access.reader(caller, party, Role.TRADING);
   }
 
   private Summary summary(int account) {
@@ -344,15 +321,6 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         out,
         caller -> {
           access.requireServing();
-          return work.apply(caller);
-        });
-  }
-
-  private <T extends MessageLite> void operate(StreamObserver<T> out, Function<Caller, T> work) {
-    answer(
-        out,
-        caller -> {
-          caller.require(Role.OPERATOR);
           return work.apply(caller);
         });
   }

@@ -25,6 +25,7 @@ final class Page {
   private final long mostRead;
   private int room;
   private long read;
+  private long bytes;
   private String nextToken = "";
 
   Page(int size) {
@@ -71,7 +72,10 @@ final class Page {
    */
   <T> Predicate<T> visitor(Function<T, Object> place, Predicate<T> filter, Consumer<T> add) {
     return item -> {
-      if (room == 0 || read == mostRead || (read > 0 && System.nanoTime() - endNanos > 0)) {
+      if (room == 0
+          || bytes > MOST_BYTES
+          || read == mostRead
+          || (read > 0 && System.nanoTime() - endNanos > 0)) {
         nextToken = place.apply(item).toString();
         return false;
       }
@@ -82,6 +86,11 @@ final class Page {
       }
       return true;
     };
+  }
+
+  /** For entries that may be large, so that the page ends in time. */
+  void count(MessageLite entry) {
+    bytes += entry.getSerializedSize();
   }
 
   String nextToken() {

@@ -1,20 +1,28 @@
 package org.keelrow.node.api;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.Problem;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
@@ -24,7 +32,16 @@ import org.keelrow.protocol.crypto.Hash;
 final class Tokens {
   static final String OPERATOR_FILE = "operator.token";
 
-  private static final String HEADER = "keelrow-tokens 1";
+  private static final String HEADER = "keelrow-tokens 2";
+  private static final String FIRST_HEADER = "keelrow-tokens 1";
+  private static final Pattern LINE =
+      Pattern.compile(
+          "(?s)([0-9a-f]{64})\t(READ_ONLY|TRADING|ADMIN|MONITOR)\t([^\t]*)"
+              + "\t(\\d{0,11})\t(\\d{1,16})\t(true|false)\t(.*)");
+  private static final long USUAL_LIMIT = 100_000_00;
+  private static final Duration USUAL_LIFE = Duration.ofDays(90);
+  private static final Duration LONGEST_LIFE = Duration.ofDays(3650);
+  private static final Duration WARNING = Duration.ofDays(7);
   private static final int MAX_TOKENS = 100_000;
   private static final int MAX_LABEL = 100;
   private static final int SHORTEST_SECRET = 32;
@@ -63,29 +80,77 @@ final class Tokens {
     if (caller == null) {
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
+    caller.requireValid();
     return caller;
   }
 
   /** Returns the token with its secret, which is not kept. */
-  synchronized AccessToken create(String party, Role role, String label) {
+  synchronized AccessToken create(AccessToken wanted) {
+    Role role = wanted.getRole();
     Inputs.require(isIssuable(role), "role must be READ_ONLY, TRADING, ADMIN or MONITOR");
     Inputs.require(issued.size() < MAX_TOKENS, "a node has at most 100,000 tokens");
     String secret = newSecret();
     Hash hash = hashOf(secret);
-    AccessToken token = describe(hash, role, party, Inputs.text("label", label, MAX_LABEL));
+    String label = Inputs.text("label", wanted.getLabel(), MAX_LABEL);
+    AccessToken.Builder usual =
+        describe(hash, role, wanted.getParty(), label).setExpiresAt(after(USUAL_LIFE));
+    AccessToken token = changed(usual, wanted);
     Map<Hash, Caller> next = new LinkedHashMap<>(issued);
     next.put(hash, new Caller(token));
     save(next);
     return token.toBuilder().setSecret(secret).build();
   }
 
+  synchronized AccessToken update(AccessToken change) {
+    Caller caller = find(change.getId());
+    AccessToken before = caller.token();
+    Inputs.require(
+        change.getRole() == Role.ROLE_UNSPECIFIED
+            && change.getParty().isEmpty()
+            && change.getLabel().isEmpty(),
+        "only a token's lifetime and limits can change");
+    caller.change(changed(before.toBuilder(), change));
+    try {
+      save(issued);
+    } catch (RuntimeException unsaved) {
+      caller.change(before);
+      throw unsaved;
+    }
+    return caller.show();
+  }
+
+  private static AccessToken changed(AccessToken.Builder token, AccessToken change) {
+    Inputs.require(change.getExpiresAt().isEmpty(), "give lifetime_ms, not expires_at");
+    Inputs.require(
+        token.getRole() == Role.TRADING || !(change.hasDailyLimit() || change.hasAnyPrice()),
+        "only a TRADING token has limits");
+    if (change.hasLifetimeMs()) {
+      long ms = Inputs.range("lifetime_ms", change.getLifetimeMs(), 0, LONGEST_LIFE.toMillis());
+      token.setExpiresAt(ms == 0 ? "" : after(Duration.ofMillis(ms)));
+    }
+    if (change.hasDailyLimit()) {
+      token.setDailyLimit(Inputs.cents("daily_limit", change.getDailyLimit()));
+    }
+    if (change.hasAnyPrice()) {
+      token.setAnyPrice(change.getAnyPrice());
+    }
+    return token.build();
+  }
+
+  private static String after(Duration life) {
+    return Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
+  private Caller find(String id) {
+    Caller caller = byId().get(id);
+    if (caller == null) {
+      throw new ApiError(ErrorCode.NOT_FOUND, "no token has id " + Inputs.quoted(id));
+    }
+    return caller;
+  }
+
   synchronized AccessToken revoke(String id) {
-    Caller caller =
-        issued.values().stream()
-            .filter(one -> one.token().getId().equals(id))
-            .findAny()
-            .orElseThrow(
-                () -> new ApiError(ErrorCode.NOT_FOUND, "no token has id " + Inputs.quoted(id)));
+    Caller caller = find(id);
     Map<Hash, Caller> next = new LinkedHashMap<>(issued);
     next.values().remove(caller);
     save(next);
@@ -94,7 +159,25 @@ final class Tokens {
   }
 
   List<AccessToken> all() {
-    return issued.values().stream().map(Caller::token).toList();
+    return issued.values().stream().map(Caller::show).toList();
+  }
+
+  Map<String, Caller> byId() {
+    return issued.values().stream()
+        .collect(toMap(one -> one.token().getId(), one -> one, (a, _) -> a));
+  }
+
+  /** It says nothing of a token's last day, so that short-lived ones raise no alert. */
+  @Nullable Problem expiring() {
+    long now = System.currentTimeMillis();
+    long count =
+        issued.values().stream()
+            .map(one -> Duration.ofMillis(one.expiresAtMs() - now))
+            .filter(left -> left.toDays() > 0 && left.compareTo(WARNING) < 0)
+            .count();
+    return count == 0
+        ? null
+        : Problem.warning("token_expiring", "has tokens that expire within a week: " + count);
   }
 
   private void save(Map<Hash, Caller> next) {
@@ -103,8 +186,15 @@ final class Tokens {
         (hash, caller) -> {
           AccessToken token = caller.token();
           text.append(
-              "%s\t%s\t%s\t%s\n"
-                  .formatted(hash, token.getRole(), token.getParty(), token.getLabel()));
+              "%s\t%s\t%s\t%s\t%s\t%s\t%s\n"
+                  .formatted(
+                      hash,
+                      token.getRole(),
+                      token.getParty(),
+                      token.getExpiresAt().isEmpty() ? "" : caller.expiresAtMs() / 1000,
+                      token.getDailyLimit(),
+                      token.getAnyPrice(),
+                      token.getLabel()));
         });
     PrivateFiles.write(file, text.toString());
     issued = next;
@@ -112,32 +202,47 @@ final class Tokens {
 
   private static Map<Hash, Caller> read(Path file) {
     List<String> lines = PrivateFiles.read(file).lines().toList();
-    if (lines.isEmpty() || !lines.getFirst().equals(HEADER)) {
+    boolean first = !lines.isEmpty() && lines.getFirst().equals(FIRST_HEADER);
+    if (!first && (lines.isEmpty() || !lines.getFirst().equals(HEADER))) {
       throw new ConfigException(file, "the first line must be '" + HEADER + "'");
     }
     Map<Hash, Caller> callers = new LinkedHashMap<>();
     for (int i = 1; i < lines.size(); i++) {
-      if (!lines.get(i).matches("(?s)[0-9a-f]{64}\t(READ_ONLY|TRADING|ADMIN|MONITOR)\t.*\t.*")) {
+      Matcher line = LINE.matcher(first ? upgraded(lines.get(i)) : lines.get(i));
+      if (!line.matches()) {
         throw new ConfigException(file, "line " + (i + 1) + " is not a token");
       }
-      String[] fields = lines.get(i).split("\t", 4);
-      Hash hash = Hash.parse(fields[0]);
-      callers.put(hash, new Caller(describe(hash, Role.valueOf(fields[1]), fields[2], fields[3])));
+      Hash hash = Hash.parse(line.group(1));
+      var token = describe(hash, Role.valueOf(line.group(2)), line.group(3), line.group(7));
+      if (!line.group(4).isEmpty()) {
+        token.setExpiresAt(Instant.ofEpochSecond(Long.parseLong(line.group(4))).toString());
+      }
+      if (token.getRole() == Role.TRADING) {
+        token.setDailyLimit(Long.parseLong(line.group(5)));
+        token.setAnyPrice(Boolean.parseBoolean(line.group(6)));
+      }
+      callers.put(hash, new Caller(token.build()));
     }
     return callers;
+  }
+
+  /** A token from the first format never expires, and has the usual limits. */
+  private static String upgraded(String line) {
+    return line.replaceFirst("^([^\t]*\t){3}", "$0\t" + USUAL_LIMIT + "\tfalse\t");
   }
 
   private static boolean isIssuable(Role role) {
     return Set.of(Role.READ_ONLY, Role.TRADING, Role.ADMIN, Role.MONITOR).contains(role);
   }
 
-  private static AccessToken describe(Hash hash, Role role, String party, String label) {
-    return AccessToken.newBuilder()
-        .setId(hash.toString().substring(0, ID_DIGITS))
-        .setRole(role)
-        .setParty(party)
-        .setLabel(label)
-        .build();
+  private static AccessToken.Builder describe(Hash hash, Role role, String party, String label) {
+    AccessToken.Builder token =
+        AccessToken.newBuilder()
+            .setId(hash.toString().substring(0, ID_DIGITS))
+            .setRole(role)
+            .setParty(party)
+            .setLabel(label);
+    return role == Role.TRADING ? token.setDailyLimit(USUAL_LIMIT).setAnyPrice(false) : token;
   }
 
   private String newSecret() {

@@ -136,7 +136,7 @@ record Trade(
         new Column("their_collateral", trade -> dollars(trade.theirCollateral, 1)));
   }
 
-  private static String dollars(long cents, int units) {
+  static String dollars(long cents, int units) {
     return "$" + BigDecimal.valueOf(cents, 2).divide(BigDecimal.valueOf(units)).toPlainString();
   }
 }

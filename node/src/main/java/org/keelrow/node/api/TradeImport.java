@@ -25,6 +25,7 @@ final class TradeImport {
   private final Map<String, Long> lines = new HashMap<>();
   private final List<TradeNote> changes = new ArrayList<>();
   private final BlotterReceipt.Builder receipt = BlotterReceipt.newBuilder();
+  private long collateral;
 
   TradeImport(TradeFile file, TradeMatching matching, Function<String, @Nullable TradeNote> saved) {
     this.file = file;
@@ -53,6 +54,11 @@ final class TradeImport {
 
   List<TradeNote> changes() {
     return changes;
+  }
+
+  /** This desk's collateral in the trades that are new or have new terms. */
+  long collateral() {
+    return collateral;
   }
 
   Iterable<String> tradeIds() {
@@ -103,6 +109,9 @@ final class TradeImport {
   }
 
   private void take(@Nullable TradeNote known, TradeNote entered, TradeNote next) {
+    if (next.state() == State.ENTERED && (known == null || !known.trade().equals(next.trade()))) {
+      collateral += next.trade().ownCollateral();
+    }
     if (next.equals(known)) {
       receipt.setUnchanged(receipt.getUnchanged() + 1);
     } else if (entered.state() == State.CANCELLED) {

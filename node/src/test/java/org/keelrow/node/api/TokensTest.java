@@ -3,19 +3,56 @@ package org.keelrow.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.PrivateFiles;
+import org.keelrow.protocol.crypto.Hash;
 
 class TokensTest {
   @Test
+  void aTokenFromTheFirstFormatKeepsWorkingWithTheUsualLimit(@TempDir Path folder) {
+    Path file = folder.resolve("tokens");
+    Hash hash = Hash.of("secret".getBytes(StandardCharsets.UTF_8));
+    PrivateFiles.write(file, "keelrow-tokens 1\n" + hash + "\tTRADING\tdesk\trisk system\n");
+    AccessToken old = new Tokens(file).authenticate("Bearer secret").token();
+    assertThat(old.getLabel()).isEqualTo("risk system");
+    assertThat(old.getExpiresAt()).isEmpty();
+    assertThat(old.getDailyLimit()).isEqualTo(100_000_00);
+
+    var change = AccessToken.newBuilder().setId(old.getId()).setDailyLimit(5).setAnyPrice(true);
+    Tokens tokens = new Tokens(file);
+    AccessToken changed = tokens.update(change.setLifetimeMs(3 * 86_400_000).build());
+    assertThat(changed.getDailyLimit()).isEqualTo(5);
+    assertThat(new Tokens(file).authenticate("Bearer secret").token()).isEqualTo(changed);
+    assertThat(tokens.expiring()).isNotNull();
+  }
+
+  @Test
+  void aDaysUseEndsADayLaterAndARepeatCountsOnce() {
+    DailyUse use = new DailyUse();
+    assertThat(use.raise(1, 60, 100, 0)).isEqualTo(60);
+    assertThat(use.raise(1, 60, 100, 1)).isZero();
+    assertThat(use.raise(2, 60, 100, 86_399_999)).isEqualTo(-1);
+    assertThat(use.raise(2, 60, 100, 86_400_000)).isEqualTo(60);
+  }
+
+  @Test
   void aDamagedFileIsReadOrRefusedByName(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("tokens");
-    new Tokens(file).create("desk", Role.TRADING, "a label");
+    new Tokens(file)
+        .create(
+            AccessToken.newBuilder()
+                .setParty("desk")
+                .setRole(Role.TRADING)
+                .setLabel("a label")
+                .build());
     String whole = Files.readString(file);
     SplittableRandom random = new SplittableRandom(1);
     String scraps = "\t\n\r 0A\u2028";

@@ -1,0 +1,101 @@
+package org.keelrow.deploy.whole;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.deploy.whole.OneJvmNetwork.await;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.Result;
+
+/** Alice's trading token is in a thief's hands, and Bob agrees to anything. */
+class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
+  private static final String BALANCE =
+      "terms { balance { stakes { first: 500000 second: 500000 } maturity: 500000 } }";
+  private static final String UNWIND =
+      "update { contract: '%s' operation { unwind { lots: 10 price: %d } } }";
+  private static final String COLLATERAL =
+      "update { contract: '%s' operation { collateral { buyer: %d seller: %d } } }";
+
+  private AccessToken token;
+  private KeelrowClient thief;
+
+  @BeforeEach
+  void issue() throws Exception {
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.TRADING);
+    token = calls("alice").createToken(wanted.build());
+    thief = new KeelrowClient(address("alice"), token.getSecret());
+    done("alice", "set_policy { trust_anyone: false }");
+  }
+
+  @Test
+  void itCannotPayThroughARunningBalanceOrPostFixings() throws Exception {
+    assertForbidden("open { peer: 'bob' " + BALANCE + " }");
+    String id = done("alice", "open { peer: 'bob' " + BALANCE + " }").getId();
+    assertForbidden("update { contract: '%s' operation { pay: 5 } }".formatted(id));
+    assertForbidden("update { contract: '%s' operation { raw: '\\005' } }".formatted(id));
+    assertForbidden("settle { contract: '%s' gain: -500000 }".formatted(id));
+    assertThat(run("update { contract: '%s' operation { mark: 5 } }".formatted(id)).getOutcome())
+        .isEqualTo(Result.Outcome.FAILED);
+    assertForbidden(approvalOf("settle { contract: '%s' gain: -500000 }".formatted(id), id));
+    assertForbidden("post_fixings { values { index: 'X' date: '2020-01-06' value: 7 unit: DAY } }");
+  }
+
+  @Test
+  void itDealsNearTheMarketAndOnlyWithinItsLimit() throws Exception {
+    String id = open("LIMIT");
+    assertForbidden("settle { contract: '%s' gain: -10000000 }".formatted(id));
+    assertForbidden(UNWIND.formatted(id, 500_000));
+    assertForbidden(approvalOf(UNWIND.formatted(id, 500_000), id));
+    assertForbidden(COLLATERAL.formatted(id, 500_000_000, 20_000_000));
+    assertForbidden(COLLATERAL.formatted(id, 10_000_000, 1));
+
+    // Ten lots at $1,000 under the contract's price, which stands in for a published one.
+    assertThat(run(UNWIND.formatted(id, 1_400_000)).getOutcome()).isEqualTo(Result.Outcome.DONE);
+    assertThat(atRisk()).isEqualTo(10_000_00);
+    assertForbidden("open { peer: 'bob' confirm: true " + FORWARD.formatted("LIMIT") + " }");
+
+    var anyPrice = AccessToken.newBuilder().setId(token.getId()).setAnyPrice(true);
+    calls("alice").updateToken(anyPrice.build());
+    String settle = "settle { contract: '%s' gain: -7000000 }".formatted(id);
+    assertThat(run(approvalOf(settle, id)).getOutcome()).isEqualTo(Result.Outcome.DONE);
+    assertThat(atRisk()).isEqualTo(70_000_00);
+  }
+
+  /** Has Bob ask, and gives the command that approves it. */
+  private static String approvalOf(String ask, String id) throws Exception {
+    calls("bob").execute(request("bob", ask).toBuilder().setWaitMs(1).build());
+    ContractQuery waiting = ContractQuery.newBuilder().setNeedsDecision(true).build();
+    long[] found = new long[1];
+    await(
+        "the ask",
+        () ->
+            calls("alice").listContracts(waiting).getContractsList().stream()
+                .filter(contract -> contract.getId().equals(id))
+                .map(Contract::getAsksList)
+                .flatMap(asks -> asks.stream().filter(one -> one.getNeedsDecision()))
+                .filter(one -> one.hasOperation() == ask.startsWith("update"))
+                .peek(one -> found[0] = one.getId())
+                .findAny()
+                .isPresent());
+    return "decide { contract: '%s' ask: %d approve: true }".formatted(id, found[0]);
+  }
+
+  private long atRisk() {
+    return thief.calls().getNode(NodeQuery.getDefaultInstance()).getCaller().getAtRisk();
+  }
+
+  private Result run(String command) throws Exception {
+    return thief.execute(request("alice", command), Duration.ofMinutes(1));
+  }
+
+  private void assertForbidden(String command) throws Exception {
+    assertThat(run(command).getCode()).as(command).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+}

@@ -1,0 +1,245 @@
+package org.keelrow.node.api;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.AuditPage;
+import org.keelrow.api.v1.AuditQuery;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result.Outcome;
+import org.keelrow.net.Problem;
+import org.keelrow.net.Problems;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+
+/** Records who did what with which token. */
+final class Audit implements AutoCloseable {
+  private static final Duration SYNC_GAP = Duration.ofMillis(500);
+  private static final int SYNCS_PER_COUNT = 120;
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final long MOST_BYTES_A_DAY = 64 << 20;
+  private static final int REMEMBERED = 10_000;
+  private static final String UNWRITABLE = "audit_unwritable";
+
+  private record Actor(Caller caller, int account) {}
+
+  private record Counts(long marks, long payments, long cents) {
+    Counts plus(Counts more) {
+      long sum = cents + more.cents;
+      return new Counts(marks + more.marks, payments + more.payments, sum < 0 ? cents : sum);
+    }
+  }
+
+  private final AuditLog log;
+  private final Names names;
+  private final Problems problems;
+  private final Map<Actor, Counts> counts = new ConcurrentHashMap<>();
+  private final Map<String, AtomicLong> bytesToday = new ConcurrentHashMap<>();
+
+  /** Whether each recent command has ended. A client repeats a pending one many times. */
+  private final Map<Long, Boolean> recent =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED).<Long, Boolean>build().asMap();
+
+  private volatile boolean closed;
+
+  Audit(AuditLog log, Names names, Problems problems) {
+    this.log = log;
+    this.names = names;
+    this.problems = problems;
+  }
+
+  void start() {
+    Thread.ofPlatform().name("audit").daemon().start(this::keepWriting);
+  }
+
+  /** Marks and payments come by the thousand each second, so they are only counted. */
+  static boolean isCounted(Request request) {
+    Operation operation = request.getUpdate().getOperation();
+    return operation.hasMark() || operation.hasPay();
+  }
+
+  /** The same for each repeat of a request, and different for any other. */
+  static long keyOf(int account, Request request) {
+    Request same = request.toBuilder().clearParty().clearTag().clearWaitMs().clearAgeMs().build();
+    return Hash.of(same.toByteArray()).w0() + account;
+  }
+
+  void count(Caller caller, int account, Request request) {
+    long cents = request.getUpdate().getOperation().getPay();
+    Counts one = cents == 0 ? new Counts(1, 0, 0) : new Counts(0, 1, cents);
+    counts.merge(new Actor(caller, account), one, Counts::plus);
+  }
+
+  /** No token may fill the disk with its trail, nor act without one. */
+  void requireRoom(Caller caller) {
+    if (caller.token().getRole() == Role.OPERATOR) {
+      return;
+    }
+    if (log.isBehind()) {
+      throw new ApiError(ErrorCode.OVERLOADED, "the audit trail waits for the disk");
+    }
+    if (bytesOf(caller).get() > MOST_BYTES_A_DAY) {
+      throw new ApiError(
+          ErrorCode.OVERLOADED, "this token has filled its 64 MiB of today's audit trail");
+    }
+  }
+
+  void asked(Caller caller, int account, Request request, long key, long atRisk) {
+    if (recent.putIfAbsent(key + caller.token().getId().hashCode(), false) == null || atRisk != 0) {
+      add(caller, command(account, request, key).setRequest(request).setAtRisk(atRisk));
+    }
+  }
+
+  void ended(Caller caller, int account, Request request, long key, Reply reply, long givenBack) {
+    AuditEntry.Builder entry = command(account, request, key).setAtRisk(-givenBack);
+    if (reply instanceof Reply.Done done) {
+      entry.setOutcome(Outcome.DONE).setDetail(TermsMapping.hex(done.subject()));
+    } else if (reply instanceof Reply.Failed failed && !failed.code().isTransient()) {
+      entry.setOutcome(Outcome.FAILED).setDetail(failed.code() + ": " + failed.detail());
+    } else {
+      return;
+    }
+    Boolean before = recent.put(key + caller.token().getId().hashCode(), true);
+    if (!Boolean.TRUE.equals(before) || givenBack != 0) {
+      add(caller, entry);
+    }
+  }
+
+  /** A command that the token was not allowed. */
+  void forbidden(Caller caller, Request request, String why) {
+    // A flood of these is cut short, so that it leaves room for what the token really does.
+    if (bytesOf(caller).get() <= MOST_BYTES_A_DAY / 4 && !log.isBehind()) {
+      AuditEntry.Builder entry =
+          AuditEntry.newBuilder().setParty(caller.token().getParty()).setAction(actionOf(request));
+      add(caller, entry.setOutcome(Outcome.FAILED).setDetail("FORBIDDEN: " + why));
+    }
+  }
+
+  /** For what is not a command. The entry has the party, the action and the detail. */
+  void done(Caller caller, AuditEntry.Builder entry) {
+    add(caller, entry.setOutcome(Outcome.DONE));
+  }
+
+  /** Blocks. With no party, it gives everyone's entries. */
+  AuditPage page(@Nullable String party, AuditQuery query) {
+    writeCounts();
+    sync();
+    Page page = new Page(query.getPageSize());
+    AuditPage.Builder found = AuditPage.newBuilder();
+    log.scan(
+        query.getPageToken(),
+        query.getSinceMs(),
+        page.visitor(
+            AuditLog.Found::place,
+            one ->
+                one.entry().getTimeMs() >= query.getSinceMs()
+                    && (party == null || party.equals(one.entry().getParty()))
+                    && (query.getToken().isEmpty()
+                        || query.getToken().equals(one.entry().getToken())),
+            one -> {
+              found.addEntries(one.entry());
+              page.count(one.entry());
+            }));
+    return found.setNextPageToken(page.nextToken()).build();
+  }
+
+  /** Visits the last 24 hours' entries, and perhaps some before. */
+  void replay(Consumer<AuditEntry> visitor) {
+    log.scan(
+        "",
+        System.currentTimeMillis() - DAY_MS,
+        one -> {
+          visitor.accept(one.entry());
+          return true;
+        });
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    writeCounts();
+    sync();
+  }
+
+  private AuditEntry.Builder command(int account, Request request, long key) {
+    return AuditEntry.newBuilder()
+        .setParty(names.nameOf(account))
+        .setAction(actionOf(request))
+        .setRequestId(request.getRequestId())
+        .setKey(key);
+  }
+
+  private static String actionOf(Request request) {
+    return request.getCommandCase().name().toLowerCase(Locale.ROOT);
+  }
+
+  private void add(Caller caller, AuditEntry.Builder entry) {
+    AuditEntry whole =
+        entry
+            .setTimeMs(System.currentTimeMillis())
+            .setToken(caller.token().getId())
+            .setLabel(caller.token().getLabel())
+            .build();
+    bytesOf(caller).addAndGet(whole.getSerializedSize());
+    log.add(whole);
+  }
+
+  private AtomicLong bytesOf(Caller caller) {
+    return bytesToday.computeIfAbsent(caller.token().getId(), _ -> new AtomicLong());
+  }
+
+  private void keepWriting() {
+    long day = System.currentTimeMillis() / DAY_MS;
+    for (long round = 1; !closed; round++) {
+      if (round % SYNCS_PER_COUNT == 0) {
+        writeCounts();
+      }
+      sync();
+      if (day != System.currentTimeMillis() / DAY_MS) {
+        day = System.currentTimeMillis() / DAY_MS;
+        bytesToday.clear();
+      }
+      Uninterruptibles.sleepUninterruptibly(SYNC_GAP);
+    }
+  }
+
+  private void writeCounts() {
+    for (Actor actor : List.copyOf(counts.keySet())) {
+      Counts made = counts.remove(actor);
+      if (made != null) {
+        String detail =
+            "asked for %d marks, and %d payments of %d cents in all, repeats included"
+                .formatted(made.marks, made.payments, made.cents);
+        var entry = AuditEntry.newBuilder().setParty(names.nameOf(actor.account));
+        add(actor.caller, entry.setAction("updates").setDetail(detail));
+      }
+    }
+  }
+
+  private void sync() {
+    try {
+      log.sync();
+      problems.clear(UNWRITABLE);
+    } catch (IOException | RuntimeException e) {
+      problems.raise(Problem.warning(UNWRITABLE, "cannot write its audit trail"));
+      return;
+    }
+    long lost = log.takeDropped();
+    if (lost > 0) {
+      var gap = AuditEntry.newBuilder().setTimeMs(System.currentTimeMillis()).setAction("gap");
+      log.add(gap.setDetail(lost + " entries were lost while the disk was behind").build());
+    }
+  }
+}
