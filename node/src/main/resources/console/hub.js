@@ -5,7 +5,7 @@ import { bars } from './charts.js';
 import { html } from './dom.js';
 import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readRate, shortId } from './format.js';
 import { action, ask } from './forms.js';
-import { channelsPanel, feeWarning } from './money.js';
+import { channelsPanel, feeWarning, usable } from './money.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
 import { badge, facts, gain, link, meter, note, paged, table, tiles, warning } from './widgets.js';
@@ -30,7 +30,7 @@ async function capital(party) {
     summary.at_risk > 0 && warning(`${plural(summary.at_risk, 'lease')} failed to renew and will be handed off.`),
     feeWarning(summary),
     tiles(
-      ['Free', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
+      ['Free', usable(summary), `in ${plural(summary.channels, 'channel')}`],
       ['Lent', dollars(summary.lent), `in ${plural(summary.leases, 'lease')}`],
       ['Being installed', dollars(summary.installing), `in ${plural(summary.installing_leases, 'lease')}`],
       ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],

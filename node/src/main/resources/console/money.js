@@ -29,6 +29,8 @@ export const moneyView = (party) => [
   eventsPanel(party),
 ];
 
+export const usable = (summary) => dollars(BigInt(summary.free) - BigInt(summary.closing));
+
 export const feeWarning = (summary) =>
   summary.low_on_fees &&
   warning(`The ledger account is low. It must keep ${dollars(summary.fee_reserve)} for hand-offs, and new leases are refused when nothing more is left.`);
@@ -42,10 +44,12 @@ async function totals(party) {
   const summary = await shared('GetSummary', { party });
   const { ledger } = summary;
   return [feeWarning(summary), tiles(
-    ['Free in channels', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
+    ['Free in channels', usable(summary), `in ${plural(summary.channels, 'channel')}`],
     ['Free on the ledger', dollars(ledger.free), `${dollars(ledger.fees_paid)} paid in fees`],
     ['In leases', dollars(BigInt(summary.lent) + BigInt(summary.installing)), `and ${dollars(summary.reserved)} for interest`],
     ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
+    ['In closing channels', dollars(BigInt(summary.closing) + BigInt(summary.owed)), 'on its way to the ledger account'],
+    ['In handed-off contracts', dollars(summary.in_pots), 'at their stakes'],
     ['In bonds', dollars(ledger.bonded), `${dollars(ledger.bonds_lost)} lost`])];
 }
 

@@ -75,7 +75,7 @@ public final class MoneyCommands {
             .row("Free on the ledger", Dollars.of(ledger.getFree()))
             .row(
                 "Free in channels",
-                Dollars.of(summary.getFree()),
+                Dollars.of(summary.getFree() - summary.getClosing()),
                 Words.count(summary.getChannels(), "channel"))
             .row(
                 "Being installed",
@@ -89,6 +89,8 @@ public final class MoneyCommands {
                 "Being recovered",
                 Dollars.of(summary.getRecovering()),
                 Words.count(summary.getRecoveringLeases(), "lease"))
+            .row("In closing channels", Dollars.of(summary.getClosing() + summary.getOwed()))
+            .row("In handed-off contracts", Dollars.of(summary.getInPots()))
             .row("Interest reserves", Dollars.of(summary.getReserved()))
             .row("Bonds", Dollars.of(ledger.getBonded())));
     if (summary.getLowOnFees()) {

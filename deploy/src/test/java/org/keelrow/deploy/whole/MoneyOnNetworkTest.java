@@ -73,6 +73,8 @@ class MoneyOnNetworkTest extends ApiOnNetworkTestBase {
         .filteredOn(lock -> lock.getKind() == Lock.Kind.POT)
         .singleElement()
         .matches(pot -> pot.getContract().equals(handedOff) && pot.getAmount() == 10_000_000);
+    assertThat(summary("alice").getInPots()).isEqualTo(10_000_000);
+    assertThat(summary("near").getInPots()).isZero();
 
     for (Lock lock : calls("alice").listMoney(MoneyQuery.getDefaultInstance()).getLocksList()) {
       if (!lock.getContract().isEmpty() && lock.getWhy().contains("live lease")) {
@@ -102,6 +104,10 @@ class MoneyOnNetworkTest extends ApiOnNetworkTestBase {
           "a late statement",
           () -> closing(statement(client, "alice", after)).equals(balances("alice")));
     }
+
+    done("bob", "close_channel { channel: 2 }");
+    PartySummary closing = summary("bob");
+    assertThat(closing.getClosing()).isEqualTo(closing.getFree()).isPositive();
   }
 
   /** The same node on another port, as it is once its first events are lost with its archive. */

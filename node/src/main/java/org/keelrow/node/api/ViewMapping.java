@@ -186,6 +186,9 @@ record ViewMapping(Host host, Names names) {
             .setInvitations(summary.invitations())
             .setRenewals(summary.renewals())
             .setTrustUsed(summary.trustUsed())
+            .setClosing(summary.closing())
+            .setOwed(summary.owed())
+            .setInPots(summary.inPots())
             .setLastEvent(summary.lastEvent())
             .setPolicy(PolicyMapping.show(summary.policy(), names));
     shown

@@ -126,6 +126,9 @@ final class ScriptedHost implements Host {
             0,
             events.size(),
             Policy.DEFAULT,
+            0,
+            0,
+            0,
             0)
         : Reply.Done.with(1);
   }

@@ -18,6 +18,9 @@ import org.keelrow.protocol.chain.Status;
  * @param renewals how many it has completed as a first end since it started
  * @param lastEvent the number of its latest event
  * @param trustUsed how much of its limit on trust is at stake or has been lost
+ * @param closing the part of {@code free} that is in channels which are being closed
+ * @param owed what closed channels have been too short to pay it, and may yet pay
+ * @param inPots an end's stakes in handed-off leases whose pots have not paid
  */
 public record Summary(
     long height,
@@ -39,5 +42,8 @@ public record Summary(
     long renewals,
     long lastEvent,
     Policy policy,
-    long trustUsed)
+    long trustUsed,
+    long closing,
+    long owed,
+    long inPots)
     implements Reply {}

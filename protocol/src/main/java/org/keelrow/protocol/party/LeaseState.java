@@ -352,10 +352,12 @@ final class LeaseState extends Stored {
         any |= proxy(hop) != null;
         owed += proxy(hop) == null ? 0 : verdict.principalOn(terms, hop).of(sideOn(hop));
       }
+      boolean inPot = verdict instanceof Verdict.HandedOff && !isHub() && !collected;
+      long stake = inPot ? terms.stakes().of(isLast() ? Side.SECOND : Side.FIRST) : 0;
       if (any) {
-        return new Tally.Entry(LeaseView.Stage.RECOVERING, owed, 0, 0, false);
+        return new Tally.Entry(LeaseView.Stage.RECOVERING, owed, 0, 0, false).withPot(stake);
       }
-      return isHub() || collected ? Tally.Entry.NONE : Tally.Entry.IN_A_POT;
+      return isHub() || collected ? Tally.Entry.NONE : Tally.Entry.IN_A_POT.withPot(stake);
     }
     long principal =
         isHub() ? terms.total() : terms.stakes().of(isLast() ? Side.SECOND : Side.FIRST);

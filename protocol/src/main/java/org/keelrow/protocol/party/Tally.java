@@ -18,14 +18,19 @@ final class Tally {
       long reserve,
       long deadline,
       boolean atRisk,
-      boolean mayNeedTheLedger) {
-    static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, false);
+      boolean mayNeedTheLedger,
+      long inPot) {
+    static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, false, 0);
 
     /** An end's lease whose proxy is gone, and whose pot has yet to pay. */
-    static final Entry IN_A_POT = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, true);
+    static final Entry IN_A_POT = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, true, 0);
 
     Entry(LeaseView.Stage stage, long principal, long reserve, long deadline, boolean atRisk) {
-      this(stage, principal, reserve, deadline, atRisk, true);
+      this(stage, principal, reserve, deadline, atRisk, true, 0);
+    }
+
+    Entry withPot(long stake) {
+      return new Entry(stage, principal, reserve, deadline, atRisk, mayNeedTheLedger, stake);
     }
   }
 
@@ -42,6 +47,7 @@ final class Tally {
   private long lent;
   private long recovering;
   private long reserved;
+  private long inPots;
   private int installingLeases;
   private int leases;
   private int recoveringLeases;
@@ -73,6 +79,7 @@ final class Tally {
   void add(LeaseState lease, int sign) {
     Entry entry = lease.tallied;
     reserved += sign * entry.reserve;
+    inPots += sign * entry.inPot;
     reserve.add(lease, sign);
     if (lease.isHub()) {
       unarmed.add(lease, sign);
@@ -146,12 +153,17 @@ final class Tally {
   Summary summary(Context c) {
     noteIfComplete(c);
     long free = 0;
+    long closing = 0;
+    long owed = 0;
     int open = 0;
     for (ChannelState channel : c.channels.inMemory()) {
       if (!channel.status.closed()) {
-        free += channel.free(channel.applied).of(channel.side);
+        long own = channel.free(channel.applied).of(channel.side);
+        free += own;
+        closing += channel.isUsable() ? 0 : own;
         open++;
       }
+      owed += channel.owed();
     }
     return new Summary(
         height,
@@ -173,7 +185,10 @@ final class Tally {
         renewals,
         c.journal.last(),
         c.policy(),
-        Trust.used(c));
+        Trust.used(c),
+        closing,
+        owed,
+        inPots);
   }
 
   private long span(long height) {
