@@ -34,7 +34,10 @@ final class CashOut {
   /** Two honest traders can still open and settle a contract through an honest hub. */
   void tradeAgain() {
     List<Host> traders = world.honest().stream().filter(h -> !world.plan.isHub(h.account)).toList();
-    List<Integer> hubs = world.plan.hubAccounts().stream().filter(world.plan::isHonest).toList();
+    List<Integer> hubs =
+        world.plan.hubAccounts().stream()
+            .filter(hub -> world.plan.isHonest(hub) && !world.plan.isPoor(hub))
+            .toList();
     if (traders.size() < 2 || hubs.isEmpty() || world.plan.tight()) {
       return;
     }

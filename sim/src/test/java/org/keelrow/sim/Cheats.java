@@ -35,6 +35,7 @@ final class Cheats {
   private final Plots plots;
   private final Replays replays;
   private final Underpayments underpayments;
+  private final Harassment harassment;
   private final EarlySettlements earlySettlements;
   private final SwitchedAsks switchedAsks;
   private final int answerPercent;
@@ -54,7 +55,7 @@ final class Cheats {
 
   private final long quietAt;
 
-  Cheats(World world, Workload workload) {
+  Cheats(World world, Clients clients, Workload workload) {
     this.world = world;
     this.workload = workload;
     dice = world.dice.fork();
@@ -69,6 +70,7 @@ final class Cheats {
     plots = new Plots(world, loot, claims, forgeries, quietAt);
     replays = new Replays(world, forgeries);
     underpayments = new Underpayments(world, loot, forgeries);
+    harassment = new Harassment(world, clients, loot, forgeries);
     switchedAsks = new SwitchedAsks(world, loot, forgeries, dice.fork());
     earlySettlements = new EarlySettlements(world, loot, forgeries, dice.fork());
     answerPercent = dice.oneOf(0, 60, 100);
@@ -83,6 +85,7 @@ final class Cheats {
     world.wires.gates.add(this::passes);
     world.chain.readers.add(loot.seen::note);
     world.chain.watchers.add(this::onBlock);
+    harassment.schedule();
     for (int account : world.plan.cheats()) {
       Host host = world.host(account);
       host.keepers.watching = dice.percent(25);
@@ -102,7 +105,7 @@ final class Cheats {
   }
 
   private void onBlock(Block block) {
-    if (!isActive()) {
+    if (!isActive() || harassment.needsPeace()) {
       return;
     }
     if (dice.percent(claimPercent)) {
@@ -167,8 +170,11 @@ final class Cheats {
     if (!isActive()) {
       return true;
     }
+    if (harassment.needsPeace()) {
+      return harassment.passes(letter);
+    }
     replays.onLetter(letter);
-    if (!underpayments.passes(letter) || !plots.passes(letter)) {
+    if (!harassment.passes(letter) || !underpayments.passes(letter) || !plots.passes(letter)) {
       return false;
     }
     if (letter.message() instanceof LeaseMessage.Offer offer && dice.percent(forgePercent / 5)) {

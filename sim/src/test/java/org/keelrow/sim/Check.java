@@ -30,6 +30,8 @@ enum Check {
   NO_IDLE_STAKE,
   /** Promise 10: a lease costs no more than was accepted. */
   PRICE_HELD,
+  /** Promise 11. */
+  HARM_BOUNDED,
   /** Rule 1. */
   SIGNS_ONCE,
   /** Rule 5. */

@@ -108,6 +108,11 @@ record Plan(
     return account < parties() && !cheats.contains(account);
   }
 
+  /** Whether it is an honest hub whose account has the reserve for only a few leases. */
+  boolean isPoor(int account) {
+    return commands > 0 && seed / 10 % 12 == 5 && isHub(account) && isHonest(account);
+  }
+
   boolean hasAQuorum(int account) {
     return quorums.contains(account);
   }
@@ -120,6 +125,10 @@ record Plan(
     return (account < traders ? "trader" : isHub(account) ? "hub" : "outsider") + account;
   }
 
+  private long balanceOf(int account) {
+    return isPoor(account) ? (parties() + seed / 120 % 4) * 506 : 1_000_000_00L;
+  }
+
   /** Every hub has a channel with every other party. */
   Genesis genesis() {
     Dice dice = new Dice(seed + 1);
@@ -130,7 +139,8 @@ record Plan(
       Profile.Offer offer =
           isHub(account) ? new Profile.Offer(dice.between(10_000, 120_000), 1, In.MAX_CENTS) : null;
       Profile profile = new Profile(nameOf(account), "simulated:1", Hash.ZERO, offer);
-      accounts.add(new Genesis.Account(Stamps.keyOf(account).publicKey(), profile, 1_000_000_00L));
+      accounts.add(
+          new Genesis.Account(Stamps.keyOf(account).publicKey(), profile, balanceOf(account)));
       for (int peer = 0; offer != null && peer < account; peer++) {
         Amounts deposits = new Amounts(dice.between(most / 2, most), dice.between(most / 2, most));
         channels.add(

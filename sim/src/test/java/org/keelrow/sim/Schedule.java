@@ -18,11 +18,13 @@ final class Schedule {
     Faults faults = new Faults(world);
     faults.schedule();
     Workload workload = new Workload(world, clients);
-    Cheats cheats = new Cheats(world, workload);
+    Cheats cheats = new Cheats(world, clients, workload);
     cheats.schedule();
     new Exits(world, clients).watch();
     new ExitCosts(world).watch();
     new PayoutAudit(world, clients).watch();
+    Harms harms = new Harms(world, clients);
+    harms.watch();
     workload.schedule();
     new Squeezes(world, clients).schedule();
     new OptionAudit(world, clients).watch();
@@ -30,6 +32,7 @@ final class Schedule {
     faults.heal();
     new CashOut(world, clients).tradeAgain();
     world.runUntil(Long.MAX_VALUE, () -> !cheats.isActive());
+    harms.checkPaths();
     finish();
     return world.trace.fingerprint();
   }

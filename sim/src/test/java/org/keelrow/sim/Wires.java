@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.message.ContractMessage;
@@ -16,6 +17,9 @@ final class Wires {
 
   /** Each sees every message that is sent, and stops it by returning false. */
   final List<Predicate<Letter>> gates = new ArrayList<>();
+
+  /** Each sees every message that arrives. */
+  final List<Consumer<Letter>> readers = new ArrayList<>();
 
   int lossPercent;
   int repeatPercent;
@@ -57,6 +61,7 @@ final class Wires {
     byte[] bytes = letter.message().encode();
     world.trace.mix(bytes);
     log(letter, "-> ");
+    readers.forEach(reader -> reader.accept(letter));
     if (letter.message() instanceof ContractMessage.Request request) {
       world.defences.onAsked(letter.to(), request);
     }
