@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
@@ -30,8 +31,16 @@ public final class Loops implements AutoCloseable {
     threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
   }
 
+  /** Waits for the steps to end, so that none meets what is closed next. */
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
+    try {
+      for (Thread thread : threads) {
+        thread.join(Duration.ofSeconds(5));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
@@ -203,14 +204,19 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   private <T> CompletableFuture<T> inBackground(Callable<T> task) {
     var result = new CompletableFuture<T>();
-    threads.execute(
+    Runnable run =
         () -> {
           try {
             result.complete(task.call());
           } catch (Exception e) {
             result.completeExceptionally(e);
           }
-        });
+        };
+    try {
+      threads.execute(run);
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(new IOException("the log is closed", e));
+    }
     return result;
   }
 
