@@ -2,13 +2,14 @@
 
 import { shared } from './api.js';
 import { html } from './dom.js';
-import { clock, count, dollars, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
+import { clock, count, dollars, percent, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import {
   describe, describeAsk, describeCollateral, effectOf, firstsGainAt, isBuyer, nameOf, peerOf, positionOf, runsOut, sides,
 } from './forward.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
+import { acceptRate, describeRise } from './rates.js';
 import { LIFETIME, VIA, lifetimeIn } from './trade.js';
 import { badge, facts, gain, link, note, table, tiles, warning } from './widgets.js';
 
@@ -37,6 +38,7 @@ function headline(party, contract) {
       html('h1', {}, `${nameOf(contract)}: ${describe(contract)}, with ${peerOf(contract)} `, badge(contract.phase)),
       actions(party, contract)),
     contract.reason && (contract.phase === 'ENDED' ? note : warning)(contract.reason),
+    contract.asked_rate_ppm && warning([describeRise(contract), ' ', acceptRate(party, contract)]),
     contract.dispute &&
       warning(`${contract.dispute.sender.name} has claimed it. The window ends ${clock.when(contract.dispute.end)}.`),
     forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),
@@ -67,6 +69,7 @@ function terms(_, contract) {
   const { forward, balance, raw } = contract.terms;
   return facts(
     ['Opened by', `${contract.first.name}, who pays the interest`],
+    contract.accepted_rate_ppm && ["Hubs' price", `you accepted ${percent(contract.accepted_rate_ppm)} a year`],
     forward && ['At the open', `you ${isBuyer(contract) ? 'buy' : 'sell'} ${size(forward.lots, forward.unit)} lots at ${price(forward.price, forward.unit)} a ${unitOf(forward.unit)}`],
     forward && ['Collateral', describeCollateral(positionOf(contract))],
     forward && ['Settles on', `the average of ${forward.index}, as published by ${forward.publisher}`],

@@ -9,6 +9,7 @@ import { action, ask, complain } from './forms.js';
 import { capUsed, describe, nameOf, peerOf, positionOf } from './forward.js';
 import { eventsPanel, feeWarning } from './money.js';
 import { panel } from './panels.js';
+import { risesPanel } from './rates.js';
 import { newTrade } from './trade.js';
 import { address, badge, gain, link, meter, paged, table, tiles } from './widgets.js';
 
@@ -30,6 +31,7 @@ export const deskView = (party, place) => [
     content: () => positions(party),
   }),
   contracts(party, place),
+  risesPanel(party),
   blotterPanel(party),
   eventsPanel(party),
 ];
@@ -119,6 +121,7 @@ async function policy(party) {
       { name: 'days', label: 'Most days to maturity', value: count(now.trust_days) },
       { name: 'band', label: 'Accept marks this near the index', value: percent(now.mark_band_ppm) },
       { name: 'rate', label: 'Highest rate to pay a hub', value: percent(now.max_rate_ppm) },
+      { name: 'rise', label: "Let a contract's price rise by", value: percent(now.rate_rise_ppm) },
       { name: 'reroute', label: 'Find other hubs when a renewal fails', type: 'checkbox', value: now.reroute },
     ],
     command: (read) => ({
@@ -128,6 +131,7 @@ async function policy(party) {
         trust_publishers: { parties: read('publishers', readNames) },
         trust_days: read('days', readCount),
         mark_band_ppm: read('band', readPercent),
+        rate_rise_ppm: read('rise', readPercent),
         max_rate_ppm: read('rate', readPercent),
         reroute: read('reroute'),
       },

@@ -92,6 +92,10 @@ class OnANetworkTest {
     as("charterer", "contract top-up T1 --to 90,000").done();
     assertThat(as("charterer", "contract reroute T1 --via london,athens,singapore").done())
         .contains("london > athens > singapore");
+    assertThat(as("shipowner", "contract accept-rate T1 --rate 30%").failed(1))
+        .contains("the other end pays the hubs");
+    assertThat(as("charterer", "contract accept-rate T1 --rate 30%").done()).contains("1 contract");
+    assertThat(as("charterer", "contract show T1").done()).contains("you accepted 30% a year");
     as("charterer", "contract hand-off T1").done();
     await("money --as charterer", "pot ");
     assertThat(as("charterer", "money").done()).containsPattern("pot \\w+ of T1");

@@ -55,6 +55,7 @@ import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Keyring;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.ledger.Totals;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
@@ -274,6 +275,12 @@ class KeptFoldersTest {
       ContractVersion version = contract.version();
       if (sample == Sample.LIVE) {
         assertThat(ForwardState.of(version.state()).mark()).isEqualTo(Sample.MARK);
+        var term = requireNonNull(requireNonNull(alice.lease(version.lease())).term()).version();
+        assertThat(requireNonNull(contract.price()).acceptedPpm())
+            .isPositive()
+            .isEqualTo(
+                ((LeaseVersion.Active) term)
+                    .loans().stream().mapToLong(LeaseVersion.Loan::ratePpm).sum());
       } else {
         assertThat(BalanceState.of(version.state()).gain()).isEqualTo(-Sample.PAYMENT);
       }

@@ -32,7 +32,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Every step in a contract's life. */
-@Command(name = "contract", description = "Open, update, move and settle contracts")
+@Command(
+    name = "contract",
+    description = "Open, update, move and settle contracts",
+    subcommands = AcceptRateCommand.class)
 public final class ContractCommands {
   @Command(description = "Open a freight forward. You pay the hubs' interest")
   void open(

@@ -13,6 +13,7 @@ import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Split;
 import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
@@ -117,6 +118,16 @@ final class ContractText {
             ? "Your gain"
             : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
         Dollars.change(contract.getValue()));
+    if (contract.hasAcceptedRatePpm()) {
+      facts.row(
+          "Hubs' price", "you accepted " + Percent.of(contract.getAcceptedRatePpm()) + " a year");
+    }
+    if (contract.hasAskedRatePpm()) {
+      facts.row(
+          "Hubs ask",
+          Percent.of(contract.getAskedRatePpm())
+              + " a year; without 'contract accept-rate' the lease is handed off");
+    }
     facts.row("Maturity", times.when(contract.getMaturity()));
     if (contract.getPhase() == Contract.Phase.ENDED) {
       facts.row("Paid to you", Dollars.of(contract.getPayout()));

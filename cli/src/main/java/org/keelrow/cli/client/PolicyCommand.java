@@ -86,6 +86,12 @@ public final class PolicyCommand implements Runnable {
   private Optional<Percent> maxRate;
 
   @Option(
+      names = "--rate-rise",
+      paramLabel = "PERCENT",
+      description = "What a contract's hubs together may add to the rate that you accepted")
+  private Optional<Percent> rateRise;
+
+  @Option(
       names = "--reroute",
       paramLabel = "true|false",
       arity = "1",
@@ -162,6 +168,7 @@ public final class PolicyCommand implements Runnable {
           .addAllParties(trustPublishers.stream().filter(name -> !name.isEmpty()).toList());
     }
     markBand.map(Percent::ppm).ifPresent(change::setMarkBandPpm);
+    rateRise.map(Percent::ppm).ifPresent(change::setRateRisePpm);
     maxRate.map(Percent::ppm).ifPresent(change::setMaxRatePpm);
     reroute.ifPresent(change::setReroute);
     renew.ifPresent(change::setRenew);
@@ -223,6 +230,7 @@ public final class PolicyCommand implements Runnable {
             .any("Trust takes", policy.getTrustAnyPrice() ? "any price" : "")
             .row("Accepts marks within", Percent.of(policy.getMarkBandPpm()))
             .row("Pays a hub at most", Percent.of(policy.getMaxRatePpm()) + " a year")
+            .row("Allows a price to rise by", Percent.of(policy.getRateRisePpm()) + " a year")
             .row("If a renewal fails", policy.getReroute() ? "looks for another path" : "hands off")
             .row(
                 "Rebalances",
