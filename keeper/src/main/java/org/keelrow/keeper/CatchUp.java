@@ -3,12 +3,15 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
@@ -44,6 +47,9 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
     if (!loop.call(() -> replica().wantsCopy(first.position()))) {
       return false;
     }
+    if (first.position().isSealed()) {
+      requireSameLog(proofs().sealOf(first));
+    }
     LOG.info("Copying all records of node {}", node.brief());
     try (IncomingCopy copy = vault.beginCopy()) {
       if (!first.position().isSealed() && loop.call(() -> replica().takesUnsealed())) {
@@ -77,6 +83,21 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
               ? List.of()
               : replica().fetchAfter(fetched.entries().getLast().position());
         });
+  }
+
+  /** A node that once ran on empty disks has two logs, and only its operator can choose. */
+  private void requireSameLog(@Nullable Seal theirs) throws IOException {
+    Seal ours = loop.call(() -> Optional.ofNullable(vault.seal(node))).orElse(null);
+    Position committed = loop.call(() -> replica().committed());
+    boolean holdsRecords =
+        ours == null
+            ? !committed.isSealed() && !committed.equals(Position.START)
+            : ours.state().records() > 0;
+    if (theirs != null && holdsRecords && theirs.origin() != (ours == null ? 0 : ours.origin())) {
+      throw new IOException(
+          "that log was begun without the records that this keeper holds, so they are kept. To"
+              + " give them up, move this keeper's data away");
+    }
   }
 
   private static void add(IncomingCopy copy, byte[] run) throws InterruptedException {

@@ -1,6 +1,7 @@
 package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -69,6 +70,15 @@ class UnsealedLogTest {
     hold(2, log);
 
     assertThat(restored().records).isEqualTo(diskAfter(ENTRIES).records);
+  }
+
+  @Test
+  void aDiskThatIsAheadOfAllKeepersMayBeAnotherNodesAndIsRefused() {
+    for (int keeper = 0; keeper < 3; keeper++) {
+      hold(keeper, log.subList(0, 2));
+    }
+    assertThatThrownBy(() -> node(diskAfter(ENTRIES)).close())
+        .hasMessageContaining("may be another");
   }
 
   /** Each entry adds a record and rewrites another. */

@@ -3,6 +3,7 @@ package org.keelrow.keeper;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +20,9 @@ import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -149,6 +152,54 @@ class UntrustedKeepersTest {
 
     assertThatThrownBy(() -> node(disk).close()).hasMessageContaining("begun on an empty disk");
     assertThat(disk.records).isEqualTo(before.records);
+  }
+
+  @Test
+  void aLogBegunOnEmptyDisksDoesNotReplaceAKeepersOwn() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(10);
+      Keepers.await("it is committed", () -> at(0, Replica::committed).seq() > 1);
+      Position before = head(0);
+      node.save(1); // Only a later entry puts that on the keeper's disk.
+      Keepers.await("it has a later entry", () -> head(0).isAfter(before));
+    }
+    keepers.stop(0);
+    Path backup = keepers.backUp(0);
+    keepers.start(0);
+    wipeAll();
+    try (TestNode unmounted = node(new MapCache())) {
+      unmounted.save(1);
+    }
+    node(new MapCache()).close();
+    keepers.stop(0);
+    keepers.rollBack(0, backup);
+    keepers.start(0);
+
+    KeeperServer kept = keepers.get(0);
+    try (Transport transport = new Transport(keepers.node, null, 1);
+        Download peer =
+            new Download(transport, keepers.endpoints().get(1), keepers.node.fingerprint())) {
+      CatchUp catchUp = new CatchUp(kept.vault(), kept.loop(), keepers.node.fingerprint(), peer);
+      Keepers.await("it refuses the later log", () -> refuses(catchUp));
+    }
+    assertThat(head(1).epoch()).isGreaterThan(head(0).epoch());
+  }
+
+  @Test
+  void aNodeWithANewIdentitySealsItsDiskAnew() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(10);
+    }
+    new TestNode(keepers.otherNode, keepers.endpoints(), disk).close();
+
+    try (TestNode wiped = new TestNode(keepers.otherNode, keepers.endpoints(), new MapCache())) {
+      assertThat(wiped.cache.records).isNotEmpty().isEqualTo(disk.records);
+    }
+  }
+
+  private static boolean refuses(CatchUp catchUp) {
+    return catchThrowable(catchUp::run) instanceof IOException e
+        && String.valueOf(e.getMessage()).contains("begun without the records");
   }
 
   private void wipeAll() throws IOException {

@@ -110,7 +110,7 @@ final class ReplicatedLog implements KeeperLog {
     connect(checked(endpoints));
     new Start(this, writer, transport, endpoints, cache, restore).run(this::adopt);
     synchronized (this) {
-      restore.reach(new Watermark(writer.saved(), origin, digest.copy()), List.of());
+      restore.reach(new Watermark(self(), writer.saved(), origin, digest.copy()), List.of());
     }
   }
 
@@ -252,7 +252,8 @@ final class ReplicatedLog implements KeeperLog {
     int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), now);
     long seq = writer.append(notary.entry(writer, origin, writes.array(), digest), spared);
     unsaved.add(
-        new Unsaved(lastTicket, new Watermark(writer.head(), origin, digest.copy()), batches));
+        new Unsaved(
+            lastTicket, new Watermark(self(), writer.head(), origin, digest.copy()), batches));
     full = writer.unsavedBytes() > FULL_BYTES;
     if (spared != Writer.NOBODY) {
       var _ = transport.scheduler().schedule(() -> hedge(seq), HEDGE_MILLIS, MILLISECONDS);

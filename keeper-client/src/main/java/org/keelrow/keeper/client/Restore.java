@@ -49,9 +49,16 @@ public final class Restore {
       throw new UncheckedIOException("cannot read " + cache.spareFile(), e);
     }
     byte[] stored = cache.watermark();
-    at = stored == null ? Watermark.unsealed(Position.START) : Watermark.decode(stored);
+    at =
+        stored == null
+            ? Watermark.unsealed(node.fingerprint(), Position.START)
+            : Watermark.decode(node.fingerprint(), stored);
     if (stored == null) {
       cache.clear(); // It may hold part of a copy that was never proven.
+    } else if (!at.node().equals(node.fingerprint())) {
+      LOG.warn(
+          "This disk was written under identity {}, so it begins a new log", at.node().brief());
+      sealAs(reached(), reached().epoch());
     }
   }
 
@@ -98,6 +105,19 @@ public final class Restore {
     }
   }
 
+  /** Makes the cache's records, as they are, a state of this identity's log. */
+  void sealAs(Position position, long origin) {
+    StateDigest digest = new StateDigest();
+    cache.scan(
+        new byte[0],
+        new byte[0],
+        (key, value) -> {
+          digest.add(cipher.seal(new Write(key, value)));
+          return true;
+        });
+    reach(new Watermark(node.fingerprint(), position, origin, digest), List.of());
+  }
+
   Watermark watermark() {
     return at;
   }
@@ -142,7 +162,7 @@ public final class Restore {
   /** Returns false, and changes nothing, if the cache is not what its watermark says. */
   private boolean apply(List<Entry> entries) throws IOException {
     Sealer sealer = new Sealer(node, cache);
-    Watermark next = new Watermark(reached(), at.origin(), digest());
+    Watermark next = at.movedTo(reached(), at.origin(), digest());
     List<Write> writes = new ArrayList<>();
     for (Entry entry : entries) {
       requireNext(next.position(), entry);
@@ -154,7 +174,7 @@ public final class Restore {
         return false;
       }
       writes.addAll(opened);
-      next = new Watermark(entry.position(), seal.origin(), next.digest());
+      next = at.movedTo(entry.position(), seal.origin(), next.digest());
     }
     reach(next, writes);
     return true;
@@ -166,7 +186,7 @@ public final class Restore {
     if (reached().equals(Position.START)) {
       try {
         StateDigest digest = proofs.readCopy(keeper, first, part -> cache.apply(open(part), null));
-        reach(new Watermark(first.position(), origin, digest), List.of());
+        reach(at.movedTo(first.position(), origin, digest), List.of());
       } catch (IOException | Malformed e) {
         cache.clear();
         throw e;
@@ -182,7 +202,7 @@ public final class Restore {
         origin = sealOf(entry).origin();
       }
       requireSameLog(origin);
-      replace(spool, new Watermark(first.position(), origin, digest));
+      replace(spool, at.movedTo(first.position(), origin, digest));
       if (!entries.isEmpty() && !apply(entries)) {
         throw new IOException("the copy changed on this node's disk");
       }

@@ -72,6 +72,9 @@ final class Start {
    * @param adopt has the writer adopt the cache's log; it is called with the lock
    */
   void run(Consumer<Restore> adopt) throws InterruptedException {
+    if (restore.reached().equals(Position.START)) {
+      LOG.info("This node's disk is empty, so it will copy all that its keepers hold");
+    }
     try {
       for (Job job; (job = nextJob(adopt)) != null; ) {
         job.run();
@@ -92,7 +95,12 @@ final class Start {
         }
         if (writer.mayAdopt()) {
           if (unsealed.isInCache()) {
-            return this::seal;
+            List<Position> claims =
+                IntStream.range(0, Writer.KEEPERS)
+                    .mapToObj(writer::claimOf)
+                    .filter(Objects::nonNull)
+                    .toList();
+            return () -> seal(claims);
           }
           adopt.accept(restore);
         }
@@ -121,9 +129,6 @@ final class Start {
   }
 
   private void read(int keeper, int second, Position claim) throws InterruptedException {
-    if (restore.reached().equals(Position.START)) {
-      LOG.info("This node's disk is empty, so all records are copied from {}", keepers.get(keeper));
-    }
     try (Download from = connect(keeper)) {
       if (claim.isSealed()) {
         restore.from(from, claim);
@@ -141,8 +146,8 @@ final class Start {
     onRead(keeper);
   }
 
-  private void seal() {
-    unsealed.seal();
+  private void seal(List<Position> claims) {
+    unsealed.seal(claims);
     onRead(Writer.NOBODY);
   }
 
@@ -167,7 +172,10 @@ final class Start {
       try (Download to = connect(keeper)) {
         new Refill(transport.identity(), to, state).send(cache);
       } catch (IOException e) {
-        WARNINGS.warn("Keeper {} was not refilled: {}", keepers.get(keeper), e.getMessage());
+        WARNINGS.warn(
+            "Keeper {} was not refilled, and its log says why: {}",
+            keepers.get(keeper),
+            e.getMessage());
       }
       Thread.sleep(10 * PAUSE_MILLIS); // Until it has said where it stands now.
     } catch (InterruptedException started) {

@@ -10,7 +10,6 @@ import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.keeper.wire.Writes;
@@ -53,21 +52,22 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     return !restore.reached().isSealed() && !restore.reached().equals(Position.START);
   }
 
-  /** Makes the cache's records the first state of a sealed log, which no keeper holds yet. */
-  void seal() {
+  /**
+   * Makes the cache's records the first state of a sealed log, which no keeper holds yet.
+   *
+   * @param claims where the keepers' logs end
+   */
+  void seal(List<Position> claims) {
+    if (claims.stream().allMatch(restore.reached()::isAfter)
+        && claims.stream().filter(claim -> !claim.equals(Position.START)).count() > 1) {
+      throw new IllegalStateException(
+          "this disk is of an earlier release and is ahead of its keepers, so it may be another"
+              + " node's. Nothing was changed. If it is this node's, empty all three keepers");
+    }
     LOG.info("Sealing the records of an earlier release, which is done once");
-    RecordCipher cipher = new RecordCipher(node);
-    StateDigest digest = new StateDigest();
-    cache.scan(
-        new byte[0],
-        new byte[0],
-        (key, value) -> {
-          digest.add(cipher.seal(new Write(key, value)));
-          return true;
-        });
     Position old = restore.reached();
     long epoch = Position.FIRST_SEALED_EPOCH + (old.epoch() >> RANDOM_BITS);
-    restore.reach(new Watermark(new Position(epoch, old.seq()), 0, digest), List.of());
+    restore.sealAs(new Position(epoch, old.seq()), 0);
   }
 
   private void applyCommon(List<Entry> these, List<Entry> those) throws IOException {
@@ -83,7 +83,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
       writes.addAll(Writes.decode(entry.writes()));
     }
     requireAlike(last.isAfter(restore.reached()) && !last.isSealed());
-    restore.reach(Watermark.unsealed(last), writes);
+    restore.reach(Watermark.unsealed(node.fingerprint(), last), writes);
   }
 
   private void copy(Source one, Source other, Position head)
@@ -94,7 +94,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     }
     try (Spool spool = new Spool(cache)) {
       requireAlike(download(one, head, spool).equals(expected));
-      restore.replace(spool, Watermark.unsealed(head));
+      restore.replace(spool, Watermark.unsealed(node.fingerprint(), head));
     }
   }
 

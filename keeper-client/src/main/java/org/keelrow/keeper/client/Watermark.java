@@ -3,6 +3,7 @@ package org.keelrow.keeper.client;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Packet;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -10,25 +11,33 @@ import org.keelrow.protocol.codec.Out;
 /**
  * What a {@link Cache} stores of its place in the log. Before sealing that was only the position.
  *
+ * @param node whose keys the digest was made with
  * @param origin tells this log from one that another disk began on empty keepers
  * @param digest of the cache's records, were they sealed
  */
-record Watermark(Position position, long origin, StateDigest digest) {
+record Watermark(Fingerprint node, Position position, long origin, StateDigest digest) {
   private static final int UNSEALED = 1;
   private static final int FORMAT = 2;
 
-  static Watermark unsealed(Position position) {
-    return new Watermark(position, 0, new StateDigest());
+  static Watermark unsealed(Fingerprint node, Position position) {
+    return new Watermark(node, position, 0, new StateDigest());
   }
 
-  static Watermark decode(byte[] stored) {
-    return In.decode(stored, Watermark::read);
+  /** One from before sealing names no node, and is taken to be this one's. */
+  static Watermark decode(Fingerprint node, byte[] stored) {
+    return In.decode(stored, in -> read(node, in));
   }
 
-  private static Watermark read(In in) {
-    return switch (in.u8()) {
-      case UNSEALED -> unsealed(Packet.readPosition(in));
-      case FORMAT -> new Watermark(Packet.readPosition(in), in.count(), StateDigest.read(in));
+  Watermark movedTo(Position next, long nextOrigin, StateDigest nextDigest) {
+    return new Watermark(node, next, nextOrigin, nextDigest);
+  }
+
+  private static Watermark read(Fingerprint node, In in) {
+    int format = in.u8();
+    Position position = Packet.readPosition(in);
+    return switch (format) {
+      case UNSEALED -> unsealed(node, position);
+      case FORMAT -> new Watermark(Packet.readNode(in), position, in.count(), StateDigest.read(in));
       default -> throw new Malformed("a later release wrote this node's records");
     };
   }
@@ -36,7 +45,7 @@ record Watermark(Position position, long origin, StateDigest digest) {
   byte[] encode() {
     Out out = Packet.put(new Out().u8(position.isSealed() ? FORMAT : UNSEALED), position);
     if (position.isSealed()) {
-      digest.write(out.count(origin));
+      digest.write(out.raw(node.bytes()).count(origin));
     }
     return out.toBytes();
   }

@@ -44,6 +44,10 @@ public record Seal(
     if (value == null || !isKey(write.key())) {
       throw new Malformed("a seal is missing");
     }
+    return decode(value);
+  }
+
+  public static Seal decode(byte[] value) {
     return In.decode(
         value,
         in ->

@@ -14,10 +14,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Records;
 import org.rocksdb.RocksDBException;
@@ -163,6 +165,12 @@ public final class Vault implements AutoCloseable {
       }
     }
     return values;
+  }
+
+  /** The seal of a node's committed records, if they have one. */
+  public @Nullable Seal seal(Fingerprint node) {
+    byte[] value = writeBehind.get(shelf(node).space(), Seal.key());
+    return value == null ? null : Seal.decode(value);
   }
 
   /** About how much disk a node's records take. Any thread may call it. */
