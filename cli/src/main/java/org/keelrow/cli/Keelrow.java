@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import org.keelrow.cli.network.KeyCommands;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class Keelrow {
           PlanCommand.class,
           RunCommands.class,
           JoinCommands.class,
+          KeyCommands.class,
           KeeperCommands.class,
           ReplicaCommands.class,
           DrillCommand.class,

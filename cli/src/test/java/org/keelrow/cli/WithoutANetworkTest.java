@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import org.keelrow.net.EncryptedText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +77,28 @@ class WithoutANetworkTest {
   void aMistypedFolderIsNotMadeIntoANetwork() {
     assertThat(Outcome.of("up --dir " + folder.resolve("kelrow")).failed(1)).contains("--new");
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void keysAreEncryptedAndComeBackOnlyWithTheirPassphrase() throws IOException {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "a\nb\nc\nd\n");
+    Outcome.of("plan " + hosts + " --hubs 2 --traders 4 --out " + folder.resolve("net")).done();
+    Path keys = folder.resolve("net/a/hubs-0/party.keys");
+    String clear = Files.readString(keys);
+    Path passphrase = Files.writeString(folder.resolve("passphrase"), "short");
+    String with = " hubs-0 --dir " + folder.resolve("net/a") + " --passphrase-file " + passphrase;
+    assertThat(Outcome.of("keys encrypt" + with).failed(1)).contains("12 characters");
+
+    Files.writeString(passphrase, "a long enough passphrase\r\n");
+    Outcome.of("keys encrypt" + with).done();
+    assertThat(keys).content().doesNotContain(clear.substring(0, 16));
+    assertThatThrownBy(() -> EncryptedText.read(keys, null)).hasMessageContaining("is encrypted");
+
+    Files.writeString(passphrase, "another long passphrase");
+    assertThat(Outcome.of("keys decrypt" + with).failed(1)).contains("another passphrase");
+    Files.writeString(passphrase, "a long enough passphrase");
+    Outcome.of("keys decrypt" + with).done();
+    assertThat(keys).hasContent(clear);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.net.EncryptedText;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -62,7 +63,7 @@ public final class NodeFiles {
   /** The keys of a keys file, by public key. Blank lines and those after a # are skipped. */
   static Map<Blob, Signer> signers(Path file) {
     Map<Blob, Signer> signers = new HashMap<>();
-    List<String> lines = PrivateFiles.read(file).lines().map(String::strip).toList();
+    List<String> lines = EncryptedText.read(file, EncryptedText.passphraseFile()).lines().map(String::strip).toList();
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i);
       if (line.isEmpty() || line.startsWith("#")) {

@@ -1,0 +1,110 @@
+package org.keelrow.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.PBEKeySpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** A file of secrets under a passphrase, with the platform's PBKDF2 and AES-GCM. */
+public final class EncryptedText {
+  /** The environment variable that names the file with the passphrase. */
+  public static final String PASSPHRASE_VARIABLE = "KEELROW_PASSPHRASE_FILE";
+
+  private static final String HEADER = "keelrow-encrypted";
+  private static final String FORMAT = "1";
+  private static final int ITERATIONS = 600_000;
+  private static final int SHORTEST_PASSPHRASE = 12;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private EncryptedText() {}
+
+  /** The file that the environment names, if it names one. */
+  public static @Nullable Path passphraseFile() {
+    String named = System.getenv(PASSPHRASE_VARIABLE);
+    return named == null || named.isEmpty() ? null : Path.of(named);
+  }
+
+  /** Replaces a file in one step. */
+  public static void write(Path file, String text, Path passphraseFile) {
+    String passphrase = passphrase(passphraseFile);
+    if (passphrase.length() < SHORTEST_PASSPHRASE) {
+      throw new ConfigException(
+          passphraseFile, "needs a passphrase of " + SHORTEST_PASSPHRASE + " characters or more");
+    }
+    byte[] salt = random(16);
+    byte[] nonce = random(12);
+    try {
+      byte[] sealed =
+          cipher(Cipher.ENCRYPT_MODE, passphrase, salt, nonce).doFinal(text.getBytes(UTF_8));
+      PrivateFiles.write(
+          file, String.join(" ", HEADER, FORMAT, base64(salt), base64(nonce), base64(sealed)) + "\n");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** The text of a private file, which needs the passphrase only if it is encrypted. */
+  public static String read(Path file, @Nullable Path passphraseFile) {
+    String text = PrivateFiles.read(file);
+    if (!text.contains(HEADER)) {
+      return text;
+    }
+    String[] words = text.strip().split("\\s+", -1);
+    if (words.length != 5 || !words[0].equals(HEADER) || !words[1].equals(FORMAT)) {
+      throw new ConfigException(file, "must be all encrypted, in format 1: decrypt it to edit it");
+    }
+    if (passphraseFile == null) {
+      throw new ConfigException(
+          file, "is encrypted: set " + PASSPHRASE_VARIABLE + " to a file with its passphrase");
+    }
+    Base64.Decoder base64 = Base64.getDecoder();
+    try {
+      Cipher cipher =
+          cipher(
+              Cipher.DECRYPT_MODE,
+              passphrase(passphraseFile),
+              base64.decode(words[2]),
+              base64.decode(words[3]));
+      return new String(cipher.doFinal(base64.decode(words[4])), UTF_8);
+    } catch (AEADBadTagException e) {
+      throw new ConfigException(file, "has another passphrase, or is damaged");
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new ConfigException(file, "is damaged");
+    }
+  }
+
+  /** Its mode is not checked, since a service manager's secrets are often readable by a group. */
+  private static String passphrase(Path file) {
+    return PlainFiles.read(file).strip();
+  }
+
+  private static Cipher cipher(int mode, String passphrase, byte[] salt, byte[] nonce)
+      throws GeneralSecurityException {
+    byte[] key =
+        SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+            .generateSecret(new PBEKeySpec(passphrase.toCharArray(), salt, ITERATIONS, 256))
+            .getEncoded();
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(128, nonce));
+    return cipher;
+  }
+
+  private static byte[] random(int length) {
+    byte[] bytes = new byte[length];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+}
