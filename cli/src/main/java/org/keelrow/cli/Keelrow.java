@@ -1,6 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.cli.network.KeyCommands;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.keelrow.cli.client.TokenCommands;
 import org.keelrow.cli.demo.DemoCommand;
 import org.keelrow.cli.network.JoinCommands;
 import org.keelrow.cli.network.KeeperCommands;
+import org.keelrow.cli.network.KeyCommands;
 import org.keelrow.cli.network.LocalCommands;
 import org.keelrow.cli.network.PlanCommand;
 import org.keelrow.cli.network.ReplicaCommands;

@@ -1,6 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.net.EncryptedText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
+import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Version;
 
 class WithoutANetworkTest {

@@ -139,6 +139,21 @@ class KeeperServerTest {
   }
 
   @Test
+  void aKeeperRestartsEmptyWhileItsNodeAndTheThirdAreDown() throws Exception {
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      keepers.stop(2);
+      node.save(50);
+    }
+    keepers.awaitCovered(0);
+    keepers.stop(0);
+    keepers.wipe(0);
+    keepers.start(0);
+    keepers.awaitCounting(0);
+    assertRestores(latest);
+  }
+
+  @Test
   void aNodeRestartsWhileAKeeperIsDown() throws Exception {
     MapCache latest = new MapCache();
     try (TestNode node = node(latest)) {

@@ -122,6 +122,14 @@ final class Keepers implements AutoCloseable {
     }
   }
 
+  /** Waits until this keeper could restart with only one other running, and no node. */
+  void awaitCovered(int keeper) throws InterruptedException {
+    KeeperServer server = get(keeper);
+    await(
+        "keeper " + keeper + " is covered",
+        () -> server.loop().call(() -> server.vault().replica(node.fingerprint()).isCovered()));
+  }
+
   void setQuotaMb(int quotaMb) {
     this.quotaMb = quotaMb;
     running.values().forEach(server -> server.serve(served()));

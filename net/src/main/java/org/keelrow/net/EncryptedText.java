@@ -46,7 +46,8 @@ public final class EncryptedText {
       byte[] sealed =
           cipher(Cipher.ENCRYPT_MODE, passphrase, salt, nonce).doFinal(text.getBytes(UTF_8));
       PrivateFiles.write(
-          file, String.join(" ", HEADER, FORMAT, base64(salt), base64(nonce), base64(sealed)) + "\n");
+          file,
+          String.join(" ", HEADER, FORMAT, base64(salt), base64(nonce), base64(sealed)) + "\n");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

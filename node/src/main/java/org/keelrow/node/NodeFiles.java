@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.net.EncryptedText;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -16,7 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.keelrow.net.ConfigException;
-import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.EncryptedText;
 import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -63,7 +62,11 @@ public final class NodeFiles {
   /** The keys of a keys file, by public key. Blank lines and those after a # are skipped. */
   static Map<Blob, Signer> signers(Path file) {
     Map<Blob, Signer> signers = new HashMap<>();
-    List<String> lines = EncryptedText.read(file, EncryptedText.passphraseFile()).lines().map(String::strip).toList();
+    List<String> lines =
+        EncryptedText.read(file, EncryptedText.passphraseFile())
+            .lines()
+            .map(String::strip)
+            .toList();
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i);
       if (line.isEmpty() || line.startsWith("#")) {

@@ -45,14 +45,16 @@ public final class KeyCommands {
   @Command(description = "Put a node's keys under a passphrase")
   void encrypt(@Mixin Keys keys, @Mixin Screen screen) {
     EncryptedText.write(keys.file(), keys.text(), keys.passphrase);
-    screen.say("Encrypted " + keys.file() + ". Without the passphrase, its parties' money is lost.");
+    screen.say(
+        "Encrypted " + keys.file() + ". Without the passphrase, its parties' money is lost.");
     screen.say(
         "Before the node next starts, start 'keelrow run' or 'keelrow up' again with "
             + EncryptedText.PASSPHRASE_VARIABLE
             + " set.");
   }
 
-  @Command(description = "Write a node's keys in clear again, to edit them or change the passphrase")
+  @Command(
+      description = "Write a node's keys in clear again, to edit them or change the passphrase")
   void decrypt(@Mixin Keys keys, @Mixin Screen screen) {
     PrivateFiles.write(keys.file(), keys.text());
     screen.say("Decrypted " + keys.file() + ".");

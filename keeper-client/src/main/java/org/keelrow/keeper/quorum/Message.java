@@ -39,7 +39,9 @@ public sealed interface Message {
   enum Pledge {
     KEEP,
     GIVE,
-    TAKE_BACK
+    TAKE_BACK,
+    /** Adds to it that the sender takes no more entries. */
+    IDLE
   }
 
   /**
@@ -56,6 +58,7 @@ public sealed interface Message {
    *     epoch; else the start
    * @param holdsPledge whether this keeper holds a pledge that the one that asked gave, in this
    *     life or the one before
+   * @param covers whether that is an idle pledge, so that this keeper holds every save
    * @param pledgedToThird whether this keeper still has a pledge out to the third
    * @param view this keeper's view, or 0 if no pledge is in question
    */
@@ -64,6 +67,7 @@ public sealed interface Message {
       Position head,
       Position confirmed,
       boolean holdsPledge,
+      boolean covers,
       boolean pledgedToThird,
       long view)
       implements Message {}

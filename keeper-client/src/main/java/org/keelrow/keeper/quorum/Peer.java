@@ -14,6 +14,11 @@ import org.keelrow.keeper.quorum.Message.Summary;
  * count for no epoch that the peer has not promised too. While the peer holds the pledge it knows
  * of every fencing, and after a restart its word alone is enough. A pledge serves for one restart,
  * and binds only the life that gave it, so a peer that falsely claims one binds nobody.
+ *
+ * <p>The restarted keeper must still learn what it saved with the third, which only its node can
+ * say. So while the node is silent and this peer's log equals its own, it makes the pledge
+ * <em>idle</em>: it takes no entry until it has taken the pledge back. The peer then holds every
+ * save, and <em>covers</em> it.
  */
 final class Peer {
   /** After this many unanswered probes it is taken to be away. */
@@ -37,6 +42,15 @@ final class Peer {
 
   final Allowance allowance = new Allowance();
 
+  /** Whether the pledge that we hold is idle. */
+  boolean isIdle;
+
+  /** Whether the one that we held when it last restarted was. */
+  boolean wasIdle;
+
+  /** Whether it says that it holds an idle pledge from this life of ours or the one before. */
+  boolean covers;
+
   /** Whether it would still need the third keeper to let a node start. */
   boolean pledgedToThird;
 
@@ -47,6 +61,9 @@ final class Peer {
   /** The view in which a pledge of ours may yet reach it, or 0. */
   private long pledgedInView;
 
+  /** Whether it may hold an idle pledge from this life of ours. */
+  private boolean keepsUsIdle;
+
   private int unanswered;
 
   void onSummary(Summary summary) {
@@ -55,11 +72,13 @@ final class Peer {
     head = summary.head();
     vouches = summary.holdsPledge();
     holdsOurPledge = vouches && mayHoldOurPledge();
+    covers = summary.covers();
     pledgedToThird = summary.pledgedToThird();
     if (summary.view() != 0 && summary.view() != view) {
       view = summary.view();
       pledgedInView = 0;
     }
+    keepsUsIdle &= mayHoldOurPledge();
     // Any answer since our start covers what we may have lost. The lowest is a target that stands
     // still under load, and that drops if the peer loses a tail that was never saved.
     if (lowestHead == null || lowestHead.isAfter(summary.head())) {
@@ -71,19 +90,39 @@ final class Peer {
   Probe probe(long ourIncarnation, Position ourHead, Pledge pledge) {
     head = null;
     unanswered = Math.min(unanswered + 1, AWAY_PROBES);
-    if (pledge == Pledge.GIVE) {
+    boolean gives = pledge == Pledge.GIVE || pledge == Pledge.IDLE;
+    if (gives) {
       pledgedInView = view;
     }
-    return new Probe(ourIncarnation, ourHead, pledge, pledge == Pledge.GIVE ? view : 0);
+    keepsUsIdle |= pledge == Pledge.IDLE;
+    return new Probe(ourIncarnation, ourHead, pledge, gives ? view : 0);
   }
 
   /** What to do about our pledge to this peer, if we have promised this epoch. */
-  Pledge pledgeDue(Peer third, long ourPromise) {
-    if (third.unanswered == 0) {
+  Pledge pledgeDue(Peer third, long ourPromise, Position ourHead, boolean nodeIsSilent) {
+    boolean isAhead = head != null && head.isAfter(ourHead);
+    if (third.unanswered == 0 || (keepsUsIdle && (!nodeIsSilent || isAhead))) {
       return mayHoldOurPledge() ? Pledge.TAKE_BACK : Pledge.KEEP;
     }
-    boolean give = third.unanswered == AWAY_PROBES && unanswered == 0 && promised >= ourPromise;
-    return give && !holdsOurPledge ? Pledge.GIVE : Pledge.KEEP;
+    // With two pledges out, a later life could go on by one and leave the other standing.
+    if (third.unanswered < AWAY_PROBES
+        || third.mayHoldOurPledge()
+        || unanswered > 0
+        || promised < ourPromise) {
+      return Pledge.KEEP;
+    }
+    if (!holdsOurPledge) {
+      return Pledge.GIVE;
+    }
+    return nodeIsSilent && ourHead.equals(head) && !isCovering() ? Pledge.IDLE : Pledge.KEEP;
+  }
+
+  boolean keepsUsIdle() {
+    return keepsUsIdle;
+  }
+
+  boolean isCovering() {
+    return keepsUsIdle && covers;
   }
 
   /** Whether it has missed a probe, and is not yet taken to be away. */

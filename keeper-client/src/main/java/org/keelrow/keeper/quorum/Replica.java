@@ -19,7 +19,7 @@ import org.keelrow.keeper.quorum.Message.Summary;
  *
  * <p>A replica cannot tell whether its disk is old, so after every start it does not <em>count</em>
  * until it has merged with both other keepers, or one of them holds its pledge (see {@link Peer})
- * and it has all that its running node has sent.
+ * and it has all that its running node has sent, or all that this peer has if the pledge was idle.
  *
  * <p>A peer may lie. Its promises, entries and copies are taken only with the node's proof, and
  * replace nothing until they reach beyond this replica's head.
@@ -27,6 +27,9 @@ import org.keelrow.keeper.quorum.Message.Summary;
 public final class Replica {
   /** The other keepers of the node, numbered 0 and 1. */
   public static final int PEERS = 2;
+
+  /** A running node is heard twice as often. */
+  private static final int SILENT_TICKS = 10;
 
   /** Takes the changes. They must be on disk before anything returned afterwards is sent. */
   public interface Storage {
@@ -55,6 +58,7 @@ public final class Replica {
   private Tail detour = new Tail(Position.START, List.of());
 
   private int lastSource;
+  private int silentTicks;
   private Position sharedUpTo = Position.START;
   private Position sent = Position.START;
   private long view;
@@ -111,6 +115,13 @@ public final class Replica {
     return peers.get(0).holdsOurPledge() || peers.get(1).holdsOurPledge();
   }
 
+  /**
+   * Whether a peer holds all that it does and knows so, so that it can restart without its node.
+   */
+  public boolean isCovered() {
+    return peers.get(0).isCovering() || peers.get(1).isCovering();
+  }
+
   /** Whether this is the committed position or one in the tail. */
   public boolean holds(Position position) {
     return tail.holds(position);
@@ -124,11 +135,13 @@ public final class Replica {
 
   public State onFence(Fence fence) {
     promise(fence.promise());
+    onNodeHeard(fence.promise().epoch());
     return state(fence.round(), fence.promise().epoch(), State.NO_MATCH);
   }
 
   public State onAppend(Append append) {
     promise(Promise.unproven(append.epoch()));
+    onNodeHeard(append.epoch());
     if (append.epoch() < promise.epoch() || !takesEntries()) {
       inStep &= takesEntries();
       return state(append.round(), append.epoch(), State.NO_MATCH);
@@ -158,6 +171,7 @@ public final class Replica {
 
   /** To be called about ten times a second. */
   public void tick() {
+    silentTicks = Math.min(silentTicks + 1, SILENT_TICKS);
     peers.forEach(peer -> peer.allowance.tick());
   }
 
@@ -174,14 +188,23 @@ public final class Replica {
       sender.incarnation = probe.incarnation();
       sender.hadPledged = sender.hasPledged;
       sender.hasPledged = false;
+      sender.wasIdle = sender.isIdle;
+      sender.isIdle = false;
       view++;
     }
     switch (probe.pledge()) {
       case KEEP -> {}
-      case GIVE -> sender.hasPledged |= counts && probe.view() == view;
+      case GIVE, IDLE -> {
+        boolean taken = counts && probe.view() == view;
+        sender.hasPledged |= taken;
+        sender.isIdle |= taken && probe.pledge() == Pledge.IDLE && holdsAllUpTo(probe.head());
+        sender.wasIdle = false;
+      }
       case TAKE_BACK -> {
         sender.hasPledged = false;
         sender.hadPledged = false;
+        sender.isIdle = false;
+        sender.wasIdle = false;
         view++; // So that a pledge which this overtook is void.
       }
     }
@@ -190,6 +213,7 @@ public final class Replica {
         head(),
         confirms(probe.head()) ? probe.head() : Position.START,
         sender.hasPledged || sender.hadPledged,
+        sender.isIdle || sender.wasIdle,
         peers.get(1 - peer).mayHoldOurPledge(),
         probe.pledge() == Pledge.KEEP ? 0 : view);
   }
@@ -284,7 +308,10 @@ public final class Replica {
 
   /** Whether it would take a full copy as of this position. */
   public boolean wantsCopy(Position position) {
-    return !refusing && position.isAfter(head()) && position.epoch() <= promise.epoch();
+    return !refusing
+        && !isIdle()
+        && position.isAfter(head())
+        && position.epoch() <= promise.epoch();
   }
 
   /**
@@ -293,7 +320,7 @@ public final class Replica {
    * @return whether it replaces this replica's records; if not it is to be thrown away
    */
   public boolean onCopy(Position position) {
-    if (!position.isAfter(head())) {
+    if (!position.isAfter(head()) || isIdle()) {
       return false;
     }
     tail = new Tail(position, List.of());
@@ -379,6 +406,25 @@ public final class Replica {
                     !peer.pledgedToThird
                         && peer.lowestHead != null
                         && !peer.lowestHead.isAfter(head()));
+    counts |=
+        peers.stream()
+            .anyMatch(
+                peer -> peer.covers && peer.lowestHead != null && holdsAllUpTo(peer.lowestHead));
+  }
+
+  /** Whether it has every save that is in a log which ends here. */
+  private boolean holdsAllUpTo(Position end) {
+    return !end.isAfter(head());
+  }
+
+  private void onNodeHeard(long epoch) {
+    if (epoch >= promise.epoch()) {
+      silentTicks = 0;
+    }
+  }
+
+  private boolean isIdle() {
+    return peers.get(0).keepsUsIdle() || peers.get(1).keepsUsIdle();
   }
 
   /**
@@ -387,6 +433,7 @@ public final class Replica {
    */
   private boolean takesEntries() {
     return !refusing
+        && !isIdle()
         && (counts
             || peers.stream().anyMatch(peer -> peer.vouches)
             || peers.stream().allMatch(peer -> peer.lowestHead != null));
@@ -397,8 +444,11 @@ public final class Replica {
   }
 
   private Pledge pledgeDue(int peer) {
-    Pledge due = peers.get(peer).pledgeDue(peers.get(1 - peer), promise.epoch());
-    return due == Pledge.GIVE && !counts ? Pledge.KEEP : due;
+    Pledge due =
+        peers
+            .get(peer)
+            .pledgeDue(peers.get(1 - peer), promise.epoch(), head(), silentTicks == SILENT_TICKS);
+    return due != Pledge.TAKE_BACK && !counts ? Pledge.KEEP : due;
   }
 
   private State state(long round, long askersEpoch, long matched) {

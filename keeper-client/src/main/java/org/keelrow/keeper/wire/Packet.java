@@ -113,7 +113,9 @@ public record Packet(Fingerprint node, Message message) implements Writable {
             put(out.u8(plain ? 5 : 11).count(summary.promise().epoch()), summary.head()),
             summary.confirmed());
         if (!plain) {
-          out.flag(summary.holdsPledge()).flag(summary.pledgedToThird()).i64(summary.view());
+          out.u8(summary.covers() ? 2 : summary.holdsPledge() ? 1 : 0)
+              .flag(summary.pledgedToThird())
+              .i64(summary.view());
         }
         putProof(out, summary.promise());
       }
@@ -179,11 +181,13 @@ public record Packet(Fingerprint node, Message message) implements Writable {
     long epoch = in.count();
     Position head = readPosition(in);
     Position confirmed = readPosition(in);
-    boolean holdsPledge = !plain && in.flag();
+    int pledge = plain ? 0 : in.u8();
+    Malformed.unless(pledge <= 2, "an unknown pledge");
     boolean pledgedToThird = !plain && in.flag();
     long view = plain ? 0 : in.i64();
     Summary summary =
-        new Summary(readProof(in, epoch), head, confirmed, holdsPledge, pledgedToThird, view);
+        new Summary(
+            readProof(in, epoch), head, confirmed, pledge > 0, pledge == 2, pledgedToThird, view);
     Malformed.unless(isPlain(summary) == plain, "a summary is too long");
     return summary;
   }

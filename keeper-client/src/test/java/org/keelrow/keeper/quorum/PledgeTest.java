@@ -76,6 +76,45 @@ class PledgeTest {
     assertThat(restartAndHearOldCopy().counts()).isFalse();
   }
 
+  @Test
+  void afterItsNodeWentSilentAKeeperCountsOnceItHasAllThatOnePeerHas() {
+    missC();
+    idle();
+
+    keepers[0] = started(400);
+    missC();
+    assertThat(keepers[0].counts()).isFalse();
+    keepers[0].onEntries(new Message.Entries(FIRST.position(), 1, List.of(FIRST)));
+    assertThat(keepers[0].counts()).isTrue();
+  }
+
+  @Test
+  void anIdleKeeperSavesNothingBehindThatPeersBack() {
+    missC();
+    idle();
+    Entry second = new Entry(FIRST.position(), OLD, new byte[0]);
+    Append late = new Append(1, OLD, Position.START, 1, 1, List.of(second));
+
+    assertThat(keepers[0].onAppend(late).head()).isEqualTo(FIRST.position());
+    probe(0, 0);
+    assertThat(keepers[0].onAppend(late).head()).isEqualTo(second.position());
+
+    idle(); // B lacks the second entry, which C may share.
+    keepers[0] = started(400);
+    missC();
+    keepers[0].onEntries(new Message.Entries(FIRST.position(), 1, List.of(FIRST)));
+    assertThat(keepers[0].head()).isEqualTo(FIRST.position());
+    assertThat(keepers[0].counts()).isFalse();
+  }
+
+  private void idle() {
+    for (int tick = 0; tick < 20; tick++) {
+      keepers[0].tick();
+      keepers[1].tick();
+      probe(0, 0);
+    }
+  }
+
   private void missC() {
     for (int tick = 0; tick < 10; tick++) {
       probe(0, 0);

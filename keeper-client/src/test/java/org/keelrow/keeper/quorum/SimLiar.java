@@ -95,6 +95,7 @@ final class SimLiar extends SimKeeper {
         told(truth.head()),
         truth.confirmed(),
         pledge || truth.holdsPledge(),
+        pledge || truth.covers(),
         truth.pledgedToThird(),
         truth.view());
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Simulation {
   private static final int STEPS = 1500;
+  private static final int OUTAGES = 4;
   private static final int MEND_STEPS = 15;
   private static final int QUIET_STEPS = 3000;
 
@@ -74,6 +75,56 @@ final class Simulation {
       referee.requireAllShown(); // A liar can show what it likes.
     }
     return saved;
+  }
+
+  /**
+   * As {@link #run}, but faults last: a keeper is cut off from one peer or both, the node stalls,
+   * and keepers crash meanwhile. Only then are pledges given, made idle and relied on.
+   */
+  void runWithLongOutages() {
+    for (int outage = 0; outage < OUTAGES; outage++) {
+      int away = random.nextInt(Writer.KEEPERS);
+      int restarted = (away + 1 + random.nextInt(Replica.PEERS)) % Writer.KEEPERS;
+      int other = Writer.KEEPERS - away - restarted;
+      mend();
+      workFor(100);
+      peerPipes.get(Replica.PEERS * away).stalled = true;
+      peerPipes.get(Replica.PEERS * away + 1).stalled = true;
+      cutNodesFrom(away);
+      workFor(50);
+      cutNodesFrom(0, 1, 2);
+      workFor(300);
+      if (random.nextBoolean()) {
+        cutNodesFrom(other);
+        workFor(20);
+        cutNodesFrom(0, 1, 2);
+      }
+      crash(restarted);
+      workFor(30);
+      peerPipes.forEach(pipe -> pipe.stalled |= random.nextBoolean());
+      startNode();
+      cutNodesFrom(random.nextBoolean() ? away : other);
+      workFor(300);
+    }
+    demandProgress();
+    referee.requireAllShown();
+  }
+
+  private void workFor(int mostSteps) {
+    for (int step = random.nextInt(mostSteps); step > 0; step--) {
+      work(true);
+    }
+  }
+
+  private void cutNodesFrom(int... cut) {
+    for (SimNode node : nodes) {
+      for (int index = 0; index < Writer.KEEPERS && node.alive; index++) {
+        node.reconnect(index);
+      }
+      for (int index : cut) {
+        node.connections.get(index).up.stalled = true;
+      }
+    }
   }
 
   private void mend() {

@@ -1,6 +1,7 @@
 package org.keelrow.keeper.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,15 @@ class SimulationTest {
   void oneLyingKeeperLosesNoSaveAndStopsNobody() {
     long saved = LongStream.range(0, SEEDS / 3).map(seed -> run(seed, true)).sum();
     assertThat(saved / (SEEDS / 3)).as("entries saved in a run, among the lies").isGreaterThan(20);
+  }
+
+  @Test
+  void longOutagesLoseNoSave() {
+    for (long seed = 0; seed < SEEDS / 6; seed++) {
+      assertThatCode(new Simulation(seed, false)::runWithLongOutages)
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test

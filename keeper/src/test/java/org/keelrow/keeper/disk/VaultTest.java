@@ -214,7 +214,7 @@ class VaultTest {
     for (int peer = 0; peer < Replica.PEERS; peer++) {
       replica.onSummary(
           peer,
-          new Message.Summary(Promise.NONE, Position.START, Position.START, false, false, 0),
+          new Message.Summary(Promise.NONE, Position.START, Position.START, false, false, false, 0),
           new Proofs(NODE));
     }
     return replica;
