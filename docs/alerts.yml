@@ -1,4 +1,4 @@
-# Prometheus alert rules for Keelrow nodes. monitoring.md says what to do about each.
+# Prometheus alert rules for Keelrow processes. monitoring.md says what to do about each.
 groups:
   - name: keelrow
     rules:
@@ -7,7 +7,25 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is down or cannot carry out commands"
+          summary: "{{ $labels.instance }} is down or not ready"
+      - alert: KeelrowFault
+        expr: keelrow_problem{kind="fault"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot do its job until someone acts: {{ $labels.cause }}"
+      - alert: KeelrowWaiting
+        expr: keelrow_problem{kind="waiting"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is still waiting: {{ $labels.cause }}"
+      - alert: KeelrowWarning
+        expr: keelrow_problem{kind="warning"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} needs attention: {{ $labels.cause }}"
       - alert: KeelrowLedgerLag
         expr: keelrow_ledger_lag_seconds > keelrow_ledger_stale_seconds / 2
         for: 15s

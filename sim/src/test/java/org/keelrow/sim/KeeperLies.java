@@ -31,7 +31,13 @@ final class KeeperLies {
               state.round(), state.view(), true, later(state.promise()), state.head(), -1);
       case Message.Summary summary when dice.percent(5) ->
           new Message.Summary(
-              later(summary.promise()), summary.head(), summary.confirmed(), false, false, 0);
+              later(summary.promise()),
+              summary.head(),
+              summary.confirmed(),
+              false,
+              false,
+              false,
+              0);
       case Message.Copy copy when dice.percent(70) ->
           new Message.Copy(copy.position(), 0, true, tampered(copy.writes()));
       case Message.Entries next when !next.entries().isEmpty() && dice.percent(60) -> {
