@@ -172,7 +172,9 @@ try {
   await step('settling alone pays by the index at maturity, and not by the mark', async () => {
     const index = `ALONE-${run}`;
     await follow(desk, 'Desk');
-    await act(desk, 'New trade', { ...trade('shipowner', index), index, life: '25s', confirm: true }, 'Open');
+    await act(desk, 'New trade', { ...trade('miller', index), index, life: '25s', confirm: true }, 'Open');
+    await press(desk.locator('.notice.warn'), 'Close');
+    await act(miller, 'Approve');
     await openContract(desk, index);
     await act(desk, 'Mark', { price: '24' });
     await act(desk, 'Settle alone');
