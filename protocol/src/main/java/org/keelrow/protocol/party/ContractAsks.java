@@ -309,6 +309,9 @@ final class ContractAsks {
     AskBases.requireUnused(c, contract, step.id());
     AskBases.requireCurrent(!AskBases.isStale(contract, asked));
     tryOut(c, contract, step);
+    if (needsApproval(contract, asked)) {
+      c.tally.pestering.admit(c, contract);
+    }
     if (c.contract(contract.address) == null) {
       c.contracts.add(contract);
     }

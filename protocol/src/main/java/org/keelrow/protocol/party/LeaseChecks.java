@@ -63,6 +63,7 @@ final class LeaseChecks {
       admitAsHub(c, lease, draft);
     } else if (lease.isLast()) {
       ContractMoves.expect(c, lease);
+      c.tally.pestering.admit(c, c.contractOf(lease));
     }
   }
 

@@ -41,12 +41,10 @@ public final class Party {
   private final Context c;
   private final Deque<Input> inbox = new ArrayDeque<>(2);
 
-  /** Messages that rely on a block which this party has not seen yet. */
-  private final List<Delivery> early = new ArrayList<>();
+  /** Apart, so that messages for a far block cannot crowd out those that are due. */
+  private final EarlyMail early = new EarlyMail();
 
-  // Apart, so that messages for a far block cannot crowd out those that are due.
   private int inboxWeight;
-  private int earlyWeight;
 
   /** Tickets that wait for a summary of what a flush leaves. */
   private final List<Long> summaries = new ArrayList<>();
@@ -81,14 +79,12 @@ public final class Party {
       }
     }
     Channels.takeStatuses(c);
-    for (Delivery delivery : early.reversed()) {
-      if (delivery.message.height() <= height) {
-        inbox.addFirst(delivery);
-        inboxWeight += delivery.message.weight();
-        earlyWeight -= delivery.message.weight();
-      }
-    }
-    early.removeIf(delivery -> delivery.message.height() <= height);
+    early.takeDue(
+        height,
+        (from, message) -> {
+          inbox.addFirst(new Delivery(from, message));
+          inboxWeight += message.weight();
+        });
     blockIsNew |=
         !c.busyChannels.isEmpty()
             || !c.self.errands.isEmpty()
@@ -250,10 +246,7 @@ public final class Party {
   private void deliver(Delivery delivery) {
     inboxWeight -= delivery.message.weight();
     if (delivery.message.height() > c.height) {
-      if (delivery.message.height() <= c.height + c.params.window() && earlyWeight < MOST_WAITING) {
-        earlyWeight += delivery.message.weight();
-        early.add(delivery);
-      }
+      early.offer(c, delivery.from, delivery.message);
       return;
     }
     switch (delivery.message) {

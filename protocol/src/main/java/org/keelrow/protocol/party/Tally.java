@@ -40,6 +40,7 @@ final class Tally {
   final FeeReserve reserve;
   final UnarmedLeases unarmed = new UnarmedLeases();
   final UnpaidWork unpaid;
+  final Pestering pestering = new Pestering();
   final Places invitations = new Places();
   final Places failedInvitations = new Places();
   final References references = new References();
@@ -127,6 +128,10 @@ final class Tally {
   /** The principal in leases that have not ended. */
   long committed() {
     return installing + lent;
+  }
+
+  int liveContracts() {
+    return liveContracts;
   }
 
   int openLeases() {
