@@ -50,10 +50,6 @@ public final class Row {
         });
   }
 
-  public long count(String column) {
-    return read(column, text -> Numbers.whole(Numbers.parse(text, habits.marks()), 1, "units"));
-  }
-
   public BigDecimal number(String column) {
     return read(column, text -> Numbers.parse(text, habits.marks()));
   }
@@ -66,10 +62,6 @@ public final class Row {
 
   public LocalDate date(String column) {
     return read(column, text -> Dates.date(text, habits.orders(column)));
-  }
-
-  public YearMonth month(String column) {
-    return read(column, Dates::month);
   }
 
   /** Reads a cell that must not be empty. The reader's complaint goes on from the quoted cell. */
