@@ -7,7 +7,7 @@ import { html } from './dom.js';
 import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, size, unitOf } from './format.js';
 import { action, ask, complain } from './forms.js';
 import { capUsed, describe, nameOf, peerOf, positionOf } from './forward.js';
-import { eventsPanel, feeWarning } from './money.js';
+import { eventsPanel, feeWarning, usable } from './money.js';
 import { panel } from './panels.js';
 import { risesPanel } from './rates.js';
 import { newTrade } from './trade.js';
@@ -43,7 +43,7 @@ async function totals(party) {
   ]);
   const sum = (field) => all.reduce((total, each) => total + BigInt(each[field]), 0n);
   return [feeWarning(summary), tiles(
-    ['Free to trade', dollars(summary.free), `in ${plural(summary.channels, 'channel')}`],
+    ['Free to trade', usable(summary), `in ${plural(summary.channels, 'channel')}`],
     ['Collateral', dollars(sum('own_collateral')), `behind ${plural(sum('contracts'), 'forward')}`],
     ['Unrealised', gain(sum('unrealised')), 'at the signed marks'],
     ['Realised', gain(sum('realised')), 'on lots unwound from open forwards'],

@@ -2,7 +2,6 @@ package org.keelrow.api.sheet;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
-import java.time.YearMonth;
 import java.util.List;
 import java.util.function.Function;
 

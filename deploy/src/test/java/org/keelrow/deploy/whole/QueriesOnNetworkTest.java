@@ -18,6 +18,7 @@ import org.keelrow.api.v1.Documents;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.FixingQuery;
+import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.PartyEvent;
@@ -76,6 +77,22 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
         .isEqualTo(seller.getTheirCollateral());
     assertThat(seller.getNearestCapPpm()).isEqualTo(899_999).isEqualTo(buyer.getNearestCapPpm());
     assertThat(List.of(buyer.getNearCap(), buyer.getAtCap())).containsExactly(1, 0);
+  }
+
+  @Test
+  void halfDaysNetAgainstDaysWhateverTheSpelling() throws Exception {
+    open("HALVES");
+    String halves =
+        FORWARD
+            .formatted("halves")
+            .replace("lots: 30 price: 1500000", "lots: 15 unit: HALF_DAY price: 1000000");
+    done("alice", "open { peer: 'bob' confirm: true %s }", halves);
+    assertThat(calls("alice").getPositions(party("alice")).getPositionsList())
+        .filteredOn(position -> position.getIndex().equalsIgnoreCase("halves"))
+        .singleElement()
+        .returns(Forward.Unit.HALF_DAY, Position::getUnit)
+        .returns(75L, Position::getLotsBought)
+        .returns(800_000L, Position::getAveragePrice);
   }
 
   @Test

@@ -33,7 +33,9 @@ final class ContractCommands {
       ContractAsks.tryOut(c, fresh, step);
       String doubt =
           open.confirmed() ? "" : c.rulesOf(fresh).doubt(open.params(), c.directory.fixings());
-      Refusal.INVALID.unless(doubt.isEmpty(), doubt + ". If the terms are right, confirm them");
+      Refusal.INVALID.unless(
+          doubt.isEmpty(),
+          doubt + ". If the terms are right, confirm them (--confirm on the command line)");
       References.claim(c, fresh);
       fresh.stay = open.route().stay();
       c.contracts.add(fresh);

@@ -140,7 +140,7 @@ final class FixingPosts {
         doubts.isEmpty(),
         doubts.stream().limit(DOUBTS_SHOWN).collect(Collectors.joining("; "))
             + (more > 0 ? "; and " + more + " more like these" : "")
-            + ". If that is right, confirm it");
+            + ". If that is right, confirm it (--confirm on the command line)");
   }
 
   /** The index in each of its units. */
