@@ -1,5 +1,8 @@
 package org.keelrow.node.api;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.Message;
+import java.time.Duration;
 import com.google.protobuf.MessageLite;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -18,8 +21,13 @@ final class ApiCall {
   /** HTTP/2 lets a client send this much that the node has not asked for yet. */
   private static final int STREAM_BYTES = 1 << 20;
 
-  /** How much longer than its binary form an answer can be in JSON. */
-  private static final int JSON_GROWTH = 4;
+  /** Armeria keeps an answer's objects until the call ends, and they outweigh its bytes. */
+  private static final int OBJECT_GROWTH = 5;
+
+  /** How long a query waits for the client to take its earlier answers. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private static final Duration POLL = Duration.ofMillis(10);
 
   private final Caller caller;
   private final Share share;
@@ -74,7 +82,8 @@ final class ApiCall {
   long holdFor(MessageLite answer) {
     MediaType type = context.request().contentType();
     boolean json = type != null && type.subtype().endsWith("json");
-    long bytes = (long) answer.getSerializedSize() * (json ? JSON_GROWTH : 1);
+    long bytes = (long) answer.getSerializedSize() * OBJECT_GROWTH;
+    bytes += json ? StrictJson.prepare((Message) answer) : 0;
     hold(bytes);
     return bytes;
   }
@@ -96,7 +105,13 @@ final class ApiCall {
 
   /** Does work that reads the store or builds a large answer, once it is this call's turn. */
   <T> T inTurn(Supplier<T> work) {
+    long endNanos = System.nanoTime() + PATIENCE.toNanos();
     return share.inTurn(
+        () -> {
+          while (share.calls.isNearlyUsed() && !ended && System.nanoTime() - endNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(POLL);
+          }
+        },
         () -> {
           requireOpen();
           share.calls.requireRoom();

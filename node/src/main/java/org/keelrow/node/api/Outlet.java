@@ -12,6 +12,7 @@ final class Outlet<T extends MessageLite> {
   private final ServerCallStreamObserver<T> stream;
   private final Semaphore changed = new Semaphore(0);
   private long unreadBytes;
+  private boolean begun;
 
   /** Must be made before the call's handler returns. */
   Outlet(ApiCall call, StreamObserver<T> stream) {
@@ -39,7 +40,10 @@ final class Outlet<T extends MessageLite> {
 
   void send(T message) {
     awaitReady();
-    unreadBytes = call.holdFor(message);
+    long bytes = call.holdFor(message);
+    // Armeria keeps a stream's first message for as long as the stream lasts.
+    unreadBytes = begun ? bytes : 0;
+    begun = true;
     stream.onNext(message);
   }
 

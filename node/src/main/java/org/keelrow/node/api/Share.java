@@ -49,11 +49,16 @@ final class Share {
     return Math.clamp(heapBytes / HEAP_PER_TURN, 4, 64);
   }
 
-  /** Blocks until few enough queries are being worked on, and then does this one. */
-  <T> T inTurn(Supplier<T> work) {
+  /**
+   * Blocks until few enough queries are being worked on, and then does this one.
+   *
+   * @param wait runs in this share's own turn, so it holds up no other token
+   */
+  <T> T inTurn(Runnable wait, Supplier<T> work) {
     turns.acquireUninterruptibly();
     try {
-      return whole == null ? work.get() : whole.inTurn(work);
+      wait.run();
+      return whole == null ? work.get() : whole.inTurn(() -> {}, work);
     } finally {
       turns.release();
     }
@@ -79,6 +84,10 @@ final class Share {
 
     boolean isHalfUsed() {
       return used.get() > most / 2;
+    }
+
+    boolean isNearlyUsed() {
+      return used.get() > most / 3 * 2;
     }
 
     boolean isUsedUp() {

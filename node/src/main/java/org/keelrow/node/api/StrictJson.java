@@ -1,5 +1,8 @@
 package org.keelrow.node.api;
 
+import com.google.common.collect.MapMaker;
+import java.io.UncheckedIOException;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Message;
@@ -19,7 +22,10 @@ import java.nio.charset.CharacterCodingException;
 final class StrictJson implements GrpcJsonMarshaller {
   private static final int LONGEST_PROBLEM = 200;
 
-  private final JsonFormat.Printer printer =
+  /** By the message's identity. Armeria would print it on the thread that serves all clients. */
+  private static final Map<Message, byte[]> PRINTED = new MapMaker().weakKeys().makeMap();
+
+  private static final JsonFormat.Printer PRINTER =
       JsonFormat.printer()
           .preservingProtoFieldNames()
           .alwaysPrintFieldsWithNoPresence()
@@ -28,7 +34,23 @@ final class StrictJson implements GrpcJsonMarshaller {
   @Override
   public <T> void serializeMessage(Marshaller<T> marshaller, T message, OutputStream out)
       throws IOException {
-    out.write((printer.print((Message) message) + "\n").getBytes(UTF_8));
+    byte[] ready = PRINTED.remove(message);
+    out.write(ready != null ? ready : print((Message) message));
+  }
+
+  /** Prints an answer that is about to be sent, on this thread, and returns its length. */
+  static int prepare(Message answer) {
+    try {
+      byte[] json = print(answer);
+      PRINTED.put(answer, json);
+      return json.length;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] print(Message message) throws IOException {
+    return (PRINTER.print(message) + "\n").getBytes(UTF_8);
   }
 
   @Override
