@@ -2,11 +2,11 @@ package org.keelrow.node.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
-import java.time.Duration;
 import com.google.protobuf.MessageLite;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.util.AttributeKey;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -1,10 +1,8 @@
 package org.keelrow.node.api;
 
-import com.google.common.collect.MapMaker;
-import java.io.UncheckedIOException;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.grpc.GrpcJsonMarshaller;
@@ -12,8 +10,10 @@ import io.grpc.MethodDescriptor.Marshaller;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Map;
 
 /**
  * Protobuf's own JSON, once {@link JsonShape} has passed it. Armeria's marshallers skip unknown
