@@ -213,13 +213,15 @@ class OptionsTest {
     scene.done(scene.pay(BOB, contract, 1));
   }
 
-  @Test
-  void theSecondEndDoesNotWaitForARenewalToLeaveASettledLease() {
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void anEndCollectsAnAgreedSettlementThoughTheOtherVanishes(int end) {
     Hash contract = scene.open(LIFE);
     world.wires.gates.add(letter -> !isAboutEndingALease(letter.message()));
-    scene.done(scene.clients.ask(BOB, new Command.Settle(contract, 0L)));
-    world.run(1);
-    assertThat(world.host(BOB).leases().getFirst().stage()).isEqualTo(LeaseView.Stage.LEAVING);
+    scene.done(scene.clients.ask(end, new Command.Settle(contract, 0L)));
+    world.host(ALICE + BOB - end).kill();
+    world.run(2 * OPTION + 4 * WINDOW);
+    assertThat(scene.view(end, contract).payout()).isEqualTo(STAKE);
   }
 
   private static boolean isAboutEndingALease(Message message) {

@@ -8,8 +8,8 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 
 /**
- * An end's leases that hold its stake and back nothing: one that a move has left, or that was armed
- * and never named. Each is closed, or else handed off and released, or else freed by a claim.
+ * An end's leases that hold its stake and back nothing: one that a move or an early settlement has
+ * left, or that was armed and never named. Each is closed, or else handed off and released, or else freed by a claim.
  */
 final class SpareLeases {
   private SpareLeases() {}
@@ -60,15 +60,17 @@ final class SpareLeases {
     if (lease.term == null || lease.closed != null || lease.address.equals(contract.candidate)) {
       return;
     }
-    if (lease.address.equals(contract.standing().lease())) {
-      // Only the first end drafts a close, and the second must not depend on that.
-      if (lease.isLast() && contract.standing().settled()) {
-        startClosing(c, lease);
-      }
+    boolean backs = lease.address.equals(contract.standing().lease());
+    if (backs && !contract.standing().settled()) {
       return;
     }
-    if (c.height > lease.terms.armBy()) {
+    // Only the first end drafts a close, and the second must not depend on that.
+    if (backs || c.height > lease.terms.armBy()) {
       startClosing(c, lease);
+    }
+    if (backs && lease.closingSince >= c.rulesOf(contract).maturity(contract.terms.params())) {
+      // A whole month's contracts mature together, so these leave at LeaseExit's staggered slots.
+      return;
     }
     if (lease.closingSince == 0) {
       return;
@@ -82,7 +84,7 @@ final class SpareLeases {
     } else if (lease.verdict() instanceof Verdict.HandedOff && !contract.isDisputed()) {
       long due =
           Math.max(
-              lease.closingSince + c.margins.stakeWait(), lease.since + c.margins.optionWait());
+              lease.closingSince + (backs ? c.margins.optionWait() : c.margins.stakeWait()), lease.since + c.margins.optionWait());
       if (c.hasWaited(lease, due)) {
         ContractClaims.claim(c, contract, "the other end would not release lease " + lease.address);
       }
