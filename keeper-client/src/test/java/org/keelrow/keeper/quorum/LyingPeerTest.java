@@ -62,7 +62,8 @@ class LyingPeerTest implements Replica.Storage {
 
   private void hear(Position... heads) {
     for (int peer = 0; peer < Replica.PEERS; peer++) {
-      Summary summary = new Summary(Promise.NONE, heads[peer], Position.START, false, false, 0);
+      Summary summary =
+          new Summary(Promise.NONE, heads[peer], Position.START, false, false, false, 0);
       replica.onSummary(peer, summary, new SavedLog());
     }
   }

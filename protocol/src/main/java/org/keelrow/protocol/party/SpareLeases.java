@@ -9,7 +9,8 @@ import org.keelrow.protocol.doc.Verdict;
 
 /**
  * An end's leases that hold its stake and back nothing: one that a move or an early settlement has
- * left, or that was armed and never named. Each is closed, or else handed off and released, or else freed by a claim.
+ * left, or that was armed and never named. Each is closed, or else handed off and released, or else
+ * freed by a claim.
  */
 final class SpareLeases {
   private SpareLeases() {}
@@ -84,7 +85,8 @@ final class SpareLeases {
     } else if (lease.verdict() instanceof Verdict.HandedOff && !contract.isDisputed()) {
       long due =
           Math.max(
-              lease.closingSince + (backs ? c.margins.optionWait() : c.margins.stakeWait()), lease.since + c.margins.optionWait());
+              lease.closingSince + (backs ? c.margins.optionWait() : c.margins.stakeWait()),
+              lease.since + c.margins.optionWait());
       if (c.hasWaited(lease, due)) {
         ContractClaims.claim(c, contract, "the other end would not release lease " + lease.address);
       }
