@@ -35,7 +35,23 @@ final class Checkpoints {
 
   private record Candidate(TermIndex at, FileInfo file) {}
 
-  final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  /** Ratis's own searches the folder while it has none, and fails if one is added meanwhile. */
+  static final class Snapshots extends SimpleStateMachineStorage {
+    private volatile @Nullable SingleFileSnapshotInfo latest;
+
+    @Override
+    public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+      return latest;
+    }
+
+    @Override
+    public @Nullable SingleFileSnapshotInfo updateLatestSnapshot(SingleFileSnapshotInfo found) {
+      latest = super.updateLatestSnapshot(found);
+      return latest;
+    }
+  }
+
+  final Snapshots snapshots = new Snapshots();
 
   private final Path storage;
   private final int entriesPerSnapshot;

@@ -89,7 +89,7 @@ final class PeerService {
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     long term = standing.floor();
     if (request.getLeaderTerm() >= term) {
-      AppendEntriesReplyProto reply = server.appendEntries(request);
+      AppendEntriesReplyProto reply = server.appendEntries(committingOnlyWhatItChecks(request));
       // Ratis checks the term before it adds the entries, and a vote in between overlooks them.
       term = division.getInfo().getCurrentTerm();
       if (request.getLeaderTerm() >= term) {
@@ -99,6 +99,19 @@ final class PeerService {
     return AppendEntriesReplyProto.newBuilder()
         .setResult(AppendResult.NOT_LEADER)
         .setTerm(term)
+        .build();
+  }
+
+  /** With no previous entry, Ratis commits one entry more than it has compared with the leader. */
+  private static AppendEntriesRequestProto committingOnlyWhatItChecks(
+      AppendEntriesRequestProto request) {
+    if (request.hasPreviousLog()) {
+      return request;
+    }
+    long checked =
+        request.getEntriesCount() == 0 ? -1 : request.getEntriesList().getLast().getIndex();
+    return request.toBuilder()
+        .setLeaderCommit(Math.min(request.getLeaderCommit(), checked))
         .build();
   }
 
