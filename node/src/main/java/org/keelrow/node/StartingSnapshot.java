@@ -54,7 +54,9 @@ final class StartingSnapshot {
   }
 
   private static boolean isOver(Status status) {
-    return (status instanceof Status.Lease lease && lease.window() == null)
+    return (status instanceof Status.Lease lease
+            && lease.window() == null
+            && lease.unjudged() == null)
         || (status instanceof Status.Contract contract && contract.window() == null);
   }
 

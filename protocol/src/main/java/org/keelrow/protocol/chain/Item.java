@@ -55,6 +55,8 @@ public sealed interface Item extends Writable {
               .notBare();
       case HandOff.BRIEF_TAG -> HandOff.readBrief(in);
       case HandOff.MERGED_TAG -> HandOff.readMerged(in);
+      case 17 -> new FastHandOff(LeaseTerms.read(in), in.id());
+      case 18 -> new ClaimPot(Hash.read(in), in.maybe(SignedLease::read));
       default -> throw new Malformed("unknown item");
     };
   }
@@ -327,6 +329,25 @@ public sealed interface Item extends Writable {
       } else {
         out.u8(TAG).put(terms).count(hop).maybe(version).maybe(proxy);
       }
+    }
+  }
+
+  /**
+   * Moves a lease's total from a hop's channel into an unjudged pot. It shows no version, opens no
+   * window and never lapses. Its sender's bond is held until a claim has had the pot judged.
+   */
+  record FastHandOff(LeaseTerms terms, int hop) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(17).put(terms).count(hop);
+    }
+  }
+
+  /** Opens the window that judges a fast hand-off's pot. It need show nothing new. */
+  record ClaimPot(Hash lease, @Nullable SignedLease version) implements Item {
+    @Override
+    public void write(Out out) {
+      out.u8(18).put(lease).maybe(version);
     }
   }
 

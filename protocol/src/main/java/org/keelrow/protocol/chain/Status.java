@@ -29,13 +29,15 @@ public sealed interface Status extends Writable {
     return switch (in.u8()) {
       case 1 -> new Listing(in.id(), Blob.read(in, 32), in.count(), Profile.read(in));
       case 2 -> new Balance(in.id(), in.count(), in.count(), in.count(), in.count(), in.count());
-      case 3 -> Channel.read(in);
-      case 4 -> Lease.read(in);
+      case 3 -> Channel.read(in, false);
+      case 4 -> Lease.read(in, false);
       case 5 -> Contract.read(in);
       case 6 -> new Fixing(in.id(), in.text(40), in.id(), in.count(), in.cents(), in.count());
       case 7 -> new Rules(Edition.read(in), in.count());
       case 8 -> new Time(in.count(), in.count());
       case Fixing.TAG -> Fixing.read(in);
+      case 9 -> Channel.read(in, true);
+      case 10 -> Lease.read(in, true);
       default -> throw new Malformed("unknown status");
     };
   }
@@ -130,6 +132,8 @@ public sealed interface Status extends Writable {
    * @param floor the lowest version that a claim may show
    * @param shown the number of the highest version shown, which stands once it is closed
    * @param owed payments that wait for a pending hand-off's pot to come back
+   * @param unjudged how many fast hand-offs' pots were drawn from it and may yet come back
+   * @param barred bit 0 or 1 is set once the first or second side has lost such a pot's bond
    */
   record Channel(
       int id,
@@ -143,22 +147,57 @@ public sealed interface Status extends Writable {
       @Nullable Window window,
       boolean closed,
       long shown,
-      Amounts owed)
+      Amounts owed,
+      int unjudged,
+      int barred)
       implements Status {
-    static Channel read(In in) {
-      return new Channel(
-          in.id(),
-          in.id(),
-          in.id(),
-          in.count(),
-          Amounts.read(in),
-          Amounts.read(in),
-          in.count(),
-          in.count(),
-          in.maybe(Window::read),
-          in.flag(),
-          in.count(),
-          Amounts.read(in));
+    /** One that has had no fast hand-off. */
+    public Channel(
+        int id,
+        int first,
+        int second,
+        long nonce,
+        Amounts deposited,
+        Amounts withdrawn,
+        long holds,
+        long floor,
+        @Nullable Window window,
+        boolean closed,
+        long shown,
+        Amounts owed) {
+      this(
+          id, first, second, nonce, deposited, withdrawn, holds, floor, window, closed, shown, owed,
+          0, 0);
+    }
+
+    static Channel read(In in, boolean extended) {
+      Channel channel =
+          new Channel(
+              in.id(),
+              in.id(),
+              in.id(),
+              in.count(),
+              Amounts.read(in),
+              Amounts.read(in),
+              in.count(),
+              in.count(),
+              in.maybe(Window::read),
+              in.flag(),
+              in.count(),
+              Amounts.read(in),
+              extended ? in.id() : 0,
+              extended ? in.id() : 0);
+      Malformed.unless(channel.isExtended() == extended, "a channel's status in the wrong layout");
+      return channel;
+    }
+
+    private boolean isExtended() {
+      return unjudged > 0 || barred > 0;
+    }
+
+    /** Whether this party may send no more fast hand-offs from it. */
+    public boolean bars(int account) {
+      return (barred >> sideOf(account).ordinal() & 1) == 1;
     }
 
     /** Whether it has had no claim. */
@@ -185,8 +224,17 @@ public sealed interface Status extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(3).count(id).count(first).count(second).count(nonce).put(deposited).put(withdrawn);
+      out.u8(isExtended() ? 9 : 3)
+          .count(id)
+          .count(first)
+          .count(second)
+          .count(nonce)
+          .put(deposited)
+          .put(withdrawn);
       out.count(holds).count(floor).maybe(window).flag(closed).count(shown).put(owed);
+      if (isExtended()) {
+        out.count(unjudged).count(barred);
+      }
     }
   }
 
@@ -203,6 +251,23 @@ public sealed interface Status extends Writable {
   }
 
   /**
+   * What is known of a fast hand-off's pot until it is judged.
+   *
+   * @param sender whose bond is held
+   * @param total the cents that it took from the channel
+   */
+  record Unjudged(int sender, int channel, long total) implements Writable {
+    static Unjudged read(In in) {
+      return new Unjudged(in.id(), in.id(), in.cents());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.count(sender).count(channel).count(total);
+    }
+  }
+
+  /**
    * A lease that someone has brought to the ledger.
    *
    * @param accounts the parties on its path
@@ -210,6 +275,8 @@ public sealed interface Status extends Writable {
    * @param pot absent if there was no hand-off, or its money went back to the channel
    * @param potPaid what the pot paid A and B, once it has
    * @param paidHops bit j is set once hop j's proxy has been paid from its closed channel
+   * @param unjudged present while the pot is a fast hand-off's and has not been judged
+   * @param potReturned whether such a pot came too late and went back; only full hand-offs follow
    */
   record Lease(
       Hash address,
@@ -219,18 +286,47 @@ public sealed interface Status extends Writable {
       @Nullable Pot pot,
       @Nullable Verdict verdict,
       @Nullable Amounts potPaid,
-      int paidHops)
+      int paidHops,
+      @Nullable Unjudged unjudged,
+      boolean potReturned)
       implements Status {
-    static Lease read(In in) {
-      return new Lease(
-          Hash.read(in),
-          in.list(LeaseTerms.MAX_HUBS + 2, In::id),
-          in.maybe(LeaseVersion::read),
-          in.maybe(Window::read),
-          in.maybe(Pot::read),
-          in.maybe(Verdict::read),
-          in.maybe(Amounts::read),
-          in.id());
+    /** One that has had no fast hand-off. */
+    public Lease(
+        Hash address,
+        List<Integer> accounts,
+        @Nullable LeaseVersion shown,
+        @Nullable Window window,
+        @Nullable Pot pot,
+        @Nullable Verdict verdict,
+        @Nullable Amounts potPaid,
+        int paidHops) {
+      this(address, accounts, shown, window, pot, verdict, potPaid, paidHops, null, false);
+    }
+
+    static Lease read(In in, boolean extended) {
+      Lease lease =
+          new Lease(
+              Hash.read(in),
+              in.list(LeaseTerms.MAX_HUBS + 2, In::id),
+              in.maybe(LeaseVersion::read),
+              in.maybe(Window::read),
+              in.maybe(Pot::read),
+              in.maybe(Verdict::read),
+              in.maybe(Amounts::read),
+              in.id(),
+              extended ? in.maybe(Unjudged::read) : null,
+              extended && in.flag());
+      Malformed.unless(lease.isExtended() == extended, "a lease's status in the wrong layout");
+      return lease;
+    }
+
+    private boolean isExtended() {
+      return unjudged != null || potReturned;
+    }
+
+    /** Whether the open window will judge the pot. One from before the hand-off will not. */
+    public boolean isBeingJudged() {
+      return unjudged != null && pot != null && window != null && window.opened() > pot.height();
     }
 
     public long shownRank() {
@@ -243,8 +339,16 @@ public sealed interface Status extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(4).put(address).counts(accounts).maybe(shown).maybe(window).maybe(pot);
+      out.u8(isExtended() ? 10 : 4)
+          .put(address)
+          .counts(accounts)
+          .maybe(shown)
+          .maybe(window)
+          .maybe(pot);
       out.maybe(verdict).maybe(potPaid).count(paidHops);
+      if (isExtended()) {
+        out.maybe(unjudged).flag(potReturned);
+      }
     }
   }
 

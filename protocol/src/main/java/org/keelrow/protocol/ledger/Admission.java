@@ -80,7 +80,7 @@ final class Admission {
 
   private Checked check(Answer answer) {
     Dispute dispute = answers.disputeOf(answer);
-    int sender = dispute.window().sender();
+    int sender = dispute.accused();
     answers.requireUseful(dispute, new Checked.Defence(answer, sender));
     Answer kept = answer instanceof Answer.OnLease on ? withRemovalBy(sender, on) : answer;
     Checked.Defence defence = new Checked.Defence(kept, sender);
@@ -136,13 +136,16 @@ final class Admission {
           claim.version() == null || isByEnds(claim.version(), claim.terms());
       case Item.ClaimLease claim ->
           claim.version() == null || isByPath(claim.version(), claim.terms());
+      case Item.ClaimPot claim ->
+          claim.version() == null
+              || isByPath(claim.version(), state.leases.get(claim.lease()).terms());
       case Item.HandOff handOff -> isSigned(sender, handOff);
       case Item.ReleasePot(var release) -> {
         List<Integer> path = state.leases.get(release.body().lease()).terms().parties();
         yield release.isValid(network.id(), keys, path.getFirst(), path.getLast());
       }
       case Item.Publish _, Item.Transfer _, Item.OpenChannel _, Item.Deposit _ -> true;
-      case Item.PostFixing _, Item.PayProxy _, Item.CollectPot _ -> true;
+      case Item.PostFixing _, Item.PayProxy _, Item.CollectPot _, Item.FastHandOff _ -> true;
     };
   }
 

@@ -87,7 +87,7 @@ final class Answers {
   }
 
   private boolean costsBond(Dispute dispute, Checked.Defence defence) {
-    int sender = dispute.window().sender();
+    int sender = dispute.accused();
     Side side =
         statusOf(defence.answer()).accounts().getFirst() == sender ? Side.FIRST : Side.SECOND;
     return !dispute.forfeit()
@@ -95,7 +95,7 @@ final class Answers {
           case Answer.OnChannel on -> on.version().body().revokes(side, dispute.claimed());
           case Answer.OnContract on -> on.version().body().revokes(side, dispute.claimed());
           case Answer.OnLease on ->
-              dispute.kind() == Dispute.Kind.HAND_OFF
+              dispute.kind() != Dispute.Kind.LEASE_CLAIM
                   && on.rank() == LeaseVersion.CLOSED_RANK
                   && !on.removals().isEmpty()
                   && defence.remover() == sender;

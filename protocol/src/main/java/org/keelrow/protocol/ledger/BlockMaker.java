@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Tx;
@@ -210,9 +209,8 @@ final class BlockMaker {
         full = true;
         return false;
       }
-      boolean blank = entry.item() instanceof Item.ClaimLease claim && claim.version() == null;
       // Every place can still open one, so that a flood takes no more from others than its places.
-      if (blank && items > 0 && blankClaimsLeft <= 0) {
+      if (plan.rationed() && items > 0 && blankClaimsLeft <= 0) {
         return false;
       }
       long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
@@ -226,7 +224,7 @@ final class BlockMaker {
       plan.effect().accept(end);
       items++;
       bytes += entry.size();
-      blankClaimsLeft -= blank ? 1 : 0;
+      blankClaimsLeft -= plan.rationed() ? 1 : 0;
       return true;
     }
   }

@@ -214,6 +214,23 @@ final class Channels {
     edit.save();
   }
 
+  /** Draws a fast hand-off's pot. */
+  void drawUnjudged(Status.Unjudged pot) {
+    Edit edit = new Edit(get(pot.channel()));
+    edit.holds -= pot.total();
+    edit.unjudged++;
+    edit.save();
+  }
+
+  /** Stops counting such a pot. A sender that has lost its bond may send no more from here. */
+  void judged(Status.Unjudged pot, boolean bondLost) {
+    Held held = get(pot.channel());
+    Edit edit = new Edit(held);
+    edit.unjudged--;
+    edit.barred |= bondLost ? 1 << held.status.sideOf(pot.sender()).ordinal() : 0;
+    edit.save();
+  }
+
   void returnPot(int id, long total) {
     Edit edit = new Edit(get(id));
     edit.holds += total;
@@ -254,6 +271,8 @@ final class Channels {
     private Status.@Nullable Window window;
     private boolean closed;
     private Amounts owed;
+    private int unjudged;
+    private int barred;
     private @Nullable Cosigned<ChannelVersion> signed;
 
     Edit(Held held) {
@@ -265,6 +284,8 @@ final class Channels {
       window = old.window();
       closed = old.closed();
       owed = old.owed();
+      unjudged = old.unjudged();
+      barred = old.barred();
       signed = held.signed;
     }
 
@@ -298,7 +319,9 @@ final class Channels {
               window,
               closed,
               shown,
-              owed);
+              owed,
+              unjudged,
+              barred);
       Channels.this.save(new Held(status, signed));
     }
   }

@@ -12,9 +12,11 @@ import org.keelrow.protocol.crypto.Hash;
  * An open window, with what the ledger knows of it beyond its object's status.
  *
  * @param key the lease's or contract's address, or {@link #keyOf} the channel
- * @param claimed the channel or contract version that the claim showed
+ * @param claimed the channel or contract version that the claim showed; for a pot, who handed it
+ *     off
  * @param answerBytes its largest possible answer, for which its end block keeps room
- * @param forfeit whether an answer has proved that the sender revoked what it showed
+ * @param forfeit whether an answer has proved that the {@link #accused} had revoked what it relied
+ *     on
  * @param line where its next answer waits
  * @param best the best answer that waits for a block
  */
@@ -33,7 +35,13 @@ record Dispute(
     CHANNEL,
     CONTRACT,
     LEASE_CLAIM,
-    HAND_OFF
+    HAND_OFF,
+
+    /** Release 0.1.0 had it, and no ledger that opens has. */
+    BARE_HAND_OFF,
+
+    /** It judges a fast hand-off's pot. */
+    POT_CLAIM
   }
 
   enum Line {
@@ -66,9 +74,9 @@ record Dispute(
   }
 
   private static Kind readKind(In in) {
-    int kind = (int) in.upTo(Kind.values().length);
-    BareHandOffs.refuseIf(kind == Kind.values().length);
-    return Kind.values()[kind];
+    Kind kind = in.choice(Kind.values());
+    BareHandOffs.refuseIf(kind == Kind.BARE_HAND_OFF);
+    return kind;
   }
 
   /** A key that no address equals. */
@@ -78,6 +86,11 @@ record Dispute(
 
   static int channelOf(Hash key) {
     return (int) key.w3();
+  }
+
+  /** Whose bond an answer can cost. The claimant of a pot only asks for it to be judged. */
+  int accused() {
+    return kind == Kind.POT_CLAIM ? (int) claimed : window.sender();
   }
 
   Dispute withAnswer(Line next, @Nullable Answer answer) {

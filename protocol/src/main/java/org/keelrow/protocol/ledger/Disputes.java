@@ -58,6 +58,7 @@ final class Disputes {
         0,
         claim.answerBytes,
         false,
+        false,
         end -> {
           Dispute replaced = find(claim.key);
           if (replaced != null) {
@@ -84,7 +85,8 @@ final class Disputes {
     Dispute dispute = requireNonNull(open.remove(key));
     leaveLine(dispute);
     budget.release(dispute.window().end(), dispute.answerBytes());
-    accounts.endBond(dispute.window().sender(), params.bond(), dispute.forfeit());
+    boolean lost = dispute.forfeit() && dispute.kind() != Dispute.Kind.POT_CLAIM;
+    accounts.endBond(dispute.window().sender(), params.bond(), lost);
   }
 
   /** Replaces the record of a window that stays open. */

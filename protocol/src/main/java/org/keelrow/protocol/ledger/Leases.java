@@ -1,5 +1,7 @@
 package org.keelrow.protocol.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -80,26 +82,63 @@ final class Leases {
     Held held = undecided(terms);
     Status.Lease lease = held.status;
     SignedLease signed = item.version();
+    if (lease.unjudged() != null) {
+      return claimPot(sender, lease.address(), signed, height);
+    }
     if (signed == null) {
       Refusal.ALREADY_DONE.unless(
           lease.shown() == null && lease.window() == null, "the lease has been claimed");
       Refusal.NOT_READY.unless(height > terms.armBy(), "arm-by has not passed");
+    } else if (lease.window() != null || signed.version() instanceof LeaseVersion.Closed) {
+      return answering(held, signed);
     } else {
-      Refusal.ALREADY_DONE.unless(
-          signed.version().rank() > lease.shownRank(), "the ledger holds as high a version");
-      if (lease.window() != null || signed.version() instanceof LeaseVersion.Closed) {
-        return Plan.of(() -> show(held, signed)).at(priceOf(held));
-      }
+      requireHigher(held, signed);
     }
-    return disputes
-        .opening(
-            claimOn(held, Dispute.Kind.LEASE_CLAIM),
-            sender,
-            height,
-            window -> {
+    return opening(held, claimOn(held, Dispute.Kind.LEASE_CLAIM, 0), sender, signed, height)
+        .rationedIf(signed == null);
+  }
+
+  /** Even an ACTIVE version is rationed, since a stale one sends the pot back unless answered. */
+  Plan claimPot(int sender, Hash address, @Nullable SignedLease signed, long height) {
+    Held held = get(address);
+    Status.Lease lease = held.status;
+    Refusal.INVALID.unless(lease.accounts().contains(sender), "the sender is not on the path");
+    Status.Unjudged pot = lease.unjudged();
+    if (pot == null) {
+      throw Refusal.ALREADY_DONE.because("the lease has no pot to judge");
+    }
+    if (signed != null
+        && (lease.window() != null || signed.version() instanceof LeaseVersion.Closed)) {
+      return answering(held, signed);
+    }
+    Refusal.ALREADY_DONE.unless(lease.window() == null, "the lease has been claimed");
+    // So that heights alone tell a window that judges the pot from one that came before it.
+    Refusal.NOT_READY.unless(
+        height > requireNonNull(lease.pot()).height(), "the hand-off is in this block");
+    return opening(
+            held, claimOn(held, Dispute.Kind.POT_CLAIM, pot.sender()), sender, signed, height)
+        .rationedIf(true);
+  }
+
+  Plan handOffFast(int sender, Item.FastHandOff item, long height) {
+    Refusal.INVALID.unless(
+        !accounts.directory().edition().isFirst(), "the ledger's edition has no fast hand-offs");
+    LeaseTerms terms = item.terms();
+    Status.Channel channel = channelFor(sender, terms, item.hop()).status();
+    Held held = withNoPot(terms);
+    // Otherwise invented terms with a distant arm-by could never be voided.
+    Refusal.NOT_READY.unless(height > terms.armBy(), "arm-by has not passed");
+    Refusal.WRONG_STATE.unless(!held.status.potReturned(), "its pot has gone back once");
+    Refusal.WRONG_STATE.unless(!channel.bars(sender), "the sender has lost a pot's bond here");
+    requireFunds(channel, terms);
+    return Plan.spending(
+            params.bond(),
+            () -> {
               Edit edit = new Edit(held);
-              edit.raiseTo(signed, true);
-              edit.window = window;
+              edit.pot = new Status.Pot(item.hop(), height);
+              edit.unjudged = new Status.Unjudged(sender, channel.id(), terms.total());
+              accounts.postBond(sender, params.bond());
+              channels.drawUnjudged(edit.unjudged);
               edit.save();
             })
         .at(priceOf(held));
@@ -108,18 +147,13 @@ final class Leases {
   Plan handOff(int sender, Item.HandOff item, long height) {
     LeaseTerms terms = item.terms();
     int hop = item.hop();
-    Refusal.INVALID.unless(hop < terms.channels().size(), "no such hop");
-    Channels.Held channel = channels.own(sender, terms.channels().get(hop));
-    Refusal.INVALID.unless(
-        carries(channel.status(), terms, hop), "the channel does not join that hop's parties");
-    Held held = undecided(terms);
-    Refusal.ALREADY_DONE.unless(held.status.pot() == null, "the lease has been handed off");
+    Channels.Held channel = channelFor(sender, terms, hop);
+    Held held = withNoPot(terms);
     requireGrounds(item, held.status.address(), versionFor(item), channel, height);
-    Refusal.INSUFFICIENT_FUNDS.unless(
-        channel.status().holds() >= terms.total(), "the channel holds less than the lease's total");
+    requireFunds(channel.status(), terms);
     return disputes
         .opening(
-            claimOn(held, Dispute.Kind.HAND_OFF),
+            claimOn(held, Dispute.Kind.HAND_OFF, 0),
             sender,
             height,
             window -> {
@@ -157,6 +191,9 @@ final class Leases {
     edit.raiseTo(signed, true);
     if (signed.version() instanceof LeaseVersion.Closed closed) {
       edit.verdict = closed.verdict();
+      Dispute dispute = disputes.find(edit.address);
+      edit.endUnjudged(
+          dispute != null && dispute.kind() == Dispute.Kind.POT_CLAIM && dispute.forfeit());
       edit.returnPot();
       edit.endWindow();
     }
@@ -170,9 +207,20 @@ final class Leases {
     Status.Pot pot = edit.pot;
     if (edit.shown == null) {
       edit.verdict = new Verdict.Voided();
-    } else if (pot != null && edit.shown instanceof LeaseVersion.Active active) {
-      edit.verdict =
-          active.handedOff(pot.hop(), pot.height(), held.terms.total(), params.blockMs());
+      edit.endUnjudged(true);
+      edit.returnPot();
+    } else if (pot != null
+        && edit.shown instanceof LeaseVersion.Active active
+        && (edit.unjudged == null || held.status.isBeingJudged())) {
+      boolean late = edit.unjudged != null && active.deadline() < pot.height();
+      edit.endUnjudged(late);
+      if (late) {
+        edit.returnPot();
+        edit.potReturned = true;
+      } else {
+        edit.verdict =
+            active.handedOff(pot.hop(), pot.height(), held.terms.total(), params.blockMs());
+      }
     }
     edit.endWindow();
     edit.save();
@@ -196,10 +244,10 @@ final class Leases {
 
   /**
    * A hand-off is in time, or proves its proxy in a closed channel. Until the deadline the
-   * channel's other party keeps what answers a stale one, whether the channel is open or not.
-   * Stored logs need the full form to stay refused there.
+   * channel's other party keeps what answers a stale one, whether the channel is open or not. The
+   * first edition takes only the brief form there.
    */
-  private static void requireGrounds(
+  private void requireGrounds(
       Item.HandOff item,
       Hash lease,
       @Nullable LeaseVersion version,
@@ -216,8 +264,57 @@ final class Leases {
       return;
     }
     Refusal.WRONG_STATE.unless(
-        item.isBrief() || !channel.status().closed(), "the channel is closed: show the proxy");
+        item.isBrief() || !channel.status().closed() || !accounts.directory().edition().isFirst(),
+        "the channel is closed: show the proxy");
     Refusal.EXPIRED.unless(height <= active.deadline(), "the deadline has passed");
+  }
+
+  /** Shows a version with no new window, as an answer does. */
+  private Plan answering(Held held, SignedLease signed) {
+    requireHigher(held, signed);
+    return Plan.of(() -> show(held, signed)).at(priceOf(held));
+  }
+
+  private Plan opening(
+      Held held, Disputes.Claim claim, int sender, @Nullable SignedLease signed, long height) {
+    return disputes
+        .opening(
+            claim,
+            sender,
+            height,
+            window -> {
+              Edit edit = new Edit(held);
+              edit.raiseTo(signed, true);
+              edit.window = window;
+              edit.save();
+            })
+        .at(priceOf(held));
+  }
+
+  private static void requireHigher(Held held, SignedLease signed) {
+    Refusal.ALREADY_DONE.unless(
+        signed.version().rank() > held.status.shownRank(), "the ledger holds as high a version");
+  }
+
+  private static void requireFunds(Status.Channel channel, LeaseTerms terms) {
+    Refusal.INSUFFICIENT_FUNDS.unless(
+        channel.holds() >= terms.total(), "the channel holds less than the lease's total");
+  }
+
+  /** The channel that the sender may hand this hop off from. */
+  private Channels.Held channelFor(int sender, LeaseTerms terms, int hop) {
+    Refusal.INVALID.unless(hop < terms.channels().size(), "no such hop");
+    Channels.Held channel = channels.own(sender, terms.channels().get(hop));
+    Refusal.INVALID.unless(
+        carries(channel.status(), terms, hop), "the channel does not join that hop's parties");
+    return channel;
+  }
+
+  /** The first hand-off wins, and nothing displaces it, since others may have repaid on it. */
+  private Held withNoPot(LeaseTerms terms) {
+    Held held = undecided(terms);
+    Refusal.ALREADY_DONE.unless(held.status.pot() == null, "the lease has been handed off");
+    return held;
   }
 
   /** The lease with these terms, blank if it is new to the ledger. It must have no verdict. */
@@ -240,8 +337,9 @@ final class Leases {
     return isNew ? Prices.ofRecord(accounts.directory().edition(), params) : 0;
   }
 
-  private static Disputes.Claim claimOn(Held held, Dispute.Kind kind) {
-    return new Disputes.Claim(held.status.address(), kind, 0, AnswerSizes.lease(held.terms.hubs()));
+  private static Disputes.Claim claimOn(Held held, Dispute.Kind kind, int potSender) {
+    return new Disputes.Claim(
+        held.status.address(), kind, potSender, AnswerSizes.lease(held.terms.hubs()));
   }
 
   /** The next state of a lease. */
@@ -255,6 +353,8 @@ final class Leases {
     private @Nullable Verdict verdict;
     private @Nullable Amounts potPaid;
     private int paidHops;
+    private Status.@Nullable Unjudged unjudged;
+    private boolean potReturned;
 
     Edit(Held held) {
       terms = held.terms;
@@ -266,12 +366,23 @@ final class Leases {
       verdict = held.status.verdict();
       potPaid = held.status.potPaid();
       paidHops = held.status.paidHops();
+      unjudged = held.status.unjudged();
+      potReturned = held.status.potReturned();
     }
 
     void raiseTo(@Nullable SignedLease signed, boolean complete) {
       if (signed != null && (shown == null || signed.version().rank() > shown.rank())) {
         shown = signed.version();
         proof = complete ? new Blob(signed.encode()) : Blob.EMPTY;
+      }
+    }
+
+    /** Ends the bond of a fast hand-off, if there is one. */
+    void endUnjudged(boolean bondLost) {
+      if (unjudged != null) {
+        accounts.endBond(unjudged.sender(), params.bond(), bondLost);
+        channels.judged(unjudged, bondLost);
+        unjudged = null;
       }
     }
 
@@ -292,7 +403,16 @@ final class Leases {
     void save() {
       Status.Lease status =
           new Status.Lease(
-              address, terms.parties(), shown, window, pot, verdict, potPaid, paidHops);
+              address,
+              terms.parties(),
+              shown,
+              window,
+              pot,
+              verdict,
+              potPaid,
+              paidHops,
+              unjudged,
+              potReturned);
       restore(new Held(terms, status, proof));
       changes.note(address, status);
     }

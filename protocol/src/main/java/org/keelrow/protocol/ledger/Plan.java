@@ -10,23 +10,37 @@ import java.util.function.LongConsumer;
  * @param price what it burns for what it leaves behind, if that is more than its share of the fee
  * @param answerBytes the largest possible answer in the window that it opens; 0 if it opens none
  * @param mayEndLate whether that window may be longer, if its own last block is booked
+ * @param rationed whether a block opens only so many such windows, since they risk no bond and each
+ *     may need an answer
  * @param effect takes the height at which that window ends
  */
-record Plan(long cents, long price, int answerBytes, boolean mayEndLate, LongConsumer effect) {
+record Plan(
+    long cents,
+    long price,
+    int answerBytes,
+    boolean mayEndLate,
+    boolean rationed,
+    LongConsumer effect) {
   static Plan of(Runnable effect) {
     return spending(0, effect);
   }
 
   static Plan spending(long cents, Runnable effect) {
-    return new Plan(cents, 0, 0, false, _ -> effect.run());
+    return new Plan(cents, 0, 0, false, false, _ -> effect.run());
   }
 
   Plan endingLateIf(boolean allowed) {
-    return new Plan(cents, price, answerBytes, allowed, effect);
+    return new Plan(cents, price, answerBytes, allowed, rationed, effect);
+  }
+
+  Plan rationedIf(boolean limited) {
+    return new Plan(cents, price, answerBytes, mayEndLate, limited, effect);
   }
 
   Plan at(long itemPrice) {
-    return itemPrice == price ? this : new Plan(cents, itemPrice, answerBytes, mayEndLate, effect);
+    return itemPrice == price
+        ? this
+        : new Plan(cents, itemPrice, answerBytes, mayEndLate, rationed, effect);
   }
 
   /** What is burnt for it, given the fee that its place has yet to pay. */

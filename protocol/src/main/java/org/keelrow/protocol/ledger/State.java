@@ -133,6 +133,8 @@ final class State {
       case Item.ClaimChannel claim -> channels.claim(sender, claim, height);
       case Item.ClaimLease claim -> leases.claim(sender, claim, height);
       case Item.HandOff handOff -> leases.handOff(sender, handOff, height);
+      case Item.FastHandOff handOff -> leases.handOffFast(sender, handOff, height);
+      case Item.ClaimPot claim -> leases.claimPot(sender, claim.lease(), claim.version(), height);
       case Item.ClaimContract claim -> contracts.claim(sender, claim, height);
       case Item.PayProxy pay -> payouts.payProxy(sender, pay);
       case Item.ReleasePot release -> payouts.release(sender, release.release().body(), height);
@@ -145,7 +147,7 @@ final class State {
       switch (dispute.kind()) {
         case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
         case CONTRACT -> contracts.freeze(dispute.key());
-        case LEASE_CLAIM, HAND_OFF -> leases.decide(dispute.key());
+        default -> leases.decide(dispute.key());
       }
     }
   }
@@ -154,7 +156,7 @@ final class State {
     return switch (dispute.kind()) {
       case CHANNEL -> channels.get(Dispute.channelOf(dispute.key())).status();
       case CONTRACT -> contracts.get(dispute.key()).status();
-      case LEASE_CLAIM, HAND_OFF -> leases.get(dispute.key()).status();
+      default -> leases.get(dispute.key()).status();
     };
   }
 

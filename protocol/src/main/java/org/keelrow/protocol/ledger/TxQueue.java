@@ -251,7 +251,11 @@ final class TxQueue {
   }
 
   private static long due(Item item, long expiry) {
-    return item instanceof Item.HandOff handOff ? handOff.due(expiry) : 0;
+    return switch (item) {
+      case Item.HandOff handOff -> handOff.due(expiry);
+      case Item.FastHandOff _ -> expiry;
+      default -> 0;
+    };
   }
 
   private static long bytesOf(List<Waiting.Entry> entries) {

@@ -39,22 +39,25 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
 
   Lane lane() {
     return switch (entries.getFirst().item) {
-      case Item.HandOff _ -> Lane.HAND_OFFS;
-      case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _ -> Lane.CLAIMS;
+      case Item.HandOff _, Item.FastHandOff _ -> Lane.HAND_OFFS;
+      case Item.ClaimChannel _, Item.ClaimLease _, Item.ClaimContract _, Item.ClaimPot _ ->
+          Lane.CLAIMS;
       default -> Lane.REST;
     };
   }
 
   /**
    * Whether it waits apart from its sender's others, which may be held up by the budget for
-   * windows. CLOSED opens no window, and a brief hand-off may take a later end. One of a held
-   * version may not, but stored logs replay in this order.
+   * windows. CLOSED and a fast hand-off open no window, pots are judged at leisure, and a brief
+   * hand-off may take a later end. One of a held version may not, but stored logs replay in this
+   * order.
    */
   boolean waitsApart() {
     return switch (entries.getFirst().item) {
       case Item.HandOff handOff -> handOff.version() == null || handOff.isBrief();
       case Item.ClaimLease claim ->
           claim.version() != null && claim.version().version() instanceof LeaseVersion.Closed;
+      case Item.FastHandOff _, Item.ClaimPot _ -> true;
       default -> false;
     };
   }

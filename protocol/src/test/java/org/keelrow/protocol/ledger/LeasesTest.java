@@ -187,10 +187,11 @@ class LeasesTest {
   }
 
   @Test
-  void aClosedChannelNeedsAVersionAndThatLeasesProxy() {
+  void pastTheDeadlineAClosedChannelNeedsAVersionAndThatLeasesProxy() {
     m.run(A, m.claimWithProxy(lease, 0));
     m.endWindows();
-    assertThat(m.send(A, handOff(lease, 0, first))).isEqualTo(Refusal.WRONG_STATE);
+    m.until(((LeaseVersion.Active) first.version()).deadline());
+    assertThat(m.send(A, handOff(lease, 0, first))).isEqualTo(Refusal.EXPIRED);
     assertThat(m.send(A, new Item.HandOff(lease, 0, null, proxy(lease))))
         .isEqualTo(Refusal.INVALID);
     LeaseTerms other = lease(1);

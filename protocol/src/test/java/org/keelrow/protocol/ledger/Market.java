@@ -241,7 +241,11 @@ final class Market {
     assertThat(In.decode(block.encode(), Block::read).equals(block)).isTrue();
     Totals totals = ledger.totals();
     assertThat(totals.sum()).isEqualTo(issued);
-    assertThat(totals.bonded()).isEqualTo(ledger.openWindows() * genesis.params().bond());
+    long bonds = ledger.openWindows();
+    for (int id = 0; ledger.channel(id) != null; id++) {
+      bonds += channel(id).unjudged();
+    }
+    assertThat(totals.bonded()).isEqualTo(bonds * genesis.params().bond());
     return block;
   }
 

@@ -1,0 +1,209 @@
+package org.keelrow.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.protocol.ledger.Market.A;
+import static org.keelrow.protocol.ledger.Market.ARM_BY;
+import static org.keelrow.protocol.ledger.Market.B;
+import static org.keelrow.protocol.ledger.Market.BOND;
+import static org.keelrow.protocol.ledger.Market.DEPOSIT;
+import static org.keelrow.protocol.ledger.Market.H1;
+import static org.keelrow.protocol.ledger.Market.H2;
+import static org.keelrow.protocol.ledger.Market.STRANGER;
+import static org.keelrow.protocol.ledger.Market.TOTAL;
+import static org.keelrow.protocol.ledger.Market.WINDOW;
+import static org.keelrow.protocol.ledger.Market.chunks;
+import static org.keelrow.protocol.ledger.Market.handOff;
+import static org.keelrow.protocol.ledger.Market.lease;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.rules.Refusal;
+
+class FastHandOffsTest {
+  private static final long HANDED_AT = 5;
+
+  private final Market m = new Market();
+  private final LeaseTerms lease = lease(0);
+  private final Item fast = new Item.FastHandOff(lease, 0);
+
+  @Test
+  void itFundsThePotWithNoWindowAndNoLeaseSignatureAndNeverLapses() {
+    long checks = m.scheme.checks;
+    handOffFast();
+    assertThat(m.scheme.checks).isEqualTo(checks + 1);
+    m.until(10 * WINDOW);
+    assertThat(m.status(lease).unjudged()).isEqualTo(new Status.Unjudged(H1, 0, TOTAL));
+    assertThat(m.status(lease).pot()).isEqualTo(new Status.Pot(0, HANDED_AT));
+    assertThat(m.channel(0).holds()).isEqualTo(2 * DEPOSIT - TOTAL);
+    assertThat(m.balance(H1).bonded()).isEqualTo(BOND);
+    assertThat(m.send(A, new Item.CollectPot(lease.address()))).isEqualTo(Refusal.NOT_READY);
+  }
+
+  @Test
+  void itWaitsForArmByAndForAnEditionThatHasIt() {
+    m.until(ARM_BY - 1);
+    assertThat(m.send(H1, fast)).isEqualTo(Refusal.NOT_READY);
+    Market released = new Market(m.genesis.params(), Edition.FIRST, Bet.BOOK);
+    released.until(ARM_BY);
+    assertThat(released.send(H1, fast)).isEqualTo(Refusal.INVALID);
+  }
+
+  @Test
+  void nothingDisplacesIt() {
+    handOffFast();
+    assertThat(m.send(B, new Item.FastHandOff(lease, 2))).isEqualTo(Refusal.ALREADY_DONE);
+    assertThat(m.send(B, handOff(lease, 2, m.active(lease, 1, 99))))
+        .isEqualTo(Refusal.ALREADY_DONE);
+  }
+
+  @Test
+  void aVersionCoversItByTheHeightOfTheHandOffAndOnlyAfterAFullWindow() {
+    handOffFast();
+    m.until(50);
+    assertThat(m.send(STRANGER, claim(null))).isEqualTo(Refusal.INVALID);
+    m.run(B, claim(m.active(lease, 1, HANDED_AT)));
+    m.until(50 + WINDOW);
+    assertThat(m.status(lease).verdict()).isNull();
+    m.block();
+    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
+    assertThat(m.channel(0).unjudged()).isZero();
+    assertThat(List.of(m.gain(H1), m.gain(B))).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void aLatePotGoesBackAndItsLeaseThenTakesOnlyFullHandOffs() {
+    handOffFast();
+    m.run(A, claim(m.active(lease, 1, HANDED_AT - 1)));
+    m.endWindows();
+    assertReturned(BOND);
+    assertThat(m.status(lease).verdict()).isNull();
+    assertThat(m.send(A, fast)).isEqualTo(Refusal.WRONG_STATE);
+    m.run(A, handOff(lease, 0, m.active(lease, 2, 99)));
+  }
+
+  @Test
+  void anAnswerThatCoversItUpholdsIt() {
+    handOffFast();
+    m.run(A, new Item.ClaimLease(lease, m.active(lease, 1, HANDED_AT - 1)));
+    m.run(m.answer(lease, m.active(lease, 2, 99)));
+    m.endWindows();
+    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
+  }
+
+  @Test
+  void anInventedLeaseIsVoidAndItsSenderIsBarredFromThatChannel() {
+    handOffFast();
+    m.run(A, claim(null));
+    m.endWindows();
+    assertReturned(BOND);
+    assertThat(m.status(lease).verdict()).isEqualTo(new Verdict.Voided());
+    assertThat(m.send(H1, new Item.FastHandOff(lease(1), 0))).isEqualTo(Refusal.WRONG_STATE);
+    m.run(A, new Item.FastHandOff(lease(1), 0));
+    m.run(H1, new Item.FastHandOff(lease(2), 1));
+  }
+
+  @Test
+  void closedReturnsItAtOnce() {
+    handOffFast();
+    m.run(A, claim(m.closed(lease, 7)));
+    assertReturned(0);
+    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.Closed.class);
+  }
+
+  @Test
+  void onlyTheRemovalOfItsSenderCostsABondAndNeverTheClaimants() {
+    handOffFast();
+    m.run(A, claim(null));
+    m.run(m.answer(lease, m.closed(lease, 7), A, H1));
+    assertReturned(BOND);
+
+    LeaseTerms other = lease(1);
+    m.run(H2, new Item.FastHandOff(other, 2));
+    m.run(B, new Item.ClaimPot(other.address(), null));
+    m.run(m.answer(other, m.closed(other, 7), B));
+    assertThat(List.of(m.gain(H2), m.gain(B))).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void aWindowFromBeforeItLeavesItUnjudgedAndAnyoneCanStillClaim() {
+    m.until(HANDED_AT - 2);
+    m.run(A, new Item.ClaimLease(lease, m.active(lease, 1, HANDED_AT - 1)));
+    m.run(H1, fast);
+    m.endWindows();
+    assertThat(m.status(lease).unjudged()).isNotNull();
+    m.run(H2, claim(null));
+    m.endWindows();
+    assertReturned(BOND);
+  }
+
+  @Test
+  void aWindowFromBeforeItCanVoidIt() {
+    m.until(HANDED_AT - 2);
+    m.run(A, new Item.ClaimLease(lease, null));
+    m.run(H1, fast);
+    m.endWindows();
+    assertReturned(BOND);
+  }
+
+  @Test
+  void claimsOnPotsAreRationedWhateverTheyShow() {
+    Market one = new Market(Market.params(1, WINDOW, Params.AS_MANY_AS_FIT));
+    List<LeaseTerms> leases =
+        IntStream.range(0, 9).mapToObj(i -> lease(Hash.ZERO, new Amounts(1, 1), i)).toList();
+    one.until(ARM_BY);
+    one.run(H1, leases.stream().map(l -> new Item.FastHandOff(l, 0)).toArray(Item[]::new));
+    one.queue(
+        A,
+        leases.stream().map(l -> new Item.ClaimLease(l, one.active(l, 1, 2))).toArray(Item[]::new));
+    one.ledger.nextBlock(0, 4, true);
+    assertThat(one.ledger.openWindows()).isEqualTo(4);
+  }
+
+  @Test
+  void aReplicaThatRestartsWhileItIsJudgedGivesTheSameBlocks() {
+    handOffFast();
+    m.run(A, claim(null));
+    assertThat(m.submit(m.answer(lease, m.closed(lease, 7), H1))).isNull();
+    Ledger restarted =
+        Ledger.read(m.genesis, m.scheme, Bet.BOOK, chunks(m.ledger.image()).iterator());
+    assertThat(restarted.nextBlock()).isEqualTo(m.block());
+    assertReturned(BOND);
+  }
+
+  @Test
+  void aFullHandOffNeedsNoProofFromAClosedChannelUntilItsDeadline() {
+    m.run(A, m.claimWithProxy(lease, 0));
+    m.endWindows();
+    long now = m.ledger.height();
+    assertThat(m.send(H1, handOff(lease, 0, m.active(lease, 1, now)))).isEqualTo(Refusal.EXPIRED);
+    m.run(H1, handOff(lease, 0, m.active(lease, 1, now + 1)));
+  }
+
+  private void handOffFast() {
+    m.until(HANDED_AT - 1);
+    m.run(H1, fast);
+  }
+
+  private Item claim(@Nullable SignedLease version) {
+    return new Item.ClaimPot(lease.address(), version);
+  }
+
+  private void assertReturned(long bondLost) {
+    assertThat(m.status(lease).pot()).isNull();
+    assertThat(m.channel(0).holds()).isEqualTo(2 * DEPOSIT);
+    assertThat(m.channel(0).unjudged()).isZero();
+    assertThat(m.channel(0).bars(H1)).isEqualTo(bondLost > 0);
+    assertThat(List.of(m.gain(A), m.gain(H1))).containsExactly(0L, -bondLost);
+  }
+}
