@@ -2,7 +2,6 @@ package org.keelrow.node.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,9 +39,8 @@ record Search<T>(BiConsumer<Hash, Predicate<T>> scan, Function<T, Hash> address)
         .mapToObj(
             part -> {
               Hash end = part + 1 == parts ? null : start(from, part + 1, parts);
-              return CompletableFuture.supplyAsync(
-                  () -> read(start(from, part, parts), end, Long.MAX_VALUE, room, filter),
-                  Thread::startVirtualThread);
+              return QueryThreads.start(
+                  () -> read(start(from, part, parts), end, Long.MAX_VALUE, room, filter));
             })
         .toList()
         .forEach(part -> found.add(part.join()));

@@ -58,7 +58,7 @@ final class Share {
     turns.acquireUninterruptibly();
     try {
       wait.run();
-      return whole == null ? work.get() : whole.inTurn(() -> {}, work);
+      return whole == null ? QueryThreads.start(work).join() : whole.inTurn(() -> {}, work);
     } finally {
       turns.release();
     }
