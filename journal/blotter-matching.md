@@ -34,3 +34,10 @@ lower account speaks first, and a notice is repeated once in a longest term.
 
 **A wrong guess.** The rejected offers were expected to go unnoticed. On the first run one differing trade put six failed
 contracts into `contract list`, which now leaves failed ones out unless asked.
+
+**Later: too many failed offers.** Twenty unmatched rows made 736 failed contracts in seven minutes on the fast clock, since the buyer kept offering in case the seller had amended.
+Leaving a differing offer standing would bring back the second option's faults. So a seller that amends now says so with a notice, and the buyer otherwise waits four terms.
+A correction no longer waits for the next offer. We did not repeat the seven-minute run.
+
+**Later: trust and references.** Trust approved offers before the blotter saw them. The party now leaves an open alone if a row has its reference, and lets a reference stand for one contract at a time.
+The index is in memory, rebuilt by the scan that each start already makes, so it needs no new record and no migration.
