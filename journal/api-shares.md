@@ -17,6 +17,15 @@ and a token builds only a few at once. A newcomer's connection is never refused:
 - From its source: Armeria's request log keeps an answer's objects, and a stream's first message, until the call ends. They are counted at five times their binary size, which is an estimate.
 - A ping interval of a minute made every connection fail. Armeria passes its milliseconds to Linux as seconds, and Linux takes at most 32,767.
 
-RESULTS
+**Result.** One run on a busy shared machine, with that heap and book. Another token marked and listed meanwhile, and nothing of its failed. Each figure is the slowest of 13 tries, in milliseconds.
+
+| load | a mark | a list | `/health` |
+|---|---|---|---|
+| None | 44 | 81 | 12 |
+| 30 large pages, read | 45 | 114 | 16 |
+| 600 large pages, never read | 111 | 99 | 17 |
+| 141 watchers that never read | 67 | 90 | 14 |
+| 5,000 idle connections | 97 | 84 | 30 |
+| 150 bodies of 7.9 MB with no valid token | 160 | 136 | 59 |
 
 **What is left.** A share bounds memory, not the event loop's time. Sixty 1 MB bodies of empty JSON objects were all refused, but delayed a mark by 1.5 s.
