@@ -30,6 +30,9 @@ final class Traffic {
           new Product(Story.INDEX, Forward.Unit.DAY, 21_000_00, 30),
           new Product("PANAMAX-DEMO", Forward.Unit.DAY, 13_500_00, 30),
           new Product("IRON-ORE-DEMO", Forward.Unit.TONNE, 24_500_00, 20),
+          // The manual's walkthrough and the examples open on these two.
+          new Product("C5", Forward.Unit.TONNE, 24_550_00, 20),
+          new Product("CAPE-DEMO", Forward.Unit.DAY, 2_000_00, 100),
           new Product("BOXES-DEMO", Forward.Unit.CONTAINER, 2_400_00, 150));
 
   private record Product(String index, Forward.Unit unit, long price, int mostLots) {}

@@ -23,6 +23,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.RuleBook;
 
 class EditionsTest {
@@ -51,6 +52,18 @@ class EditionsTest {
     assertThat(m.block().statuses()).isEmpty();
     m.directory.apply(m.ledger.snapshot(List.of()));
     assertThat(m.directory.edition()).isEqualTo(NEWER.latest());
+  }
+
+  @Test
+  void aUnitOrAHolidayWaitsForTheUpgradeAndThenOutranksEverySpelling() {
+    Item value = new Item.PostFixing("C7", 7, 2, 10, "day", false);
+    Item holiday = new Item.PostFixing("c 7", 7, 2, 0, "", true);
+    assertThat(m.send(B, value)).isEqualTo(Refusal.INVALID);
+    assertThat(m.send(B, holiday)).isEqualTo(Refusal.INVALID);
+    m.ledger.adopt(NEWER.latest());
+    assertThat(m.run(B, value).statuses())
+        .contains(new Status.Fixing(B, "C7", 7, 2, 10, m.ledger.height(), "day", false));
+    assertThat(m.send(B, holiday)).isEqualTo(Refusal.ALREADY_DONE);
   }
 
   @Test
