@@ -70,7 +70,11 @@ public sealed interface Message {
       boolean covers,
       boolean pledgedToThird,
       long view)
-      implements Message {}
+      implements Message {
+    public Summary {
+      covers &= holdsPledge;
+    }
+  }
 
   /** Node to a keeper that does not count, when it needs it: the last entry sent to any keeper. */
   record Sent(Position last) implements Message {}
