@@ -34,7 +34,7 @@ async function capital(party) {
       ['Lent', dollars(summary.lent), `in ${plural(summary.leases, 'lease')}`],
       ['Being installed', dollars(summary.installing), `in ${plural(summary.installing_leases, 'lease')}`],
       ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
-      ['On the ledger', dollars(summary.ledger.free), `${dollars(summary.fee_reserve)} covers every hand-off`]),
+      ['On the ledger', dollars(summary.ledger.free), `${dollars(summary.fee_reserve)} covers leaving every lease and channel`]),
   ];
 }
 
