@@ -9,7 +9,10 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PublicKey;
 import java.security.Signature;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -109,17 +112,21 @@ final class ApiCertificate implements TlsProvider {
   }
 
   private static void requireMatch(TlsKeyPair pair) throws GeneralSecurityException {
-    String kind = pair.privateKey().getAlgorithm();
+    PublicKey shown = pair.certificateChain().getFirst().getPublicKey();
+    String kind = shown.getAlgorithm();
     Signature proof =
         Signature.getInstance(
             switch (kind) {
               case "RSA" -> "SHA256withRSA";
-              case "EC", "ECDSA" -> "SHA256withECDSA";
+              case "EC" -> "SHA256withECDSA";
               default -> kind;
             });
-    proof.initSign(pair.privateKey());
+    // Armeria reads the key with Bouncy Castle, whose elliptic keys the JDK does not take as they
+    // are.
+    var encoded = new PKCS8EncodedKeySpec(pair.privateKey().getEncoded());
+    proof.initSign(KeyFactory.getInstance(kind).generatePrivate(encoded));
     byte[] signature = proof.sign();
-    proof.initVerify(pair.certificateChain().getFirst().getPublicKey());
+    proof.initVerify(shown);
     if (!proof.verify(signature)) {
       throw new GeneralSecurityException("the key is another certificate's");
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.linecorp.armeria.client.ClientFactory;
 import io.netty.handler.ssl.util.SelfSignedCertificate;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,6 +27,7 @@ import org.keelrow.api.v1.KeelrowGrpc;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.Result;
 import org.keelrow.net.Address;
+import org.keelrow.net.Identity;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
@@ -145,11 +147,11 @@ class ConnectionsTest extends ScriptedApiTestBase {
 
       copy(renewed.privateKey().toPath(), files.key());
       awaitCauses(node, "api_certificate_expiring", "api_certificate_unreadable");
-      assertServes(secure, old);
+      assertServes(secure, old.certificate());
 
       copy(renewed.certificate().toPath(), files.certificate());
       awaitCauses(node);
-      assertServes(secure, renewed);
+      assertServes(secure, renewed.certificate());
 
       copy(expired.privateKey().toPath(), files.key());
       copy(expired.certificate().toPath(), files.certificate());
@@ -160,9 +162,20 @@ class ConnectionsTest extends ScriptedApiTestBase {
     }
   }
 
-  private void assertServes(ApiServer secure, SelfSignedCertificate own) {
+  @Test
+  void theCertificateThatAPlanWritesIsTrustedByName() throws Exception {
+    var files = new ProcessConfig.ApiTls(folder.resolve("api.crt"), folder.resolve("api.pem"));
+    Identity identity = Identity.generate("localhost");
+    identity.write(files.key());
+    Files.writeString(files.certificate(), identity.certificatePem());
+    try (ApiServer secure = ApiServer.start(new ScriptedHost(folder, Address.loopback(0), files))) {
+      assertServes(secure, files.certificate().toFile());
+    }
+  }
+
+  private void assertServes(ApiServer secure, File authority) {
     try (ClientFactory trusting =
-        KeelrowClient.connections().tlsCustomizer(ssl -> ssl.trustManager(own.cert())).build()) {
+        KeelrowClient.connections().tlsCustomizer(ssl -> ssl.trustManager(authority)).build()) {
       URI node = URI.create("https://localhost:" + secure.port());
       KeelrowClient client = new KeelrowClient(node, host.operatorToken(), trusting);
       assertThat(client.calls().getNode(NodeQuery.getDefaultInstance()).getName())
