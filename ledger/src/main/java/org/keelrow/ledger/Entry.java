@@ -18,7 +18,7 @@ sealed interface Entry extends Writable {
           new Batch(in.list(Integer.MAX_VALUE, i -> Blob.read(i, ReplicatedLog.MAX_ENTRY_BYTES)));
       case 3 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED - 1), false, 0);
       case 4 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, 0);
-      case 5 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, in.count());
+      case 5 -> new Tick(in.count(), (int) in.upTo(Tick.UNBOUNDED), true, in.count() + 1);
       case 6 -> new Adopt(Edition.read(in));
       default -> throw new Malformed("this kind of log entry needs a newer release");
     };
@@ -34,10 +34,14 @@ sealed interface Entry extends Writable {
   record Tick(long height, int blankClaims, boolean packsHandOffs, long epochMs) implements Entry {
     static final int UNBOUNDED = Integer.MAX_VALUE;
 
+    public Tick {
+      Malformed.unless(packsHandOffs || epochMs == 0, "only old logs leave hand-offs unpacked");
+    }
+
     @Override
     public void write(Out out) {
       if (epochMs > 0) {
-        out.u8(5).count(height).count(blankClaims).count(epochMs);
+        out.u8(5).count(height).count(blankClaims).count(epochMs - 1);
       } else if (packsHandOffs) {
         out.u8(4).count(height).count(blankClaims);
       } else if (blankClaims == UNBOUNDED) {

@@ -12,7 +12,7 @@ class EntryTest {
         .isEqualTo(new Entry.Tick(5, Entry.Tick.UNBOUNDED, false, 0));
     assertThat(read(new byte[] {3, 5, 7})).isEqualTo(new Entry.Tick(5, 7, false, 0));
     assertThat(read(new byte[] {4, 5, 7})).isEqualTo(new Entry.Tick(5, 7, true, 0));
-    assertThat(read(new byte[] {5, 5, 7, 9})).isEqualTo(new Entry.Tick(5, 7, true, 9));
+    assertThat(read(new byte[] {5, 5, 7, 8})).isEqualTo(new Entry.Tick(5, 7, true, 9));
   }
 
   private static Entry read(byte[] stored) {

@@ -3,6 +3,7 @@ package org.keelrow.protocol.chain;
 import java.util.List;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
@@ -22,12 +23,15 @@ public record Genesis(
 
   public static Genesis read(In in) {
     int format = in.formatUpTo(FORMAT);
-    return new Genesis(
-        Hash.read(in),
-        Params.read(in),
-        in.list(Integer.MAX_VALUE, Account::read),
-        in.list(Integer.MAX_VALUE, Channel::read),
-        format == 1 ? Edition.FIRST : Edition.read(in));
+    Genesis genesis =
+        new Genesis(
+            Hash.read(in),
+            Params.read(in),
+            in.list(Integer.MAX_VALUE, Account::read),
+            in.list(Integer.MAX_VALUE, Channel::read),
+            format == 1 ? Edition.FIRST : Edition.read(in));
+    Malformed.unless(genesis.edition.isFirst() == (format == 1), "a genesis in the wrong layout");
+    return genesis;
   }
 
   /** With this program's ledger rules, and only the kinds of contract that every ledger knows. */
