@@ -61,6 +61,8 @@ Reading the quorum with a liar in mind found more than the three faults that wer
 `SimulationTest` ran 20,000 seeds with a liar and 20,000 without, and none failed. Taking out the wait for the third, the limit on views, the rule on pledges or the signed
 saved position fails it at seeds 34, 7, 10 and 30. Taking out the last row's rule, or the turns among sources, survived 2,000 seeds, so `LyingPeerTest` checks those directly. In `sim/`, the mutations
 `keeper-mixes-records`, `keeper-forges-entries`, `keeper-fences-node` and `keeper-fences-peers` are caught at seeds 83, 23, 18 and 21.
+The older `old-disk-counts`, which `sim/` first caught at seed 9294, now survives 30,000 seeds there. The quorum's own simulation catches it at once, so it
+moved to `sim/quorum-mutations.toml`, with the four that `SimulationTest` catches.
 
 ## What stays, and wrong guesses
 
