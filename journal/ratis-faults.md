@@ -14,6 +14,7 @@ held up a sync or changed a byte. We read Ratis 3.3.0's source for both kinds, a
 | An append counts as a repeat if one in flight starts at the same index, and is acknowledged unwritten. | The review; `SlowDiskTest` fails on 0.4.0. | One append or snapshot enters Ratis at a time. |
 | The term is checked before the entries are added. A vote in between overlooks entries that are then acknowledged to the old leader. | From the source. The test shows that 0.4.0 acknowledges after such a vote; we did not provoke the loss itself. | The term is checked again after the sync. |
 | A leader whose disk stands still commits nothing, and its heartbeats keep it in office. | No write for 60 s in the test on 0.4.0. | After 5 s it sends nothing more, and does not stand. |
+| A heartbeat with no previous entry commits entry 0 unchecked. A follower with a stale one then never catches up. | One fresh start in the random test hung. Many fresh starts at once showed this state; `SlowDiskTest` now makes it. | The commit index is capped at what the append compares. |
 | A snapshot that arrives while the last one is loading is never loaded. | From the source only. | It is refused until then. |
 
 The review had tried turning off Ratis's "compose" setting, which acknowledges before the sync, and
@@ -50,7 +51,9 @@ with a pause of 200 times the reading, between 3 s and 5 minutes. The page cache
 
 Of 16 seeds, 9 failed on 0.4.0. After the changes, 495 of the first 496 passed. In the other, the faults left no
 quorum for as long as the writers ran, and the test wrongly demanded an acknowledgement. It now
-requires that every writer is served again after the faults end. FUZZ
+requires that every writer is served again after the faults end. That stricter test failed 116 of 600 seeds, where an append that met a
+closing log killed its thread. With that mended, 1 of 500 hung at its start, most likely on entry 0 as above, and the logs showed
+a race in Ratis's search for its first snapshot. With those two mended, all 500 passed.
 A seed fixes the faults, but not the timing of threads. The test closes replicas in good order, so it loses no unsynced write.
 
 One hazard from the source is left. A follower whose uncommitted tail reaches past a snapshot that it receives keeps the
