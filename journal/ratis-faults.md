@@ -54,6 +54,8 @@ quorum for as long as the writers ran, and the test wrongly demanded an acknowle
 requires that every writer is served again after the faults end. That stricter test failed 116 of 600 seeds, where an append that met a
 closing log killed its thread. With that mended, 1 of 500 hung at its start, most likely on entry 0 as above, and the logs showed
 a race in Ratis's search for its first snapshot. With those two mended, all 500 passed.
+We also started 70 fresh groups of five in one JVM, beside that run and at a load average over 55. After 15 s, 14 were still electing one leader after another.
+With 30 at a time and that run over, all 353 starts came up. The election timeout is fixed, so a machine that slow keeps a ledger from starting.
 A seed fixes the faults, but not the timing of threads. The test closes replicas in good order, so it loses no unsynced write.
 
 One hazard from the source is left. A follower whose uncommitted tail reaches past a snapshot that it receives keeps the
