@@ -77,17 +77,22 @@ record Model(Terms terms, String firstEnd) {
     }
     Forward forward = terms.getForward();
     ForwardPosition held = state.getForward();
+    // The clients name a long-stop, so a record with none was made under forward.1.
+    boolean waits = forward.getLongStop() > 0;
     // Each date is posted once and is waited for, so only the long-stop leaves one out.
     var values =
         fixings.stream()
             .filter(
-                value -> value.getHeight() + forward.getCorrectionBlocks() <= forward.getLongStop())
+                value ->
+                    waits
+                        ? value.getHeight() + forward.getCorrectionBlocks() <= forward.getLongStop()
+                        : value.getHeight() < forward.getCutOff())
             .mapToLong(IndexValue::getValue)
             .summaryStatistics();
     long steps = values.getCount() * forward.getStep();
     long price =
         steps == 0
-            ? forward.getPrice()
+            ? (waits ? forward.getPrice() : held.getMark())
             : forward.getStep() * Math.floorDiv(2 * values.getSum() + steps, 2 * steps);
     long gain =
         held.getRealised()
