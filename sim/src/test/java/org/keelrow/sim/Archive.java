@@ -153,6 +153,8 @@ final class Archive {
         note(claim.version());
       }
       case Item.HandOff handOff -> note(note(handOff.terms()), handOff.version());
+      case Item.FastHandOff handOff -> note(handOff.terms());
+      case Item.ClaimPot claim -> note(claim.lease(), claim.version());
       case Item.Withdraw withdraw -> note(withdraw.withdrawal());
       case Item.ReleasePot release -> note(release.release());
       default -> {}

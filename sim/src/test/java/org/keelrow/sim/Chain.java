@@ -3,9 +3,9 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.StandardRules;
@@ -34,8 +35,8 @@ final class Chain {
   /** As of genesis, for the parties' keys. */
   final Directory directory = new Directory(Stamps.SCHEME);
 
-  /** The accounts whose merged hand-offs the ledger has queued. */
-  final Set<Integer> mergers = new HashSet<>();
+  /** The last status of each lease that has had a fast hand-off, while its pot was unjudged. */
+  final Map<Hash, Status.Lease> fastPots = new HashMap<>();
 
   /** Those who hear of each block at once: checks, cheats and the feeds' sources. */
   final List<Consumer<Block>> watchers = new ArrayList<>();
@@ -48,8 +49,6 @@ final class Chain {
 
   /** The most places that one block gave to answers that could not wait. */
   int mostLastAnswers;
-
-  long longestWindow;
 
   private final World world;
   private final Dice dice;
@@ -121,11 +120,6 @@ final class Chain {
     world.trace.log(who, refusal == null ? "submits" : "submits in vain, " + refusal, submission);
     if (submission instanceof Answer answer) {
       checks.onAnswer(answer);
-    } else if (submission instanceof Tx tx
-        && refusal == null
-        && tx.items().getFirst() instanceof Item.HandOff handOff
-        && handOff.merged() != null) {
-      mergers.add(tx.sender());
     }
     return refusal;
   }
@@ -141,8 +135,8 @@ final class Chain {
         world.trace.log("ledger", "status", status);
         if (status instanceof Status.Fixing fixing) {
           fixings.add(fixing);
-        } else if (status instanceof Status.Lease lease && lease.window() != null) {
-          longestWindow = Math.max(longestWindow, lease.window().end() - lease.window().opened());
+        } else if (status instanceof Status.Lease lease && lease.unjudged() != null) {
+          fastPots.put(lease.address(), lease);
         }
       }
       mostLastAnswers = Math.max(mostLastAnswers, block.byLane().get(Lane.LAST_ANSWERS.ordinal()));

@@ -3,7 +3,6 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +11,11 @@ import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
-import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.LeaseTerms;
-import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Withdrawal;
@@ -36,6 +33,8 @@ final class Claims {
   /** Whether they keep a release until it has expired. */
   private final boolean hoards;
 
+  private final FastCheats fast;
+
   private long sweptAt;
   private int sweeps;
 
@@ -45,6 +44,7 @@ final class Claims {
     dice = world.dice.fork();
     moves = dice.some(IntStream.range(0, 10).boxed().toList());
     hoards = dice.percent(50);
+    fast = new FastCheats(world, loot, this, dice.fork());
   }
 
   void any() {
@@ -82,59 +82,42 @@ final class Claims {
                     List.of(terms.first(), terms.second()), new Item.ClaimContract(terms, signed)));
   }
 
-  /** From any hop of a cheat; with any version or none, brief or with a closed channel's proof. */
+  /** From any hop of a cheat; fast, or with any version or none, and a closed channel's proof. */
   void handOff(LeaseTerms terms) {
     handOff(terms, anyOrNone(loot.ofLease(terms)));
   }
 
   void handOff(LeaseTerms terms, @Nullable SignedLease version) {
+    handOff(terms, version, fast.isChosen());
+  }
+
+  void handOffInFull(LeaseTerms terms) {
+    handOff(terms, anyOrNone(loot.ofLease(terms)), false);
+  }
+
+  private void handOff(LeaseTerms terms, @Nullable SignedLease version, boolean isFast) {
     List<Integer> hops =
         IntStream.rangeClosed(0, terms.hubs())
             .filter(hop -> !cheatsAmong(terms.parties().subList(hop, hop + 2)).isEmpty())
             .boxed()
             .toList();
-    dice.any(hops)
-        .ifPresent(
-            hop -> {
-              Item.Proven proxy =
-                  proxiesIn(world.chain.channel(terms.channels().get(hop))).stream()
-                      .filter(proven -> proven.proxy().lease().equals(terms.address()))
-                      .findFirst()
-                      .orElse(null);
-              // An honest ledger looks only at the channel that the terms name for the hop.
-              int named = dice.percent(5) ? dice.below(terms.hubs() + 1) : hop;
-              if (version != null
-                  && version.signatures().size() == terms.parties().size()
-                  && dice.percent(50)) {
-                int sender = dice.pick(cheatsAmong(terms.parties().subList(hop, hop + 2)));
-                handOffBriefly(sender, terms, named, version);
-              } else {
-                submit(
-                    terms.parties().subList(hop, hop + 2),
-                    new Item.HandOff(terms, named, version, proxy));
-              }
-            });
-  }
-
-  /** Half are merged. Each of those follows a try with the signatures of one term on another. */
-  private void handOffBriefly(int sender, LeaseTerms terms, int hop, SignedLease signed) {
-    int position = terms.parties().indexOf(sender);
-    if (world.clock.now() % 2 == 0) {
-      submit(List.of(sender), Item.HandOff.brief(terms, hop, signed, position));
+    if (hops.isEmpty()) {
       return;
     }
-    Item.HandOff merged =
-        Item.HandOff.merged(
-            world.network.id(), world.chain.directory, terms, hop, signed, position);
-    if (signed.version() instanceof LeaseVersion.Active term
-        && terms.parties().stream().anyMatch(world.plan::isHonest)) {
-      List<LeaseVersion.Loan> free = Collections.nCopies(terms.hubs(), new LeaseVersion.Loan(0, 0));
-      LeaseVersion invented =
-          new LeaseVersion.Active(term.number() + 99, term.from(), term.deadline(), free);
-      SignedLease shown = new SignedLease(invented, List.of());
-      world.chain.submitNow(sender, new Item.HandOff(terms, hop, shown, null, merged.merged()));
+    int hop = dice.pick(hops);
+    int sender = dice.pick(cheatsAmong(terms.parties().subList(hop, hop + 2)));
+    // An honest ledger looks only at the channel that the terms name for the hop.
+    int named = dice.percent(5) ? dice.below(terms.hubs() + 1) : hop;
+    if (isFast) {
+      fast.handOff(sender, terms, named);
+      return;
     }
-    submit(List.of(sender), merged);
+    Item.Proven proxy =
+        proxiesIn(world.chain.channel(terms.channels().get(hop))).stream()
+            .filter(proven -> proven.proxy().lease().equals(terms.address()) && dice.percent(70))
+            .findFirst()
+            .orElse(null);
+    world.chain.submitNow(sender, new Item.HandOff(terms, named, version, proxy));
   }
 
   void handOffEveryLeaseOf(int channel) {
@@ -211,24 +194,23 @@ final class Claims {
 
   private List<Signature> removals(Status.Lease lease) {
     Hash digest = SignedLease.removalDigest(world.network.id(), lease.address());
-    return loot.signature(requireNonNull(lease.window()).sender(), digest).stream().toList();
+    int accused =
+        lease.unjudged() != null
+            ? lease.unjudged().sender()
+            : requireNonNull(lease.window()).sender();
+    return loot.signature(accused, digest).stream().toList();
   }
 
   /**
-   * Terms alone need no signature. A ledger that took them would let a cheat empty its channels.
+   * Terms alone need no signature. A full hand-off of them would let a cheat empty its channels.
    */
   private void drainWithAnInventedLease() {
     Status.Channel channel = dice.pick(world.chain.channels());
     if (channel.holds() > 0) {
       LeaseTerms terms =
-          new LeaseTerms(
-              Hash.ZERO,
-              List.of(channel.first(), channel.second(), world.plan.outsider()),
-              List.of(channel.id(), channel.id()),
-              new Amounts(dice.between(channel.holds() * 9 / 10 + 1, channel.holds()), 0),
-              0,
-              world.clock.now());
+          fast.invent(channel, dice.between(channel.holds() * 9 / 10 + 1, channel.holds()), 0);
       submit(channel.accounts(), new Item.HandOff(terms, 0, null, null));
+      fast.park(channel);
     }
   }
 

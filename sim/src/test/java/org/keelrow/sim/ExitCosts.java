@@ -15,8 +15,9 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 
 /**
- * Promise 4's count, in any weather: a lease costs an honest hub at most one claim and one
- * hand-off, and a channel one claim. {@link Exits} checks which channels it may claim.
+ * Promise 4's count, in any weather: a lease costs an honest hub at most one claim, one hand-off
+ * and one claim on a pot, and a channel one claim. {@link Exits} checks which channels it may
+ * claim.
  */
 final class ExitCosts {
   private record Step(int hub, String kind, Object subject) {}
@@ -57,7 +58,10 @@ final class ExitCosts {
         && window != null
         && window.opened() == world.height()
         && isAnHonestHub(window.sender())) {
-      if (status instanceof Status.Lease lease && lease.pot() == null) {
+      if (status instanceof Status.Lease lease && lease.isBeingJudged()) {
+        take(new Step(window.sender(), "pot claim", lease.address()));
+      } else if (status instanceof Status.Lease lease
+          && (lease.pot() == null || lease.unjudged() != null)) {
         take(requireNonNull(lastClaims.get(List.of(window.sender(), lease.address()))));
       } else {
         take(
@@ -66,6 +70,12 @@ final class ExitCosts {
                 status instanceof Status.Lease ? "hand-off" : "channel claim",
                 dispute.subject()));
       }
+    }
+    if (status instanceof Status.Lease lease
+        && lease.unjudged() instanceof Status.Unjudged pot
+        && isAnHonestHub(pot.sender())
+        && requireNonNull(lease.pot()).height() == world.height()) {
+      take(new Step(pot.sender(), "hand-off", lease.address()));
     }
     if (status instanceof Status.Balance balance && isAnHonestHub(balance.account())) {
       long steps = asked.stream().filter(step -> step.hub == balance.account()).count();
@@ -104,6 +114,8 @@ final class ExitCosts {
       case Item.ClaimLease claim ->
           new Step(hub, closes(claim) ? "close" : "lease claim", claim.terms());
       case Item.HandOff handOff -> new Step(hub, "hand-off", handOff.terms());
+      case Item.FastHandOff handOff -> new Step(hub, "hand-off", handOff.terms());
+      case Item.ClaimPot claim -> new Step(hub, "pot claim", claim.lease());
       case Item.ClaimChannel claim -> new Step(hub, "channel claim", claim.channel());
       case Item.PayProxy pay ->
           new Step(hub, "payout", List.of(pay.channel(), pay.proxy().proxy()));

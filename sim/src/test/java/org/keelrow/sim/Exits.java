@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -44,13 +46,16 @@ final class Exits {
     }
     if (status instanceof Status.Lease lease
         && lease.pot() != null
-        && lease.window() != null
-        && lease.window().opened() == world.height()) {
+        && lease.pot().height() == world.height()) {
       LeaseTerms terms = world.archive.terms(lease.address());
-      int position = terms.parties().indexOf(lease.window().sender());
-      if (position > 0 && position <= terms.hubs()) {
+      int sender =
+          lease.unjudged() != null
+              ? lease.unjudged().sender()
+              : requireNonNull(lease.window()).sender();
+      int position = terms.parties().indexOf(sender);
+      if (position > 0 && position <= terms.hubs() && world.plan.isHonest(sender)) {
         int otherHop = lease.pot().hop() == position ? position - 1 : position;
-        long due = (lease.window().end() - world.height() + 2L * world.window()) * Clock.BLOCK;
+        long due = 3L * world.window() * Clock.BLOCK;
         boolean usable = world.chain.channel(terms.channels().get(otherHop)).isUsable();
         if (usable) {
           world.clock.after(due, () -> checkRepaid(terms, position, otherHop));

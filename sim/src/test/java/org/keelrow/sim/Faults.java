@@ -174,9 +174,7 @@ final class Faults {
     return world.clock.now() < until;
   }
 
-  /**
-   * Books a whole block's room for answers as a hand-off arrives, so that its window ends later.
-   */
+  /** Books a whole block's room for answers as a hand-off arrives, so that it has to wait. */
   private void crowdOut(Submission submission) {
     if (!healed
         && crowdedAt < world.height()

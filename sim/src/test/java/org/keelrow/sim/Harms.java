@@ -171,6 +171,8 @@ final class Harms {
       for (Item item : tx.items()) {
         if (item instanceof Item.HandOff handOff) {
           handedOff.add(new Place(tx.sender(), handOff.terms().address()));
+        } else if (item instanceof Item.FastHandOff handOff) {
+          handedOff.add(new Place(tx.sender(), handOff.terms().address()));
         }
       }
     }
@@ -180,6 +182,7 @@ final class Harms {
     for (Status status : block.statuses()) {
       if (status instanceof Status.Lease lease
           && lease.shown() == null
+          && lease.unjudged() == null
           && lease.window() != null
           && isAnHonestHub(lease.window().sender())) {
         LeaseTerms terms = world.archive.terms(lease.address());

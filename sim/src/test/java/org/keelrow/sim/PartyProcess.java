@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
@@ -122,9 +124,15 @@ final class PartyProcess {
       // A follower that is far behind is sent a snapshot in place of the blocks that it missed.
       boolean farBehind = world.clock.now() - made > 2 * Clock.BLOCK && dice.percent(20);
       Block next = farBehind ? snapshot() : host.blinkers.apply(block);
-      directory.apply(next);
+      directory.apply(world.plan.isInARush() ? busy(next) : next);
       show(next);
     }
+  }
+
+  private Block busy(Block block) {
+    List<Integer> byLane = new ArrayList<>(block.byLane());
+    byLane.set(Lane.HAND_OFFS.ordinal(), world.plan.params().blockCap());
+    return new Block(block.height(), block.snapshot(), byLane, block.statuses());
   }
 
   private Block snapshot() {

@@ -56,7 +56,7 @@ record Plan(
           default -> Weather.STORMY;
         };
     int window = dice.oneOf(6, 6, 9);
-    int itemsPerTx = dice.oneOf(1, 3, Params.AS_MANY_AS_FIT);
+    int itemsPerTx = dice.oneOf(1, 3, Params.AS_MANY_AS_FIT, Params.AS_MANY_AS_FIT);
     int cap = weather == Weather.STORMY ? dice.oneOf(3, 6, 40) : 40;
     Params params =
         new Params(BLOCK_MS, cap, window, window * dice.oneOf(6, 8, 10), itemsPerTx, 1, 500);
@@ -86,6 +86,13 @@ record Plan(
   /** The rise in a contract's price that owners allow unasked. */
   long rateRisePpm() {
     return List.of(1_000_000L, 0L, 0L, 30_000L).get(Math.floorMod(seed / 10, 4));
+  }
+
+  /**
+   * Whether honest parties see every block as busy with others' hand-offs, and so send fast ones.
+   */
+  boolean isInARush() {
+    return commands > 0 && params.itemsPerTx() > 3 && seed / 10 % 3 != 0;
   }
 
   int parties() {

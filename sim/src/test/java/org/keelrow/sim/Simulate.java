@@ -1,7 +1,9 @@
 package org.keelrow.sim;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,10 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--only", description = "Report only this check, or LOSS for those of a loss.")
   private String only = "";
 
+  @Option(names = "--situations", description = "Count the schedules that reach each situation.")
+  private boolean countsSituations;
+
+  private final Map<Situation, Integer> situations = new ConcurrentSkipListMap<>();
   private final AtomicLong next = new AtomicLong();
   private final AtomicLong run = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
@@ -52,6 +58,7 @@ final class Simulate implements Callable<Integer> {
     for (Thread worker : workers) {
       worker.join();
     }
+    situations.forEach((situation, seeds) -> System.out.println(seeds + " " + situation));
     System.out.printf(
         "%d schedules, %d failed, %.1f s%n",
         run.get(), failed.get(), (System.nanoTime() - started) / 1e9);
@@ -66,7 +73,13 @@ final class Simulate implements Callable<Integer> {
       if (kinds.contains(Long.toString(seed % 10))) {
         run.incrementAndGet();
         try {
-          new Schedule(Plan.of(seed), null).run();
+          Schedule schedule = new Schedule(Plan.of(seed), null);
+          schedule.run();
+          if (countsSituations) {
+            Stream.of(Situation.values())
+                .filter(situation -> situation.cameUpIn(schedule))
+                .forEach(situation -> situations.merge(situation, 1, Integer::sum));
+          }
         } catch (Check.Violation violation) {
 
           report(seed, (violation.check.isLoss() ? "LOSS " : "") + violation.getMessage());

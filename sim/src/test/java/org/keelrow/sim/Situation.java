@@ -1,14 +1,19 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.Refusal;
 
 /** What the quick seeds must get into, so that passing them means something. */
@@ -85,11 +90,45 @@ enum Situation {
       run ->
           run.world.hosts.stream()
               .anyMatch(host -> host.quorum != null && host.quorum.savesRolledBack > 0)),
-  AN_HONEST_MERGED_HAND_OFF(
-      run -> run.world.chain.mergers.stream().anyMatch(run.world.plan::isHonest)),
-  A_CHEATS_MERGED_HAND_OFF(
-      run -> run.world.plan.cheats().stream().anyMatch(run.world.chain.mergers::contains)),
-  A_LONGER_WINDOW(run -> run.world.chain.longestWindow > run.world.window()),
+  AN_HONEST_FAST_HAND_OFF(run -> hadAPot(run, (pot, _) -> run.world.plan.isHonest(senderOf(pot)))),
+  A_CHALLENGE_OF_AN_HONEST_POT(
+      run ->
+          hadAPot(
+              run,
+              (pot, _) ->
+                  run.world.plan.isHonest(senderOf(pot))
+                      && pot.window() != null
+                      && !run.world.plan.isHonest(pot.window().sender()))),
+  A_CHEATS_POT_THAT_STANDS(
+      run ->
+          hadAPot(
+              run,
+              (pot, end) ->
+                  !run.world.plan.isHonest(senderOf(pot))
+                      && !end.potReturned()
+                      && end.verdict() instanceof Verdict.HandedOff)),
+  A_POT_OF_A_CLOSED_LEASE(run -> hadAPot(run, (_, end) -> end.verdict() instanceof Verdict.Closed)),
+  A_LATE_POT(run -> hadAPot(run, (_, end) -> end.potReturned())),
+  A_POT_OF_A_LEASE_THAT_NEVER_ARMED(
+      run ->
+          hadAPot(run, (_, end) -> !isInvented(run, end) && terms(run, end.address()).isEmpty())),
+  A_POT_IN_A_TORN_RENEWAL(
+      run ->
+          hadAPot(
+              run,
+              (_, end) ->
+                  end.shown() instanceof LeaseVersion.Active
+                      && run.world.archive.versionsOfLease(end.address()).stream()
+                          .anyMatch(
+                              v ->
+                                  v.rank() == end.shownRank() + 1
+                                      && end.accounts().stream()
+                                          .anyMatch(
+                                              party ->
+                                                  run.world.plan.isHonest(party)
+                                                      && run.world.archive.hasSigned(
+                                                          party, end.address(), v))))),
+  A_PARKED_DEPOSIT(run -> hadAPot(run, (_, end) -> isInvented(run, end) && end.verdict() != null)),
   A_BLOCK_FULL_OF_LAST_MINUTE_ANSWERS(
       run -> run.world.chain.mostLastAnswers == run.world.plan.params().blockCap());
 
@@ -102,6 +141,21 @@ enum Situation {
 
   boolean cameUpIn(Schedule finished) {
     return test.test(finished);
+  }
+
+  /** Tests each fast hand-off's lease as it was just before its pot was judged, and at the end. */
+  private static boolean hadAPot(Schedule run, BiPredicate<Status.Lease, Status.Lease> test) {
+    return run.world.chain.fastPots.values().stream()
+        .anyMatch(
+            pot -> test.test(pot, requireNonNull(run.world.chain.ledger.lease(pot.address()))));
+  }
+
+  private static int senderOf(Status.Lease pot) {
+    return requireNonNull(pot.unjudged()).sender();
+  }
+
+  private static boolean isInvented(Schedule run, Status.Lease lease) {
+    return run.world.archive.terms(lease.address()).contract().isZero();
   }
 
   private static Stream<Hash> armed(Schedule run) {

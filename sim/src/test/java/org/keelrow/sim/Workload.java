@@ -181,7 +181,7 @@ final class Workload {
 
   /**
    * So many leases on one path that, when one of its channels closes, the hand-offs come in a
-   * batch. With the larger number they are merged too.
+   * batch. With the larger number those past their arm-by go fast.
    */
   private void crowd(int leases) {
     List<Integer> via = dice.shuffled(world.plan.hubAccounts());

@@ -129,6 +129,8 @@ final class ScriptedHost implements Host {
             0,
             0,
             0,
+            0,
+            0,
             0)
         : Reply.Done.with(1);
   }

@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
@@ -51,6 +52,11 @@ public final class Directory implements Keyring {
   private volatile Status.Rules rules = new Status.Rules(Edition.FIRST, 0);
   private volatile int channelsMade;
   private volatile int handOffPlaces;
+
+  /** By channel, for those that have any. */
+  private final Map<Integer, Integer> unjudged = new ConcurrentHashMap<>();
+
+  private final AtomicInteger unjudgedPots = new AtomicInteger();
 
   /** The first eight bytes of each claimed contract's address. Guarded by itself. */
   private final LongSet claimed = new LongOpenHashSet();
@@ -201,6 +207,11 @@ public final class Directory implements Keyring {
 
   private void note(Status.Channel channel) {
     channelsMade = Math.max(channelsMade, channel.id() + 1);
+    Integer before =
+        channel.unjudged() == 0
+            ? unjudged.remove(channel.id())
+            : unjudged.put(channel.id(), channel.unjudged());
+    unjudgedPots.addAndGet(channel.unjudged() - (before == null ? 0 : before));
     if ((channel.holds() > 0 && channel.isUsable())
         || hosted.test(channel.first())
         || hosted.test(channel.second())) {
@@ -243,6 +254,15 @@ public final class Directory implements Keyring {
   private static NavigableMap<Integer, Integer> of(
       Map<Integer, NavigableMap<Integer, Integer>> index, int account) {
     return index.computeIfAbsent(account, _ -> new ConcurrentSkipListMap<>());
+  }
+
+  /** How many pots of fast hand-offs the whole ledger has yet to judge. */
+  public int unjudgedPots() {
+    return unjudgedPots.get();
+  }
+
+  public int channelsWithUnjudgedPots() {
+    return unjudged.size();
   }
 
   /** How many transactions of hand-offs the latest block had. */

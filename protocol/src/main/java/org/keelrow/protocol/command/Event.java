@@ -38,6 +38,9 @@ public record Event(
   /** The text of a {@code PROXY_PAID} or {@code CHANNEL_CLOSED} that writes money off. */
   public static final String UNPAID = "the closed channel had too little left";
 
+  /** Ends the text of a {@code HANDED_OFF} that was fast. */
+  public static final String UNJUDGED = " (unjudged)";
+
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
     /** The amount is the new balance. */

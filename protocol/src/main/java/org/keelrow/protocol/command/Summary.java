@@ -21,6 +21,8 @@ import org.keelrow.protocol.chain.Status;
  * @param closing the part of {@code free} that is in channels which are being closed
  * @param owed what closed channels have been too short to pay it, and may yet pay
  * @param inPots an end's stakes in handed-off leases whose pots have not paid
+ * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet
+ * @param potBonds its bonds on those of them that it handed off
  */
 public record Summary(
     long height,
@@ -45,5 +47,7 @@ public record Summary(
     long trustUsed,
     long closing,
     long owed,
-    long inPots)
+    long inPots,
+    int unjudgedPots,
+    long potBonds)
     implements Reply {}

@@ -26,6 +26,15 @@ final class Agenda {
     System.arraycopy(entry, 0, entries, WIDTH * at, WIDTH);
   }
 
+  int size() {
+    return size;
+  }
+
+  /** The height of the earliest entry. There must be one. */
+  long first() {
+    return entries[0];
+  }
+
   boolean hasDue(long height) {
     return size > 0 && entries[0] <= height;
   }

@@ -42,6 +42,8 @@ final class Context {
   final Table<Hash, LeaseState> leases;
   final Table<Hash, ContractState> contracts;
   final PathFailures pathFailures = new PathFailures();
+  final FastHandOffs fastHandOffs = new FastHandOffs();
+  final PotClaims potClaims = new PotClaims();
   final Agenda leaseAgenda = new Agenda();
   final Agenda contractAgenda = new Agenda();
 

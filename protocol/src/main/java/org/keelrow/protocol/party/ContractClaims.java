@@ -137,6 +137,7 @@ final class ContractClaims {
         contract.leases.contains(version.lease()) ? c.lease(version.lease()) : null;
     if (backing != null) {
       LeaseExit.now(c, backing, "its contract is claimed on the ledger");
+      PotClaims.want(c, backing);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party;
 
+import static java.util.Objects.requireNonNull;
+
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -133,6 +135,7 @@ final class Contracts {
     for (Hash lease : contract.leases) {
       if (contract.isFrozen() || Endings.isDoneWith(c, contract, lease)) {
         c.stirredLeases.add(lease);
+        PotClaims.want(c, requireNonNull(c.lease(lease)));
       }
     }
     if (contract.isFrozen() && c.height < maturity) {

@@ -19,6 +19,7 @@ final class FeeReserve {
   private final Params params;
   private final Map<Integer, Integer> leasesByChannel = new HashMap<>();
   private long forLeases;
+  private long potBonds;
 
   FeeReserve(Params params) {
     this.params = params;
@@ -26,6 +27,7 @@ final class FeeReserve {
 
   void add(LeaseState lease, int sign) {
     forLeases += lease.tallied.mayNeedTheLedger() ? sign * forLease(lease) : 0;
+    potBonds += sign * lease.tallied.potBonds() * params.bond();
     if (lease.tallied.stage() != LeaseView.Stage.ENDED) {
       for (int hop : lease.hops()) {
         Tally.count(leasesByChannel, lease.terms.channels().get(hop), sign);
@@ -53,6 +55,20 @@ final class FeeReserve {
       left -= isAtStake(c.channelOf(lease, hop)) ? 0 : forAClaim();
     }
     return left >= total(c);
+  }
+
+  long potBonds() {
+    return potBonds;
+  }
+
+  /** The free cents that no exit needs. A pot's bond is its lease's reserve, already in use. */
+  long spare(Context c) {
+    return c.self.balance.free() + potBonds - total(c);
+  }
+
+  /** Whether it could claim a pot with a bond out on every lease and channel. */
+  boolean hasASpareBond(Context c) {
+    return c.self.balance.free() + c.self.balance.bonded() - total(c) >= params.bond();
   }
 
   private long forAClaim() {

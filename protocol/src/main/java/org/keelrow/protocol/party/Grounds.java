@@ -39,25 +39,30 @@ final class Grounds {
       return new Verdict.Voided();
     }
     if (lease.closed != null) {
-      // Signing a removal while its own hand-off could still land would cost this party its bond.
-      boolean safe = counts(c, lease) && c.height >= lease.handOffUntil;
+      // Signing a removal while its own hand-off could still land, or is unjudged, would cost this
+      // party its bond.
+      boolean safe = counts(c, lease) && c.height >= lease.handOffUntil && !lease.isDrawnOn();
       return safe ? ((LeaseVersion.Closed) lease.closed.version()).verdict() : null;
     }
     return byPendingHandOff(c, lease);
   }
 
+  /** Whether this party has signed nothing that outranks the term. */
+  static boolean isHighestSigned(LeaseState lease, LeaseVersion.Active term) {
+    return term.number() == lease.signedNumber && !lease.hasSignedClose();
+  }
+
   private static @Nullable Verdict byPendingHandOff(Context c, LeaseState lease) {
     Status.Lease status = lease.status;
     Status.Pot pot = lease.pot();
-    Status.Window window = lease.window();
     LeaseVersion.Active term = lease.active();
-    if (status == null || pot == null || window == null || term == null) {
+    if (status == null || pot == null || term == null) {
       return null;
     }
-    boolean highestSigned = term.number() == lease.signedNumber && !lease.hasSignedClose();
-    // While the ledger shows a lower version, the interest would depend on an answer getting there.
-    boolean proven = status.shownRank() == term.number();
-    return highestSigned && proven && pot.height() <= term.deadline()
+    // In an open window, the interest would depend on an answer still getting there in time.
+    boolean proven =
+        status.shownRank() == term.number() || (status.unjudged() != null && counts(c, lease));
+    return isHighestSigned(lease, term) && proven && pot.height() <= term.deadline()
         ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
         : null;
   }

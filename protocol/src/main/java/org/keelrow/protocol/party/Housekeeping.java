@@ -41,6 +41,7 @@ final class Housekeeping {
         (key, value) -> {
           LeaseState lease = LeaseState.decode(c.account, Views.address(key), value, c.params);
           c.tally.add(lease, 1);
+          c.potClaims.queueIfOwn(c, lease.status);
           boolean troubled = false;
           for (int hop : lease.hops()) {
             ChannelState channel = c.channelOf(lease, hop);

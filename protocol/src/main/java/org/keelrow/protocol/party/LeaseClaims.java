@@ -27,17 +27,20 @@ final class LeaseClaims {
       return;
     }
     catchCheat(c, lease, status);
+    c.potClaims.onStatus(c, lease, status);
     if (lease == null) {
       return;
     }
     Status.Pot pot = status.pot();
     if (pot != null && !pot.equals(lease.pot())) {
       lease.sawHandOff = true;
-      lease.handOffUntil = 0;
+      // An unjudged pot may go back while this party's own hand-off can still land.
+      lease.handOffUntil = status.unjudged() == null ? 0 : lease.handOffUntil;
       if (lease.reason.isEmpty()) {
         lease.reason = "handed off from hop " + pot.hop();
       }
-      c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), lease.reason);
+      String text = status.unjudged() == null ? lease.reason : lease.reason + Event.UNJUDGED;
+      c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), text);
     }
     if ((pot == null) != (lease.pot() == null)
         || (status.verdict() == null) != (lease.verdict() == null)) {
@@ -77,7 +80,7 @@ final class LeaseClaims {
         collect(c, lease, channel, hop, repeat);
       }
     }
-    if (lease.verdict() != null || lease.window() != null) {
+    if (lease.verdict() != null || lease.window() != null || lease.unjudged() != null) {
       return;
     }
     if (lease.closed != null && inClosedChannel) {
@@ -138,15 +141,24 @@ final class LeaseClaims {
     Status.Pot pot = status.pot();
     Status.Window window = status.window();
     int position = status.accounts().indexOf(c.account);
+    Status.Unjudged unjudged = status.unjudged();
+    int sender =
+        unjudged != null ? unjudged.sender() : window != null ? window.sender() : c.account;
     if (pot == null
-        || window == null
-        || window.sender() == c.account
+        || sender == c.account
         || (position != pot.hop() && position != pot.hop() + 1)) {
+      return;
+    }
+    if (lease != null && (lease.proxy(pot.hop()) != null || lease.sawHandOff)) {
       return;
     }
     String reason =
         "the neighbour handed off lease " + status.address() + ", which is not in the channel";
-    if (lease == null) {
+    Integer drawnOn =
+        lease != null
+            ? lease.terms.channels().get(pot.hop())
+            : unjudged == null ? null : Integer.valueOf(unjudged.channel());
+    if (drawnOn == null) {
       // The status does not name the channel, and there may be several with this neighbour.
       int neighbour = status.accounts().get(position == pot.hop() ? position + 1 : pot.hop());
       for (ChannelState channel : List.copyOf(c.channels.inMemory())) {
@@ -154,11 +166,8 @@ final class LeaseClaims {
           ChannelClaims.claim(c, channel, reason);
         }
       }
-    } else if (lease.proxy(pot.hop()) == null && !lease.sawHandOff) {
-      ChannelState channel = c.channels.get(lease.terms.channels().get(pot.hop()));
-      if (channel != null) {
-        ChannelClaims.claim(c, channel, reason);
-      }
+    } else if (c.channels.get(drawnOn) instanceof ChannelState channel) {
+      ChannelClaims.claim(c, channel, reason);
     }
   }
 

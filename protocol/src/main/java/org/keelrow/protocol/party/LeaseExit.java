@@ -3,7 +3,6 @@ package org.keelrow.protocol.party;
 import java.util.Arrays;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -12,10 +11,6 @@ import org.keelrow.protocol.rules.Refusal;
  * neighbours and the ledger sees one hand-off a lease.
  */
 final class LeaseExit {
-  /**
-   * Merged signatures are dearer to check, and save a place only if a transaction would be full.
-   */
-  private static final int MOST_UNMERGED = 48;
 
   /** The blocks over which a draining hub declines its leases, since each starts a re-route. */
   record Drain(long from, long blocks) {}
@@ -151,9 +146,11 @@ final class LeaseExit {
    * leave both senders' transactions half empty, so a fallback waits on, for at most a window.
    */
   private static long outOfTheRush(Context c, long due) {
-    boolean rush = c.directory.handOffPlaces() > c.params.blockCap() / 10;
+
     int window = c.margins.window();
-    return rush && c.height >= due ? Math.min(c.height + window / 3, due + window) : due;
+    return FastHandOffs.isRush(c) && c.height >= due
+        ? Math.min(c.height + window / 3, due + window)
+        : due;
   }
 
   private static void handOff(Context c, LeaseState lease, LeaseVersion.Active term) {
@@ -166,7 +163,7 @@ final class LeaseExit {
       boolean taken =
           channel.status.closed() ? lease.proxy(hop) != null : c.height < term.deadline();
       if (taken && channel.status.holds() >= lease.terms.total()) {
-        submit(c, lease, channel, hop);
+        submit(c, lease, term, channel, hop);
         return;
       }
     }
@@ -184,7 +181,8 @@ final class LeaseExit {
     }
   }
 
-  private static void submit(Context c, LeaseState lease, ChannelState channel, int hop) {
+  private static void submit(
+      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel, int hop) {
     long expiry = c.margins.expiry(c.height);
     if (lease.handOffUntil < expiry) {
       lease.handOffUntil = expiry + c.margins.window();
@@ -194,27 +192,18 @@ final class LeaseExit {
       }
       c.leases.changed(lease);
     }
-    c.outbox.submit(itemFor(c, lease, channel, hop), expiry);
-  }
-
-  /**
-   * A proxy's proof doubles the size, so it is shown only where the deadline could pass in the
-   * queue.
-   */
-  private static Item.HandOff itemFor(Context c, LeaseState lease, ChannelState channel, int hop) {
-    SignedLease best = lease.best();
-    boolean closed = channel.status.closed();
-    if (best != null
-        && best.version() instanceof LeaseVersion.Active term
-        && (!closed || c.height + c.margins.window() < term.deadline())) {
-      return !channel.isUsable()
-              && channel.proxies > MOST_UNMERGED
-              && c.params.itemsPerTx() > MOST_UNMERGED
-          ? Item.HandOff.merged(c.network, c.directory, lease.terms, hop, best, lease.position)
-          : Item.HandOff.brief(lease.terms, hop, best, lease.position);
+    if (c.fastHandOffs.choose(c, lease, term, channel)) {
+      // One that landed after the deadline would lose its bond.
+      c.outbox.submit(new Item.FastHandOff(lease.terms, hop), Math.min(expiry, term.deadline()));
+      return;
     }
-    return new Item.HandOff(
-        lease.terms, hop, best, closed ? LeaseClaims.prove(channel, lease, hop) : null);
+    // A proxy's proof doubles the size, so it is shown only where the ledger may ask for it.
+    boolean proves =
+        channel.status.closed()
+            && (c.directory.edition().isFirst()
+                || c.height + c.margins.window() >= term.deadline());
+    Item.Proven proxy = proves ? LeaseClaims.prove(channel, lease, hop) : null;
+    c.outbox.submit(new Item.HandOff(lease.terms, hop, lease.best(), proxy), expiry);
   }
 
   private static int troubleOn(Context c, LeaseState lease, int hop) {

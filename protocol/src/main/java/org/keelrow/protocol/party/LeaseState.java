@@ -265,6 +265,15 @@ final class LeaseState extends Stored {
     return status == null ? null : status.pot();
   }
 
+  Status.@Nullable Unjudged unjudged() {
+    return status == null ? null : status.unjudged();
+  }
+
+  /** Whether an unjudged pot was drawn from one of this party's channels. */
+  boolean isDrawnOn() {
+    return unjudged() instanceof Status.Unjudged pot && hopIn(pot.channel()) >= 0;
+  }
+
   Status.@Nullable Window window() {
     return status == null ? null : status.window();
   }
@@ -337,13 +346,21 @@ final class LeaseState extends Stored {
       return verdict();
     } else if (closed != null) {
       return ((LeaseVersion.Closed) closed.version()).verdict();
-    } else if (pot != null && active != null) {
+    } else if (pot != null
+        && active != null
+        && (unjudged() == null || pot.height() <= active.deadline())) {
       return active.handedOff(pot.hop(), pot.height(), terms.total(), params.blockMs());
     }
     return abandoned ? new Verdict.Voided() : null;
   }
 
   Tally.Entry entry(Params params) {
+    Status.Unjudged pot = unjudged();
+    Tally.Entry entry = entryOfItsMoney(params);
+    return pot == null ? entry : entry.withUnjudgedPot(pot.sender() == partyAt(position));
+  }
+
+  private Tally.Entry entryOfItsMoney(Params params) {
     Verdict verdict = likelyVerdict(params);
     if (verdict != null) {
       long owed = 0;

@@ -62,6 +62,9 @@ final class Leases {
     }
     LeaseProxies.advance(c, lease, verdict, repeat);
     LeaseClaims.advance(c, lease, repeat);
+    if (lease.unjudged() instanceof Status.Unjudged pot) {
+      c.potClaims.advance(c, lease, pot, verdict);
+    }
     if (!lease.isHub() && !lease.collected) {
       Pots.advance(c, lease, verdict, repeat);
     }
@@ -122,6 +125,7 @@ final class Leases {
   private static void forgetInTime(Context c, LeaseState lease) {
     if (!areProxiesGone(c, lease)
         || lease.window() != null
+        || lease.isDrawnOn()
         || !(lease.isHub() || lease.collected)) {
       return;
     }

@@ -90,6 +90,7 @@ public final class Party {
             || !c.self.errands.isEmpty()
             || !c.contracts.inMemory().isEmpty()
             || !c.leases.inMemory().isEmpty()
+            || !c.potClaims.isIdle()
             || height >= sweepAt;
   }
 
@@ -150,7 +151,7 @@ public final class Party {
    * Whether it has work that blocks have brought or made due, which takes a full {@link #flush}.
    */
   public boolean hasBackgroundWork() {
-    return blockIsNew || hasBacklog() || !c.outbox.isEmpty();
+    return blockIsNew || hasBacklog() || c.potClaims.isDue(c) || !c.outbox.isEmpty();
   }
 
   /**
@@ -230,6 +231,9 @@ public final class Party {
       advanceContract(c.contractAgenda.take(), true);
     }
     settle(true);
+    if (mostDue > 0 && c.potClaims.isDue(c)) {
+      c.potClaims.send(c);
+    }
     Housekeeping.sweepMarks(c);
   }
 
@@ -238,6 +242,7 @@ public final class Party {
     Channels.atBlock(c);
     Contracts.atBlock(c);
     Errands.atBlock(c);
+    c.potClaims.atBlock(c);
     if (c.height >= sweepAt) {
       sweepAt = c.height + (Housekeeping.sweep(c) ? c.params.lease() : 1);
     }

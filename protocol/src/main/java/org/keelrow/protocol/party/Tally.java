@@ -19,18 +19,34 @@ final class Tally {
       long deadline,
       boolean atRisk,
       boolean mayNeedTheLedger,
-      long inPot) {
-    static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, false, 0);
+      long inPot,
+      int unjudgedPots,
+      int potBonds) {
+    static final Entry NONE = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, false, 0, 0, 0);
 
     /** An end's lease whose proxy is gone, and whose pot has yet to pay. */
-    static final Entry IN_A_POT = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, true, 0);
+    static final Entry IN_A_POT = new Entry(LeaseView.Stage.ENDED, 0, 0, 0, false, true, 0, 0, 0);
 
     Entry(LeaseView.Stage stage, long principal, long reserve, long deadline, boolean atRisk) {
-      this(stage, principal, reserve, deadline, atRisk, true, 0);
+      this(stage, principal, reserve, deadline, atRisk, true, 0, 0, 0);
     }
 
     Entry withPot(long stake) {
-      return new Entry(stage, principal, reserve, deadline, atRisk, mayNeedTheLedger, stake);
+      return new Entry(stage, principal, reserve, deadline, atRisk, mayNeedTheLedger, stake, 0, 0);
+    }
+
+    /** The sender's reserve stays until the pot is judged, since its bond is out until then. */
+    Entry withUnjudgedPot(boolean own) {
+      return new Entry(
+          stage,
+          principal,
+          reserve,
+          deadline,
+          atRisk,
+          mayNeedTheLedger || own,
+          inPot,
+          1,
+          own ? 1 : 0);
     }
   }
 
@@ -53,6 +69,7 @@ final class Tally {
   private int leases;
   private int recoveringLeases;
   private int atRisk;
+  private int unjudgedPots;
   private int liveContracts;
   long renewals;
 
@@ -81,6 +98,7 @@ final class Tally {
     Entry entry = lease.tallied;
     reserved += sign * entry.reserve;
     inPots += sign * entry.inPot;
+    unjudgedPots += sign * entry.unjudgedPots;
     reserve.add(lease, sign);
     if (lease.isHub()) {
       unarmed.add(lease, sign);
@@ -193,7 +211,9 @@ final class Tally {
         Trust.used(c),
         closing,
         owed,
-        inPots);
+        inPots,
+        unjudgedPots,
+        reserve.potBonds());
   }
 
   private long span(long height) {

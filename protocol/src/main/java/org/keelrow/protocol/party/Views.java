@@ -172,6 +172,11 @@ public final class Views {
   }
 
   private static String waitingFor(LeaseState lease) {
+    if (lease.unjudged() != null) {
+      return lease.tallied.stage() == LeaseView.Stage.ENDED
+          ? ""
+          : "the neighbour to pay out the proxy, or else the unjudged pot to be judged";
+    }
     return switch (lease.tallied.stage()) {
       case INSTALLING -> "everyone's signature, or else a refund after arm-by";
       case ACTIVE -> "the contract to end, or else a hand-off by the deadline";

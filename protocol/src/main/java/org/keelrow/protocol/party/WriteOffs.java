@@ -69,11 +69,13 @@ final class WriteOffs {
   }
 
   /**
-   * Only a pending hand-off's pot can still come in. That may be of a lease which this party has
-   * forgotten, so it waits until the longest window has passed with no news of the channel.
+   * Only an unjudged or pending hand-off's pot can still come in. That may be of a lease which this
+   * party has forgotten, so it waits until the longest window has passed with no news of the
+   * channel.
    */
   private static boolean isEmptyForGood(Context c, ChannelState channel) {
     return channel.status.holds() == 0
+        && channel.status.unjudged() == 0
         && c.height >= channel.heardAt + (long) Params.LONGEST_WINDOWS * c.margins.window();
   }
 }

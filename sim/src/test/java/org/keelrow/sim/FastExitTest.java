@@ -20,7 +20,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Verdict;
 
 /** An honest party closes its channel with a dead neighbour, and hands off all of its leases. */
-class MergedHandOffsTest {
+class FastExitTest {
   private static final List<Integer> PARTIES = List.of(ALICE, PATH.getFirst(), PATH.getLast(), BOB);
 
   @ParameterizedTest
@@ -31,7 +31,7 @@ class MergedHandOffsTest {
     "3, 2, 49, true",
     "1, 2, 48, false"
   })
-  void manyAreMergedAndAllStand(int position, int dead, int leases, boolean merged) {
+  void manyGoFastAndAllStand(int position, int dead, int leases, boolean fast) {
     Scene scene = new Scene(position);
     World world = scene.world;
     int sender = PARTIES.get(position);
@@ -40,14 +40,13 @@ class MergedHandOffsTest {
         .limit(leases)
         .toList()
         .forEach(scene::done);
-    world.run(2);
-    List<Item.HandOff> sent = new ArrayList<>();
+    world.run(WINDOW + 1L);
+    List<Item> sent = new ArrayList<>();
     world.chain.readers.add(
         submission -> {
           if (submission instanceof Tx tx && tx.sender() == sender) {
             tx.items().stream()
-                .filter(Item.HandOff.class::isInstance)
-                .map(Item.HandOff.class::cast)
+                .filter(item -> item instanceof Item.HandOff || item instanceof Item.FastHandOff)
                 .forEach(sent::add);
           }
         });
@@ -57,11 +56,10 @@ class MergedHandOffsTest {
     scene.clients.ask(sender, new Command.CloseChannel(channel, "it is gone"));
     world.run(3L * WINDOW);
 
-    assertThat(sent.stream().map(Item.HandOff::terms).distinct()).hasSize(leases);
-    assertThat(sent).allMatch(item -> item.isBrief() && (item.merged() != null) == merged);
-    assertThat(sent.subList(0, leases)).map(item -> item.due(0)).as("the urgent first").isSorted();
-    assertThat(sent)
-        .extracting(item -> world.chain.ledger.lease(item.terms().address()))
+    assertThat(sent).hasSize(leases).allMatch(item -> item instanceof Item.FastHandOff == fast);
+    assertThat(world.archive.leases.keySet())
+        .hasSize(leases)
+        .extracting(world.chain.ledger::lease)
         .allMatch(lease -> lease != null && lease.verdict() instanceof Verdict.HandedOff);
     PARTIES.stream().filter(party -> party != sender).map(world::host).forEach(Host::start);
     scene.audit();
