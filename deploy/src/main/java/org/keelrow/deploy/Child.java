@@ -31,6 +31,8 @@ public final class Child {
   private @Nullable Process process;
   private Duration earlierCpu = Duration.ZERO;
   private Duration latestCpu = Duration.ZERO;
+  private long earlierWritten;
+  private long latestWritten;
 
   public Child(Home home) {
     this.home = home;
@@ -57,6 +59,8 @@ public final class Child {
     }
     earlierCpu = earlierCpu.plus(latestCpu);
     latestCpu = Duration.ZERO;
+    earlierWritten += latestWritten;
+    latestWritten = 0;
     var builder =
         new ProcessBuilder(Jvm.command(home.resources(), mainClass(), home.configFile().toString()))
             .redirectErrorStream(true)
@@ -127,13 +131,23 @@ public final class Child {
 
   /** Resident bytes as Linux counts them; 0 while it is down, and on other systems. */
   public synchronized long rssBytes() {
+    return figure("status", "VmRSS:") * 1024;
+  }
+
+  /** Bytes that all its runs have sent to disk, as Linux counts them; 0 on other systems. */
+  public synchronized long writtenBytes() {
+    latestWritten = Math.max(latestWritten, figure("io", "write_bytes:"));
+    return earlierWritten + latestWritten;
+  }
+
+  private long figure(String file, String label) {
     if (!isAlive()) {
       return 0;
     }
     try {
-      return Files.readAllLines(Path.of("/proc/" + pid() + "/status")).stream()
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")) * 1024)
+      return Files.readAllLines(Path.of("/proc/" + pid(), file)).stream()
+          .filter(line -> line.startsWith(label))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
           .sum();
     } catch (IOException gone) {
       return 0;

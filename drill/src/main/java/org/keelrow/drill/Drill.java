@@ -42,7 +42,7 @@ public final class Drill {
     this.crew = crew;
     this.run = new Run(market, crew.share(), network.access(), threads, log);
     this.publisher = new Publisher(run);
-    Audit audit = new Audit(run);
+    Audit audit = new Audit(run, network.children());
     this.hooks = List.of(network.faults(run), new Acts(run, audit), audit);
   }
 

@@ -15,6 +15,7 @@ final class Summaries {
           "deadlines",
           "totals",
           "disputes",
+          "pots",
           "exit",
           "installs",
           "faults",

@@ -47,6 +47,8 @@ public final class Acts implements Hooks {
         case STALE_HANDOFFS -> plays.put(act, new StaleHandOffs(stage, act));
         case HALF_SIGNED -> plays.put(act, new HalfSigned(stage, act));
         case CLAIM_LIVE -> plays.put(act, new ClaimLive(stage, act));
+        case CHALLENGE_POTS -> plays.put(act, new ChallengePots(stage, act));
+        case PARK_DEPOSITS -> plays.put(act, new ParkDeposits(stage, act));
         case SPAM -> plays.put(act, new Spam(stage, act));
         case DISPUTE_ALL, WITHHOLD -> {}
       }

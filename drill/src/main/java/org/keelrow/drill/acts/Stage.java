@@ -26,6 +26,7 @@ import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.rules.Refusal;
 
 /** What every act works with. */
@@ -92,6 +93,18 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
         });
   }
 
+  /** A fast hand-off, which is taken if the lease comes to have an unjudged pot of the sender's. */
+  Attempt handOffFast(int sender, LeaseTerms terms, int hop) {
+    Hash lease = terms.address();
+    return new Attempt(
+        sender,
+        new Item.FastHandOff(terms, hop),
+        () ->
+            ledger.lease(lease) instanceof Status.Lease status
+                && status.unjudged() instanceof Status.Unjudged pot
+                && pot.sender() == sender);
+  }
+
   /** Sends each attempt until it is in a block or refused for good, or patience runs out. */
   Play.Score cheat(List<Attempt> attempts) {
     attempts.forEach(attempt -> misconduct.cheats(attempt.sender()));
@@ -123,6 +136,7 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
     Status.Lease lease =
         switch (attempt.item()) {
           case Item.HandOff handOff -> ledger.lease(handOff.terms().address());
+          case Item.FastHandOff handOff -> ledger.lease(handOff.terms().address());
           case Item.ClaimLease claim -> ledger.lease(claim.terms().address());
           default -> null;
         };

@@ -19,7 +19,10 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 
-/** A hub's neighbours hand off leases that have closed, by the last term that they kept. */
+/**
+ * A hub's neighbours hand off leases that have closed. Half of those past their arm-by go fast, and
+ * the rest in full, by the last term that was kept.
+ */
 final class StaleHandOffs implements Play {
   /** Listing a busy hub whole, again and again, would disturb what the drill measures. */
   private static final int MOST_WATCHED = 50_000;
@@ -90,9 +93,10 @@ final class StaleHandOffs implements Play {
     int position = term.terms().parties().indexOf(hub);
     boolean fromLeft = lease.spread(2) == 0;
     int cheat = term.terms().parties().get(fromLeft ? position - 1 : position + 1);
-    return stage.onLease(
-        cheat,
-        lease,
-        new Item.HandOff(term.terms(), fromLeft ? position - 1 : position, term.signed(), null));
+    int hop = fromLeft ? position - 1 : position;
+    boolean fast = (lease.w2() & 1) == 0 && stage.ledger().height() > term.terms().armBy();
+    return fast
+        ? stage.handOffFast(cheat, term.terms(), hop)
+        : stage.onLease(cheat, lease, new Item.HandOff(term.terms(), hop, term.signed(), null));
   }
 }

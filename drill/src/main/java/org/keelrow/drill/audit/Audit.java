@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.deploy.Child;
 import org.keelrow.drill.run.Hooks;
 import org.keelrow.drill.run.Run;
-import org.keelrow.drill.scenario.Act;
+import org.keelrow.drill.scenario.Exit;
 
 /** Keeps the record during a drill, inspects the network after it, and reports. */
 public final class Audit implements Hooks {
@@ -21,8 +22,12 @@ public final class Audit implements Hooks {
       JsonNodeFactory.instance.objectNode().put("contracts", 0).put("repaid_s", 0);
   private @Nullable Inspection latest;
 
-  /** Make it before the run starts, so that it hears the whole record. */
-  public Audit(Run run) {
+  /**
+   * Make it before the run starts, so that it hears the whole record.
+   *
+   * @param children the processes whose costs an exit is charged with
+   */
+  public Audit(Run run, List<Child> children) {
     this.run = run;
     this.findings = new Findings(run::log);
     LedgerRecord ledger = new LedgerRecord(run.market().roster());
@@ -32,11 +37,7 @@ public final class Audit implements Hooks {
     this.evidence =
         new Evidence(
             run.market(), run.genesis(), run.network().id(), ledger, requests, new Misconduct());
-    this.exit =
-        run.scenario().acts().stream()
-            .filter(act -> act.kind() == Act.Kind.DISPUTE_ALL)
-            .min(Comparator.comparingDouble(Act::atS))
-            .map(act -> new ExitClock(run, act));
+    this.exit = Exit.of(run.scenario()).map(timed -> new ExitClock(run, timed, ledger, children));
     run.recorder().add(ledger);
     run.recorder().add(requests);
     exit.ifPresent(run.recorder()::add);
@@ -61,16 +62,22 @@ public final class Audit implements Hooks {
 
   @Override
   public void afterPhases() {
-
-    Inspection inspection = inspect(false);
+    Inspection inspection = inspect(Occasion.AFTER_PHASES);
     // Before any cash-out, which disputes every channel.
     exit.ifPresent(
-        clock -> clock.report(exitReport.removeAll(), inspection.book(), evidence.ledger()));
+        clock -> clock.report(exitReport.removeAll(), inspection.book(), inspection.repayments()));
+    if (run.scenario().untilJudged()) {
+      run.awaitNone("waiting for pots to be judged", evidence.ledger()::unjudgedPots);
+      if (!run.scenario().cashOut()) {
+        inspect(Occasion.JUDGED);
+      }
+    }
+    exit.ifPresent(clock -> clock.reportJudging(exitReport));
   }
 
   @Override
   public void afterCashOut() {
-    inspect(true);
+    inspect(Occasion.CASHED_OUT);
   }
 
   @Override
@@ -83,9 +90,9 @@ public final class Audit implements Hooks {
     findings.report(audit, run.market().roster(), evidence.misconduct());
   }
 
-  private Inspection inspect(boolean cashedOut) {
+  private Inspection inspect(Occasion occasion) {
     Exports exports = new Exports(party -> run.client(party).calls(), run.patience());
-    Inspection inspection = new Inspection(run, evidence, exports, findings, cashedOut);
+    Inspection inspection = new Inspection(run, evidence, exports, findings, occasion);
     inspection.perform();
     latest = inspection;
     return inspection;

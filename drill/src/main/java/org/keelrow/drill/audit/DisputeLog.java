@@ -8,6 +8,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.drill.market.Roster;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseVersion;
 
 /** Follows every window that concerns a hub or trader. Those among strangers are only counted. */
 final class DisputeLog {
@@ -17,6 +19,10 @@ final class DisputeLog {
   private final Roster roster;
   private final Map<Object, Open> open = new HashMap<>();
   private final Set<Object> answered = new HashSet<>();
+  private final Set<Hash> unjudged = new HashSet<>();
+  private final Set<Hash> upholding = new HashSet<>();
+  private long fast;
+  private long returned;
   private long claims;
   private long slowest;
 
@@ -34,14 +40,50 @@ final class DisputeLog {
           follow(status, channel(channel.id()), channel.window(), channel.shown(), height);
       case Status.Contract contract ->
           follow(status, contract.address(), contract.window(), contract.shown().number(), height);
-      case Status.Lease lease ->
-          follow(status, lease.address(), lease.window(), lease.shownRank(), height);
+      case Status.Lease lease -> {
+        follow(status, lease.address(), lease.window(), lease.shownRank(), height);
+        followPot(lease);
+      }
       default -> {}
     }
   }
 
+  /** How many windows are open, other than those in which a pot is about to be upheld. */
   int open() {
-    return open.size();
+    return open.size() - upholding.size();
+  }
+
+  int unjudged() {
+    return unjudged.size();
+  }
+
+  void reportPots(ObjectNode pots) {
+    pots.put("fast", fast).put("returned", returned).put("unjudged", unjudged.size());
+  }
+
+  private void followPot(Status.Lease lease) {
+    Hash address = lease.address();
+    if (lease.accounts().getFirst() >= roster.parties()) {
+      return;
+    }
+    if (lease.unjudged() != null) {
+      fast += unjudged.add(address) ? 1 : 0;
+    } else if (unjudged.remove(address) && lease.pot() == null) {
+      returned++;
+      if (lease.shown() instanceof LeaseVersion.Closed) {
+        answered.add(address);
+      }
+    }
+    if (lease.unjudged() != null
+        && lease.pot() instanceof Status.Pot pot
+        && lease.window() instanceof Status.Window window
+        && window.opened() > pot.height()
+        && lease.shown() instanceof LeaseVersion.Active term
+        && term.deadline() >= pot.height()) {
+      upholding.add(address);
+    } else {
+      upholding.remove(address);
+    }
   }
 
   void report(ObjectNode disputes, Set<Object> staleWon) {

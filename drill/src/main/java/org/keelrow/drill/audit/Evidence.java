@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.keelrow.drill.market.Indexes;
 import org.keelrow.drill.market.Market;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 
 /** What the checks work from. */
@@ -21,6 +22,11 @@ record Evidence(
    */
   int skew() {
     return genesis.params().window();
+  }
+
+  /** Whether it is among strangers, of whom no node can be asked. */
+  boolean isStrangers(Status.Lease lease) {
+    return lease.accounts().getFirst() >= market.roster().parties();
   }
 
   /** Whether its ends may have begun to settle it by the fixings. */

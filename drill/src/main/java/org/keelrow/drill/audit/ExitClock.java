@@ -1,22 +1,26 @@
 package org.keelrow.drill.audit;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Result;
+import org.keelrow.deploy.Child;
+import org.keelrow.drill.run.Call;
 import org.keelrow.drill.run.Observer;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Threads;
-import org.keelrow.drill.scenario.Act;
+import org.keelrow.drill.scenario.Exit;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
@@ -30,7 +34,9 @@ final class ExitClock implements Observer {
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final Run run;
-  private final Act act;
+  private final Exit exit;
+  private final LedgerRecord ledger;
+  private final ExitCosts costs;
   private final int hub;
 
   /** For each hub that has not been seen repaid, the height of its latest hand-off. */
@@ -41,13 +47,24 @@ final class ExitClock implements Observer {
 
   private final NavigableMap<Long, Long> blockAt = new TreeMap<>();
   private long lastHandOff;
-  private long lastVerdictAt;
-  private final Set<Hash> decided = new HashSet<>();
+  private long mostBonded;
+  private final Map<Hash, Long> decidedAt = new HashMap<>();
 
-  ExitClock(Run run, Act act) {
+  /** Those that the exit was of, once they have been reported. */
+  private final List<Hash> leases = new ArrayList<>();
+
+  /** The ledger's record must hear each block first. */
+  ExitClock(Run run, Exit exit, LedgerRecord ledger, List<Child> children) {
     this.run = run;
-    this.act = act;
-    this.hub = requireNonNull(act.hub());
+    this.exit = exit;
+    this.hub = exit.hub();
+    this.ledger = ledger;
+    this.costs = new ExitCosts(run, exit, children);
+  }
+
+  @Override
+  public void onResult(Call call, Result result, long nanos) {
+    costs.onResult(call, result, nanos);
   }
 
   @Override
@@ -63,17 +80,19 @@ final class ExitClock implements Observer {
               .filter(party -> party != hub && run.market().roster().isHub(party))
               .forEach(other -> owed.put(other, block.height()));
         }
-        if (lease.verdict() != null && decided.add(lease.address())) {
-          lastVerdictAt = nanos;
+        if (lease.verdict() != null) {
+          decidedAt.putIfAbsent(lease.address(), nanos);
         }
       }
     }
+    mostBonded = Math.max(mostBonded, ledger.bonded());
     noteIfRepaid(nanos);
   }
 
   /** Never returns. */
   void watch() {
-    Threads.sleepUntil(run.nanosAt(act.atS()));
+    run.threads().start("exit costs", costs::sample);
+    Threads.sleepUntil(run.nanosAt(exit.atS()));
     while (true) {
       List<Integer> hubs = waiting();
       if (!hubs.isEmpty() && ask(hubs.getFirst())) {
@@ -85,16 +104,17 @@ final class ExitClock implements Observer {
   }
 
   /** Leaves out {@code repaid_s} unless every contract was funded and every hub repaid. */
-  synchronized void report(ObjectNode exit, LeaseBook book, LedgerRecord ledger) {
-    long started = run.nanosAt(act.atS());
+  synchronized void report(ObjectNode entry, LeaseBook book, Repayments repayments) {
+    long started = run.nanosAt(exit.atS());
     long from =
         blockAt.entrySet().stream()
             .filter(block -> block.getValue() - started <= 0)
             .mapToLong(Map.Entry::getKey)
             .max()
             .orElse(0);
-    long contracts = 0;
-    long funded = from;
+    NavigableSet<Long> funded = new TreeSet<>();
+    long byEvents = from;
+    long survivors = from;
     for (LeasePapers lease : book.armedThrough(hub)) {
       Ending ending = book.ending(lease);
       int position = lease.terms().parties().indexOf(hub);
@@ -104,19 +124,54 @@ final class ExitClock implements Observer {
       if (disputed
           && book.start(lease) <= from
           && (ending == null || (ending.isHandOff() && ending.at() > from))) {
-        contracts++;
-        funded = Math.max(funded, ending == null ? Long.MAX_VALUE : ending.at());
+        leases.add(lease.address());
+        funded.add(ending == null ? Repayments.NEVER : ending.at());
+        byEvents = Math.max(byEvents, repayments.last(lease, Set.of(hub)));
+        survivors = Math.max(survivors, repayments.last(lease, exit.left()));
       }
     }
-    exit.put("contracts", contracts);
-    Map.Entry<Long, Long> repaid = repaidAt.ceilingEntry(funded);
-    if (contracts == 0) {
-      exit.put("repaid_s", 0);
-    } else if (repaid != null) {
-      exit.put("repaid_s", seconds(repaid.getValue() - started));
-      exit.put(
-          "funded_s", seconds(requireNonNull(blockAt.ceilingEntry(funded)).getValue() - started));
-      exit.put("verdicts_s", seconds(lastVerdictAt - started));
+    entry.put("contracts", leases.size());
+    if (leases.isEmpty()) {
+      entry.put("repaid_s", 0);
+      return;
+    }
+    Map.Entry<Long, Long> lastPot = blockAt.ceilingEntry(funded.last());
+    if (lastPot == null) {
+      return;
+    }
+    entry.put("funded_s", seconds(lastPot.getValue() - started));
+    entry.put("handoff_blocks", funded.last() - funded.first() + 1);
+    Map.Entry<Long, Long> bySummaries = repaidAt.ceilingEntry(funded.last());
+    Map.Entry<Long, Long> lastEvent = blockAt.ceilingEntry(byEvents);
+    if (bySummaries != null && lastEvent != null) {
+      long repaid = Math.max(bySummaries.getValue() - started, lastEvent.getValue() - started);
+      entry.put("repaid_s", seconds(repaid));
+      if (exit.deathAtS() instanceof Double death) {
+        entry.put("repaid_after_death_s", seconds(started + repaid - run.nanosAt(death)));
+      }
+      costs.report(entry, started, started + repaid, leases.size());
+    }
+    Map.Entry<Long, Long> next = blockAt.higherEntry(Math.max(survivors, funded.last()));
+    if (exit.left().size() > 1 && next != null) {
+      entry.put("survivors_repaid_s", seconds(next.getValue() - started));
+    }
+  }
+
+  /** Adds how far the judging of those leases has come. */
+  synchronized void reportJudging(ObjectNode entry) {
+    if (leases.isEmpty()) {
+      return;
+    }
+    long started = run.nanosAt(exit.atS());
+    long undecided = leases.stream().filter(lease -> !decidedAt.containsKey(lease)).count();
+    entry.put("unjudged", undecided).put("bonds_locked_cents", mostBonded);
+    if (undecided == 0) {
+      long last =
+          leases.stream()
+              .mapToLong(lease -> decidedAt.getOrDefault(lease, started) - started)
+              .max()
+              .orElseThrow();
+      entry.put("verdicts_s", seconds(last));
     }
   }
 

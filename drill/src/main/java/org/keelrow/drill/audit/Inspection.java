@@ -31,18 +31,19 @@ final class Inspection {
   private final Findings findings;
   private final Exports exports;
   private final LeaseBook book;
-  private final boolean cashedOut;
+  private final Occasion occasion;
+  private final Repayments repayments = new Repayments();
   private final Map<Integer, List<Integer>> channelsByParty = new HashMap<>();
   private final Map<Integer, Long> renewalsByFirstEnd = new ConcurrentHashMap<>();
   private final Set<Hash> renewedLate = ConcurrentHashMap.newKeySet();
   private final Set<Hash> lockedButNeverArmed = ConcurrentHashMap.newKeySet();
   private long readAt;
 
-  Inspection(Run run, Evidence evidence, Exports exports, Findings findings, boolean cashedOut) {
+  Inspection(Run run, Evidence evidence, Exports exports, Findings findings, Occasion occasion) {
     this.run = run;
     this.evidence = evidence;
     this.findings = findings;
-    this.cashedOut = cashedOut;
+    this.occasion = occasion;
     this.exports = exports;
     this.book = new LeaseBook(evidence.genesis(), evidence.ledger(), exports);
     List<Genesis.Channel> channels = evidence.genesis().channels();
@@ -61,7 +62,12 @@ final class Inspection {
     run.log("audit: reading leases");
     readAt = evidence.ledger().height();
     Exports.inParallel(traders, book::read);
-    if (!cashedOut) {
+    PotCheck pots = new PotCheck(evidence, book, findings::add);
+    if (!pots.groundless().isEmpty()) {
+      run.awaitNone("waiting for pots to go back", () -> pots.groundless().size());
+      awaitDisputes();
+    }
+    if (occasion == Occasion.AFTER_PHASES) {
       new FurtherUpdates(run, evidence, findings).send(book);
     }
     run.recorder()
@@ -80,6 +86,9 @@ final class Inspection {
     book.all().parallelStream().forEach(lease -> leases.check(lease, contracts.isBacking(lease)));
     run.log("audit: reading statements");
     checkParties(IntStream.range(0, roster.parties()).boxed().toList());
+    // Pots are judged all through the reading.
+    book.all().parallelStream().forEach(leases::checkVerdict);
+    pots.check(occasion);
     checkConservation();
   }
 
@@ -121,6 +130,10 @@ final class Inspection {
 
   LeaseBook book() {
     return book;
+  }
+
+  Repayments repayments() {
+    return repayments;
   }
 
   private void awaitDisputes() {
@@ -171,9 +184,11 @@ final class Inspection {
     List<Channel> channels = exports.channels(party);
     exports.events(party, cursor, statement::add);
     List<Finding> found =
-        new PartyCheck(evidence, book, party, statement, cashedOut)
+        new PartyCheck(evidence, book, party, statement, occasion)
             .check(channelsByParty.getOrDefault(party, List.of()), channels);
-    if (!run.market().roster().isHub(party)) {
+    if (run.market().roster().isHub(party)) {
+      repayments.note(party, statement, book);
+    } else {
       Predicate<Hash> drafted =
           address ->
               book.find(address, party).filter(lease -> lease.firstEnd() == party).isPresent();
@@ -206,10 +221,13 @@ final class Inspection {
     }
     for (Status.Lease pot : pots) {
       int firstEnd = pot.accounts().getFirst();
+      Long invented = evidence.misconduct().inventedTotal(pot.address());
       byBlocks +=
-          firstEnd >= run.market().roster().parties()
-              ? Misconduct.STRANGERS_STAKES.total()
-              : book.find(pot.address(), firstEnd).map(LeasePapers::total).orElse(0L);
+          invented != null
+              ? invented
+              : evidence.isStrangers(pot)
+                  ? Misconduct.STRANGERS_STAKES.total()
+                  : book.find(pot.address(), firstEnd).map(LeasePapers::total).orElse(0L);
     }
     Totals totals = run.ledger().totals().join().totals();
     long byTotals =

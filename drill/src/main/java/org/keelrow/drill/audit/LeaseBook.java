@@ -86,7 +86,7 @@ final class LeaseBook {
     return fetch(lease.address(), lease.firstEnd()).orElse(lease);
   }
 
-  /** Null while it goes on. */
+  /** Null while it goes on. A pot that is still unjudged counts as it must be judged. */
   @Nullable Ending ending(LeasePapers lease) {
     Status.Lease status = ledger.lease(lease.address());
     Verdict verdict = status == null ? null : status.verdict();
@@ -107,7 +107,15 @@ final class LeaseBook {
     if (pot == null) {
       return null;
     }
-    LeaseVersion.Active stands = shown instanceof LeaseVersion.Active active ? active : term;
+    // Until its verdict, a pot must be judged by the best version that anybody holds.
+    LeaseVersion.Active stands =
+        shown instanceof LeaseVersion.Active active
+                && (verdict != null || active.number() > term.number())
+            ? active
+            : term;
+    if (status != null && status.unjudged() != null && stands.deadline() < pot.height()) {
+      return null;
+    }
     return new Ending(0, pot.hop(), earned(lease, stands, pot.height()), pot.height());
   }
 

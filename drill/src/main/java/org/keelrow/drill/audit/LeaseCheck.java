@@ -7,6 +7,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Verdict;
 
 /** Holds a lease's signed documents against the record: its stakes, dates, interest and split. */
 record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
@@ -22,28 +23,34 @@ record LeaseCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     if (term != null) {
       checkPrices(lease, term);
     }
+    checkVerdict(lease);
     Status.Lease status = evidence.ledger().lease(lease.address());
-    if (status != null && status.verdict() != null && status.shownRank() < lease.heldRank()) {
-      found.accept(
-          Finding.of(
-              Finding.Kind.STALE_WON, lease.address(), "decided on less than its first end holds"));
-    }
     Ending ending = book.ending(lease);
     if (ending == null) {
       return;
-    }
-    LeaseVersion.Closed closed = lease.closed();
-    List<Long> signed =
-        status != null && status.verdict() != null
-            ? status.verdict().interest()
-            : closed == null ? ending.interest() : closed.interest();
-    if (!signed.equals(ending.interest())) {
-      wrong(lease, "its hubs are given " + signed + " cents, and have earned " + ending.interest());
     }
     List<Long> gains = promise != null && backing ? evidence.possibleGains(promise) : List.of(0L);
     Amounts paid = status == null ? null : status.potPaid();
     if (paid != null || !ending.isHandOff()) {
       checkSplit(lease, paid != null ? paid.first() : ending.leftShare(), gains);
+    }
+  }
+
+  /** Holds its verdict, or else its close, against the versions and the interest earned. */
+  void checkVerdict(LeasePapers lease) {
+    Status.Lease status = evidence.ledger().lease(lease.address());
+    Verdict verdict = status == null ? null : status.verdict();
+    if (status != null && verdict != null && status.shownRank() < lease.heldRank()) {
+      found.accept(
+          Finding.of(
+              Finding.Kind.STALE_WON, lease.address(), "decided on less than its first end holds"));
+    }
+    Ending ending = book.ending(lease);
+    LeaseVersion.Closed closed = lease.closed();
+    List<Long> signed =
+        verdict != null ? verdict.interest() : closed == null ? null : closed.interest();
+    if (ending != null && signed != null && !signed.equals(ending.interest())) {
+      wrong(lease, "its hubs are given " + signed + " cents, and have earned " + ending.interest());
     }
   }
 

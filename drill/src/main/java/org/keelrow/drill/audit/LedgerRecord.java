@@ -7,9 +7,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.drill.market.Roster;
 import org.keelrow.drill.run.Observer;
@@ -33,6 +35,7 @@ public final class LedgerRecord implements Observer {
   private long transactions;
   private int fullest;
   private long longestGap;
+  private long bonded;
 
   LedgerRecord(Roster roster) {
     disputes = new DisputeLog(roster);
@@ -50,7 +53,10 @@ public final class LedgerRecord implements Observer {
     for (Status status : block.statuses()) {
       disputes.onStatus(status, block.height());
       switch (status) {
-        case Status.Balance balance -> balances.put(balance.account(), balance);
+        case Status.Balance balance -> {
+          Status.Balance before = balances.put(balance.account(), balance);
+          bonded += balance.bonded() - (before == null ? 0 : before.bonded());
+        }
         case Status.Channel channel -> channels.put(channel.id(), channel);
         case Status.Lease lease -> leases.put(lease.address(), lease);
         case Status.Contract contract -> contracts.put(contract.address(), contract);
@@ -91,7 +97,7 @@ public final class LedgerRecord implements Observer {
     return requireNonNull(balances.get(account));
   }
 
-  Collection<Status.Lease> leases() {
+  public Collection<Status.Lease> leases() {
     return leases.values();
   }
 
@@ -120,11 +126,29 @@ public final class LedgerRecord implements Observer {
         .toList();
   }
 
+  /** The cents in all accounts' bonds. */
+  synchronized long bonded() {
+    return bonded;
+  }
+
+  Stream<Status.Window> windows() {
+    return Stream.of(
+            channels.values().stream().map(Status.Channel::window),
+            leases.values().stream().map(Status.Lease::window),
+            contracts.values().stream().map(Status.Contract::window))
+        .flatMap(windows -> windows)
+        .filter(Objects::nonNull);
+  }
+
+  synchronized int unjudgedPots() {
+    return disputes.unjudged();
+  }
+
   synchronized int openWindows() {
     return disputes.open();
   }
 
-  /** Adds the report's ledger and disputes sections. */
+  /** Adds the report's ledger, disputes and pots sections. */
   synchronized void report(ObjectNode report, Set<Object> staleWon) {
     report
         .putObject("ledger")
@@ -133,5 +157,6 @@ public final class LedgerRecord implements Observer {
         .put("fullest_block", fullest)
         .put("longest_gap_ms", longestGap / 1_000_000);
     disputes.report(report.putObject("disputes"), staleWon);
+    disputes.reportPots(report.putObject("pots"));
   }
 }

@@ -3,6 +3,7 @@ package org.keelrow.drill.audit;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 
@@ -13,6 +14,16 @@ public final class Misconduct {
 
   private final Map<Integer, Integer> attempts = new ConcurrentHashMap<>();
   private final Set<Hash> frozen = ConcurrentHashMap.newKeySet();
+  private final Map<Hash, Long> invented = new ConcurrentHashMap<>();
+
+  /** A party is about to hand off a lease that nobody has signed. */
+  public void invents(Hash lease, long total) {
+    invented.put(lease, total);
+  }
+
+  @Nullable Long inventedTotal(Hash lease) {
+    return invented.get(lease);
+  }
 
   /** The party is about to put one bond at stake. */
   public void cheats(int party) {

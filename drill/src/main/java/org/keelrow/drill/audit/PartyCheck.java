@@ -26,6 +26,7 @@ final class PartyCheck {
   private final LeaseBook book;
   private final int party;
   private final Statement statement;
+  private final Occasion occasion;
   private final boolean cashedOut;
   private final List<Finding> found = new ArrayList<>();
 
@@ -47,13 +48,14 @@ final class PartyCheck {
     }
   }
 
-  PartyCheck(Evidence evidence, LeaseBook book, int party, Statement statement, boolean cashedOut) {
+  PartyCheck(Evidence evidence, LeaseBook book, int party, Statement statement, Occasion occasion) {
     this.evidence = evidence;
     this.ledger = evidence.ledger();
     this.book = book;
     this.party = party;
     this.statement = statement;
-    this.cashedOut = cashedOut;
+    this.occasion = occasion;
+    this.cashedOut = occasion == Occasion.CASHED_OUT;
   }
 
   /**
@@ -137,11 +139,13 @@ final class PartyCheck {
       return;
     }
     long owed = (ending == null ? 0 : proxy.gain(ending)) - proxy.change();
-    boolean decided = closed && status != null && status.verdict() != null;
+    boolean decided =
+        closed && status != null && (status.verdict() != null || awaitsJudging(status, ending));
     boolean paid = status != null && status.hasPaid(proxy.hop());
     boolean refund = term == null || (ending != null && ending.isRefund());
-    // Once its lease has a verdict, a closed channel's proxy only waits for room in a block.
-    if (!paid && !(decided && (owed == 0 || !(cashedOut || refund)))) {
+    // A closed channel's proxy only waits for its pot to be judged, or for room in a block.
+    boolean mayWait = occasion == Occasion.AFTER_PHASES && !refund;
+    if (!paid && !(decided && (owed == 0 || mayWait))) {
       found.add(
           Finding.of(
                   refund ? Finding.Kind.STUCK_INSTALL : Finding.Kind.HELD_UP,
@@ -152,6 +156,10 @@ final class PartyCheck {
                   proxy.channel())
               .costing(party, owed));
     }
+  }
+
+  private static boolean awaitsJudging(Status.Lease status, @Nullable Ending ending) {
+    return status.unjudged() != null && ending != null && ending.isHandOff();
   }
 
   /**

@@ -22,6 +22,9 @@ final class Statement {
     long change;
     boolean removed;
     boolean writtenOff;
+
+    /** The height at which it was removed or paid. */
+    long endedAt = Repayments.NEVER;
   }
 
   final Map<Place, Line> lines = new HashMap<>();
@@ -41,6 +44,7 @@ final class Statement {
       case PROXY_PAID -> {
         Line line = lines.get(new Place(Hash.parse(event.getSubject()), event.getChannel()));
         if (line != null) {
+          line.endedAt = event.getHeight();
           line.writtenOff = Set.of(Event.STALE, Event.UNPAID).contains(event.getText());
         }
       }
@@ -75,6 +79,7 @@ final class Statement {
         lines.computeIfAbsent(new Place(Hash.parse(event.getSubject()), channel), _ -> new Line());
     line.change += event.getChange();
     line.removed = event.getKind() == PartyEvent.Kind.UNLOCKED;
+    line.endedAt = line.removed ? event.getHeight() : Repayments.NEVER;
     if (remembering) {
       formerChanges.computeIfAbsent(channel, _ -> new HashSet<>()).add(change(channel));
     }

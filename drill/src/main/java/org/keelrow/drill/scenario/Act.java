@@ -23,6 +23,8 @@ public record Act(
     STALE_HANDOFFS,
     HALF_SIGNED,
     CLAIM_LIVE,
+    CHALLENGE_POTS,
+    PARK_DEPOSITS,
     WITHHOLD,
     SPAM;
 

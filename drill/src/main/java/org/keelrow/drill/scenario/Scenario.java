@@ -14,6 +14,7 @@ import org.keelrow.protocol.crypto.Hash;
  * What a drill runs. Times are in seconds from time 0, the start of the first phase.
  *
  * @param scale what the file's sizes and rates were multiplied by
+ * @param untilJudged whether the drill waits for every pot to be judged, as a cash-out does
  * @param ledger the ledger's limits; fees and bonds are the defaults
  */
 public record Scenario(
@@ -21,6 +22,7 @@ public record Scenario(
     long seed,
     double scale,
     boolean cashOut,
+    boolean untilJudged,
     int replicas,
     Params ledger,
     Parties network,
@@ -29,7 +31,11 @@ public record Scenario(
     List<Fault> faults,
     List<Act> acts) {
 
-  /** The file's {@code [network]} table. */
+  /**
+   * The file's {@code [network]} table.
+   *
+   * @param silentHubS how long hubs bear a silent hub, or 0 to leave their policy's default
+   */
   public record Parties(
       int hubs,
       int traders,
@@ -38,7 +44,8 @@ public record Scenario(
       List<Integer> hubsPerPath,
       double hubSkew,
       double traderSkew,
-      double roundTripMs) {}
+      double roundTripMs,
+      int silentHubS) {}
 
   /** The contracts that are opened before time 0. */
   public record Book(

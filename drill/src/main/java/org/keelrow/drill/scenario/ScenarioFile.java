@@ -41,7 +41,8 @@ public final class ScenarioFile {
 
   private ScenarioFile(String text, double scale) {
     this.file =
-        Section.parse(text).allowing("name seed cash_out ledger network book phase fault act");
+        Section.parse(text)
+            .allowing("name seed cash_out until_judged ledger network book phase fault act");
     this.scale = scale;
     this.ledger =
         file.section("ledger")
@@ -49,7 +50,8 @@ public final class ScenarioFile {
     this.network =
         file.section("network")
             .allowing(
-                "hubs traders keepers interest_ppm hubs_per_path hub_skew trader_skew round_trip_ms");
+                "hubs traders keepers interest_ppm hubs_per_path hub_skew trader_skew round_trip_ms"
+                    + " silent_hub_s");
     this.replicas = ledger.count("replicas", 3, 5, 3);
     ledger.require(replicas != 4, "replicas", "must be 3 or 5");
     this.keepers = network.count("keepers", 3, 1000, 3);
@@ -79,6 +81,7 @@ public final class ScenarioFile {
         file.has("seed") ? file.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE) : 1,
         scale,
         file.flag("cash_out"),
+        file.flag("until_judged") || file.flag("cash_out"),
         replicas,
         params,
         parties(hubsPerPath),
@@ -123,7 +126,8 @@ public final class ScenarioFile {
         hubsPerPath,
         network.number("hub_skew", 0, MOST_SKEW, 0.8),
         network.number("trader_skew", 0, MOST_SKEW, 0.8),
-        network.number("round_trip_ms", 0, 10_000, 0));
+        network.number("round_trip_ms", 0, 10_000, 0),
+        network.count("silent_hub_s", 1, (int) MOST_SECONDS, 0));
   }
 
   private Book book(Params params, int longestPath) {

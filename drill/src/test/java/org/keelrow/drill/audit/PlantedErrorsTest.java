@@ -83,7 +83,7 @@ class PlantedErrorsTest {
     threads = new Threads();
     network.awaitReady();
     run = new Run(market, Share.ALL, network.access(), threads, _ -> {});
-    evidence = new Audit(run).evidence();
+    evidence = new Audit(run, List.of()).evidence();
     run.start();
     new Opening(run).open();
     marked = run.live().get(0);
@@ -270,7 +270,7 @@ class PlantedErrorsTest {
             ledger,
             evidence.requests(),
             misconduct);
-    return new PartyCheck(planted, book, party, statement, false)
+    return new PartyCheck(planted, book, party, statement, Occasion.AFTER_PHASES)
         .check(reported.stream().map(Channel::getId).toList(), reported).stream()
             .filter(found -> writtenOff.contains(found.subject()) && found.party() == party)
             .map(Finding::cents)
@@ -342,7 +342,7 @@ class PlantedErrorsTest {
                     : run.client(party).calls(),
             run.patience());
     Findings findings = new Findings(_ -> {});
-    new Inspection(run, evidence, exports, findings, false).perform();
+    new Inspection(run, evidence, exports, findings, Occasion.AFTER_PHASES).perform();
     ObjectNode audit = JsonNodeFactory.instance.objectNode();
     findings.report(audit, run.market().roster(), evidence.misconduct());
     return audit;

@@ -21,7 +21,7 @@ class ScenarioFileTest {
     assertThat(scenario.name()).isEqualTo("empty");
     assertThat(scenario.ledger()).isEqualTo(Params.DEFAULT);
     assertThat(scenario.network())
-        .isEqualTo(new Scenario.Parties(20, 1000, 3, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0));
+        .isEqualTo(new Scenario.Parties(20, 1000, 3, 80_000, List.of(2, 3, 4), 0.8, 0.8, 0, 0));
     assertThat(scenario.book().contracts()).isEqualTo(10_000);
   }
 

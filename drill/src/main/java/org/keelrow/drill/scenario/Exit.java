@@ -1,0 +1,57 @@
+package org.keelrow.drill.scenario;
+
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exit that a drill times.
+ *
+ * @param atS when its clock starts
+ * @param deathAtS when the last fault before that struck the hub, if one did
+ * @param left this hub, and every other that a {@code dispute_all} names
+ */
+public record Exit(int hub, double atS, @Nullable Double deathAtS, Set<Integer> left) {
+  /**
+   * From the first {@code dispute_all}. With none, and with {@code silent_hub_s} set, it is from
+   * the first fault on a hub that lasts to the end.
+   */
+  public static Optional<Exit> of(Scenario scenario) {
+    Set<Integer> disputed = disputes(scenario).map(Act::hub).collect(Collectors.toSet());
+    return disputes(scenario)
+        .min(Comparator.comparingDouble(Act::atS))
+        .map(act -> after(scenario, Objects.requireNonNull(act.hub()), act.atS(), disputed))
+        .or(
+            () ->
+                onHubs(scenario)
+                    .filter(fault -> fault.forS() == null && scenario.network().silentHubS() > 0)
+                    .min(Comparator.comparingDouble(Fault::atS))
+                    .map(
+                        fault -> {
+                          int hub = fault.target().number();
+                          return after(scenario, hub, fault.atS(), Set.of(hub));
+                        }));
+  }
+
+  private static Exit after(Scenario scenario, int hub, double atS, Set<Integer> left) {
+    Double death =
+        onHubs(scenario)
+            .filter(fault -> fault.target().number() == hub && fault.atS() <= atS)
+            .map(Fault::atS)
+            .max(Double::compare)
+            .orElse(null);
+    return new Exit(hub, atS, death, left);
+  }
+
+  private static Stream<Act> disputes(Scenario scenario) {
+    return scenario.acts().stream().filter(act -> act.kind() == Act.Kind.DISPUTE_ALL);
+  }
+
+  private static Stream<Fault> onHubs(Scenario scenario) {
+    return scenario.faults().stream().filter(fault -> fault.target().kind() == Target.Kind.HUB);
+  }
+}
