@@ -25,9 +25,10 @@ can tell a lease between its own accounts from a real one, so a price is the onl
 A first plan skipped only channels that hold nothing. One cent each defeats that. A second forgot a stranger's channel once it closed unused, and its test crashed at once on a pending deposit.
 A lease that was only offered names its channel too, so closed ones stay, and count towards the 10,000.
 
-**Every node still holds all publishers' fixings**, bounded by their price alone. Following a publisher only once a contract names it was worked through on paper, and not built.
+**Every node still hears all publishers' fixings**, but leaves them encoded, at about 15 bytes each, until one of its contracts or clients asks about that publisher. Indexed, a fixing under a new name takes
+about a kilobyte by estimate, so $25,000 would have filled a small node. Following a publisher only once a contract names it was worked through on paper, and not built.
 A party must have every fixing before it judges an open or a maturity, so each such place would need a state of waiting for a snapshot, where a slip gives a wrong payout.
-And a stranger's invitation names any publisher that it likes, so it would not keep a flood from the node at which it is aimed.
+Unpacking on demand needs no such state.
 
 ## No block makes a batch too large
 Statuses of channels were taken in at once, because rule 7 must see a claim before anything is signed. They now queue, a batch takes 2,048, and the party does nothing else

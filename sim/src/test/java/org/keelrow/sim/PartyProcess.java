@@ -24,7 +24,7 @@ import org.keelrow.rules.StandardRules;
 
 /** One life of a production {@link Party}, hosted by the same contract as in a node. */
 final class PartyProcess {
-  final Directory directory = new Directory(Stamps.SCHEME);
+  final Directory directory;
 
   private final World world;
   private final Host host;
@@ -54,6 +54,7 @@ final class PartyProcess {
     this.log = log;
     this.world = world;
     this.host = host;
+    directory = new Directory(Stamps.SCHEME, account -> account == host.account);
     dice = world.dice.fork();
     disk = log == null ? host.keepers.disk : log.cache;
     Block snapshot = snapshot();

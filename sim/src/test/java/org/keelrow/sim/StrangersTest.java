@@ -15,7 +15,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Views;
 
-/** What another account can make a party keep, or write at once, by opening channels. */
+/** What another account can make a party keep, or write at once, through the ledger. */
 class StrangersTest {
   private static final int VICTIM = 2;
   private static final int STRANGER = 0;
@@ -57,6 +57,23 @@ class StrangersTest {
     apply(directory, channel(1, funded, true));
     assertThat(directory.channel(1)).isNull();
     assertThat(directory.neighbours(STRANGER)).isEmpty();
+  }
+
+  @Test
+  void aNodeIndexesOnlyTheFixingsOfPublishersThatItAsksAbout() {
+    Directory directory = new Directory(Stamps.SCHEME, account -> account == VICTIM);
+    List<Status> posted = new ArrayList<>(List.of(new Status.Fixing(1, "C5", 9, 1, 2400, 1)));
+    IntStream.range(0, MANY)
+        .forEach(i -> posted.add(new Status.Fixing(STRANGER, "x" + i, 9, 1, 7, 1)));
+    directory.apply(new Block(1, false, List.of(), posted));
+    assertThat(directory.fixings().latest(1, "C5")).hasValue(2400);
+
+    posted.add(new Status.Fixing(1, "C5", 9, 2, 2500, 2));
+    directory.apply(new Block(2, true, List.of(), posted));
+    assertThat(directory.fixings().latest(1, "C5")).hasValue(2500);
+    assertThat(directory.fixings().size()).isEqualTo(MANY + 2);
+    assertThat(directory.fixings().packedBytes()).isBetween(10L * MANY, 20L * MANY);
+    assertThat(directory.fixings().of(STRANGER)).hasSize(MANY);
   }
 
   private static void apply(Directory directory, Status... statuses) {

@@ -55,14 +55,17 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
     int to = query.getTo().isEmpty() ? Integer.MAX_VALUE : Inputs.date("to", query.getTo());
     FixingBook book = host.directory().fixings();
     List<Status.Fixing> latest =
-        book.all().stream()
-            .filter(one -> publisher == null || publisher == one.publisher())
-            .filter(
-                one ->
-                    query.getIndex().isEmpty() || IndexNames.match(query.getIndex(), one.index()))
-            .filter(one -> one.date() >= from && one.date() <= to)
-            .filter(book::isLatest)
-            .toList();
+        (publisher == null ? book.publishers() : Set.of(publisher))
+            .stream()
+                .flatMap(account -> book.of(account).stream())
+                .filter(
+                    one ->
+                        query.getIndex().isEmpty()
+                            || IndexNames.match(query.getIndex(), one.index()))
+                .filter(one -> one.date() >= from && one.date() <= to)
+                .filter(book::isLatest)
+                .limit(1L + Page.numberAt(query.getPageToken()) + Page.size(query.getPageSize()))
+                .toList();
     // Fixings are never removed, so a new one can repeat an entry on the next page but not hide
     // one.
     int start = Math.min(Page.numberAt(query.getPageToken()), latest.size());

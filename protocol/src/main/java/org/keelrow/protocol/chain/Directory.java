@@ -43,7 +43,7 @@ public final class Directory implements Keyring {
   /** The same, but only the neighbours that are hubs. */
   private final Map<Integer, NavigableMap<Integer, Integer>> hubLinks = new ConcurrentHashMap<>();
 
-  private final FixingBook fixings = new FixingBook();
+  private final FixingBook fixings;
 
   /** The other usable channels of an account and a peer, for when the newest closes. */
   private final Map<List<Integer>, NavigableSet<Integer>> olderLinks = new HashMap<>();
@@ -65,11 +65,19 @@ public final class Directory implements Keyring {
 
   /** A directory of everything. */
   public Directory(Scheme scheme) {
-    this(scheme, _ -> true);
+    this(scheme, _ -> true, new FixingBook());
   }
 
-  /** A directory that forgets others' channels while no lease can cross them. */
+  /**
+   * A node's, which forgets others' channels while no lease can cross them, and indexes only the
+   * fixings that it uses.
+   */
   public Directory(Scheme scheme, IntPredicate hosted) {
+    this(scheme, hosted, new FixingBook(true));
+  }
+
+  private Directory(Scheme scheme, IntPredicate hosted, FixingBook fixings) {
+    this.fixings = fixings;
     this.scheme = scheme;
     this.hosted = hosted;
   }

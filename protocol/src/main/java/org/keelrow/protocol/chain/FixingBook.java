@@ -3,26 +3,36 @@ package org.keelrow.protocol.chain;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
 
-/** Every revision of every fixing. One thread adds; any may read. */
+/**
+ * Every revision of every fixing. One thread adds; any may read. Indexing one takes up to a
+ * kilobyte, so a node's book leaves a publisher's encoded until somebody asks about that publisher.
+ */
 public final class FixingBook implements Fixings {
   private record Name(int publisher, String text) {}
 
   /** Fixings by name, date and revision. */
-  private static final class Shelf {
-    final Map<Name, NavigableMap<Integer, NavigableMap<Long, Status.Fixing>>> byName =
-        new ConcurrentHashMap<>();
+  private final class Shelf {
+    final NavigableMap<Name, NavigableMap<Integer, NavigableMap<Long, Status.Fixing>>> byName =
+        new ConcurrentSkipListMap<>(
+            Comparator.comparingInt(Name::publisher).thenComparing(Name::text));
 
     /** Returns whether it is new. */
     boolean add(String name, Status.Fixing fixing) {
@@ -35,6 +45,7 @@ public final class FixingBook implements Fixings {
     }
 
     NavigableMap<Integer, NavigableMap<Long, Status.Fixing>> dates(int publisher, String name) {
+      unpack(publisher);
       return byName.getOrDefault(new Name(publisher, name), Collections.emptyNavigableMap());
     }
 
@@ -61,8 +72,55 @@ public final class FixingBook implements Fixings {
   private final AtomicInteger size = new AtomicInteger();
   private volatile long height;
 
-  public void add(Status.Fixing fixing) {
-    size.addAndGet(asSpelt.add(fixing.index(), fixing) ? 1 : 0);
+  /** The fixings of publishers that nobody has asked about. Guarded by this. */
+  private final Map<Integer, Out> packed = new HashMap<>();
+
+  private final Set<Integer> unpacked = ConcurrentHashMap.newKeySet();
+  private final NavigableSet<Integer> publishers = new ConcurrentSkipListSet<>();
+  private final boolean packs;
+
+  public FixingBook() {
+    this(false);
+  }
+
+  /**
+   * @param packs whether to index on demand; it must then be given whole blocks, in order
+   */
+  FixingBook(boolean packs) {
+    this.packs = packs;
+  }
+
+  public synchronized void add(Status.Fixing fixing) {
+    publishers.add(fixing.publisher());
+    if (!packs || unpacked.contains(fixing.publisher())) {
+      size.addAndGet(index(fixing) ? 1 : 0);
+    } else if (fixing.height() > height) { // A snapshot repeats the earlier ones.
+      packed.computeIfAbsent(fixing.publisher(), _ -> new Out()).put(fixing);
+      size.incrementAndGet();
+    }
+  }
+
+  /** The room taken by the fixings of publishers that nobody has asked about. */
+  public synchronized long packedBytes() {
+    return packed.values().stream().mapToLong(Out::size).sum();
+  }
+
+  private void unpack(int publisher) {
+    // An account that has posted nothing is not noted, or every invitation could add one.
+    if (packs && !unpacked.contains(publisher) && publishers.contains(publisher)) {
+      synchronized (this) {
+        Out encoded = packed.remove(publisher);
+        for (In in = new In(encoded == null ? new byte[0] : encoded.toBytes()); !in.isDone(); ) {
+          index(Status.read(in, Status.Fixing.class));
+        }
+        unpacked.add(publisher);
+      }
+    }
+  }
+
+  /** Returns whether it is new. */
+  private boolean index(Status.Fixing fixing) {
+    boolean isNew = asSpelt.add(fixing.index(), fixing);
     String key = IndexNames.key(fixing.index());
     if (!fixing.isBare()) {
       byKey.add(key, fixing);
@@ -75,6 +133,7 @@ public final class FixingBook implements Fixings {
               fixing,
               (held, added) -> added.height() < held.height() ? added : held);
     }
+    return isNew;
   }
 
   /** How many revisions it has. */
@@ -124,6 +183,7 @@ public final class FixingBook implements Fixings {
 
   /** Bare fixings give a series with an empty unit. */
   public List<Series> seriesOfAnyForm(int publisher) {
+    unpack(publisher);
     return firsts.getOrDefault(publisher, Collections.emptyNavigableMap()).values().stream()
         .map(first -> new Series(first.index(), first.unit()))
         .toList();
@@ -179,16 +239,26 @@ public final class FixingBook implements Fixings {
     return OptionalLong.empty();
   }
 
+  /** The accounts that have posted anything, in order. */
+  public Set<Integer> publishers() {
+    return Collections.unmodifiableSet(publishers);
+  }
+
   /** Every revision, in a fixed order. */
   public List<Status.Fixing> all() {
-    return asSpelt.byName.values().stream()
+    return publishers.stream().flatMap(publisher -> of(publisher).stream()).toList();
+  }
+
+  /** A publisher's revisions, in that order. */
+  public List<Status.Fixing> of(int publisher) {
+    unpack(publisher);
+    return asSpelt
+        .byName
+        .subMap(new Name(publisher, ""), new Name(publisher + 1, ""))
+        .values()
+        .stream()
         .flatMap(dates -> dates.values().stream())
         .flatMap(revisions -> revisions.values().stream())
-        .sorted(
-            Comparator.comparingInt(Status.Fixing::publisher)
-                .thenComparing(Status.Fixing::index)
-                .thenComparingInt(Status.Fixing::date)
-                .thenComparingLong(Status.Fixing::revision))
         .toList();
   }
 }
