@@ -43,8 +43,8 @@ record ChallengePots(Stage stage, Act act) implements Play {
       int waiting = 0;
       for (Status.Lease lease : stage.ledger().leases()) {
         Hash address = lease.address();
-        if (lease.window() instanceof Status.Window window) {
-          if (window.sender() == hub && expiries.containsKey(address)) {
+        if (lease.window() != null) {
+          if (isClaimedBy(lease, hub) && expiries.containsKey(address)) {
             taken.add(address);
           }
         } else if (expiries.getOrDefault(address, 0L) >= height) {
@@ -64,14 +64,17 @@ record ChallengePots(Stage stage, Act act) implements Play {
     // The audit must see the windows of the last claims.
     long last = stage.ledger().height() + REPEAT_BLOCKS;
     Threads.await(run.patience(), () -> stage.ledger().height() >= last);
-    expiries.keySet().stream()
-        .filter(
-            address ->
-                stage.ledger().lease(address) instanceof Status.Lease lease
-                    && lease.window() instanceof Status.Window window
-                    && window.sender() == hub)
+    stage.ledger().leases().stream()
+        .filter(lease -> isClaimedBy(lease, hub))
+        .map(Status.Lease::address)
+        .filter(expiries::containsKey)
         .forEach(taken::add);
     return new Score(expiries.size(), taken.size());
+  }
+
+  private static boolean isClaimedBy(Status.Lease lease, int party) {
+    Status.Window window = lease.window();
+    return window != null && window.sender() == party;
   }
 
   private boolean isTarget(Status.Lease lease, int hub) {

@@ -99,10 +99,11 @@ record Stage(Run run, LedgerRecord ledger, Misconduct misconduct, Exports export
     return new Attempt(
         sender,
         new Item.FastHandOff(terms, hop),
-        () ->
-            ledger.lease(lease) instanceof Status.Lease status
-                && status.unjudged() instanceof Status.Unjudged pot
-                && pot.sender() == sender);
+        () -> {
+          Status.Lease status = ledger.lease(lease);
+          Status.Unjudged pot = status == null ? null : status.unjudged();
+          return pot != null && pot.sender() == sender;
+        });
   }
 
   /** Sends each attempt until it is in a block or refused for good, or patience runs out. */

@@ -63,16 +63,17 @@ public final class Audit implements Hooks {
   @Override
   public void afterPhases() {
     Inspection inspection = inspect(Occasion.AFTER_PHASES);
-    // Before any cash-out, which disputes every channel.
-    exit.ifPresent(
-        clock -> clock.report(exitReport.removeAll(), inspection.book(), inspection.repayments()));
     if (run.scenario().untilJudged()) {
       run.awaitNone("waiting for pots to be judged", evidence.ledger()::unjudgedPots);
       if (!run.scenario().cashOut()) {
-        inspect(Occasion.JUDGED);
+        inspection = inspect(Occasion.JUDGED);
       }
     }
-    exit.ifPresent(clock -> clock.reportJudging(exitReport));
+    // Before any cash-out, which disputes every channel.
+    if (exit.isPresent()) {
+      exit.get().report(exitReport.removeAll(), inspection.book(), inspection.repayments());
+      exit.get().reportJudging(exitReport);
+    }
   }
 
   @Override

@@ -74,10 +74,9 @@ final class DisputeLog {
         answered.add(address);
       }
     }
-    if (lease.unjudged() != null
-        && lease.pot() instanceof Status.Pot pot
-        && lease.window() instanceof Status.Window window
-        && window.opened() > pot.height()
+    Status.Pot pot = lease.pot();
+    if (lease.isBeingJudged()
+        && pot != null
         && lease.shown() instanceof LeaseVersion.Active term
         && term.deadline() >= pot.height()) {
       upholding.add(address);

@@ -112,6 +112,8 @@ final class ExitClock implements Observer {
             .mapToLong(Map.Entry::getKey)
             .max()
             .orElse(0);
+    leases.clear();
+    long unrepaid = 0;
     NavigableSet<Long> funded = new TreeSet<>();
     long byEvents = from;
     long survivors = from;
@@ -127,7 +129,9 @@ final class ExitClock implements Observer {
         leases.add(lease.address());
         funded.add(ending == null ? Repayments.NEVER : ending.at());
         byEvents = Math.max(byEvents, repayments.last(lease, Set.of(hub)));
-        survivors = Math.max(survivors, repayments.last(lease, exit.left()));
+        long repaid = repayments.last(lease, exit.left());
+        survivors = Math.max(survivors, repaid);
+        unrepaid += repaid == Repayments.NEVER ? 1 : 0;
       }
     }
     entry.put("contracts", leases.size());
@@ -135,6 +139,7 @@ final class ExitClock implements Observer {
       entry.put("repaid_s", 0);
       return;
     }
+    entry.put("unrepaid", unrepaid);
     Map.Entry<Long, Long> lastPot = blockAt.ceilingEntry(funded.last());
     if (lastPot == null) {
       return;
@@ -146,7 +151,8 @@ final class ExitClock implements Observer {
     if (bySummaries != null && lastEvent != null) {
       long repaid = Math.max(bySummaries.getValue() - started, lastEvent.getValue() - started);
       entry.put("repaid_s", seconds(repaid));
-      if (exit.deathAtS() instanceof Double death) {
+      Double death = exit.deathAtS();
+      if (death != null) {
         entry.put("repaid_after_death_s", seconds(started + repaid - run.nanosAt(death)));
       }
       costs.report(entry, started, started + repaid, leases.size());

@@ -39,7 +39,8 @@ record PotCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     Map<Integer, Integer> byChannel = new HashMap<>();
     ledger.windows().forEach(window -> bonds.merge(window.sender(), 1L, Long::sum));
     for (Status.Lease lease : ledger.leases()) {
-      if (lease.unjudged() instanceof Status.Unjudged pot) {
+      Status.Unjudged pot = lease.unjudged();
+      if (pot != null) {
         bonds.merge(pot.sender(), 1L, Long::sum);
         byChannel.merge(pot.channel(), 1, Integer::sum);
       }

@@ -21,7 +21,7 @@ final class Complaints {
 
   void note(String what, Result result) {
     if (!Requests.isDone(result) && seen.merge(what + result.getCode(), 1, Integer::sum) <= SHOWN) {
-      run.log(what + " failed: " + result.getCode() + ", " + result.getDetail());
+      run.log(what + " failed: " + Requests.failureOf(result) + ", " + result.getDetail());
     }
   }
 }

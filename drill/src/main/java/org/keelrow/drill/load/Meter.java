@@ -41,7 +41,7 @@ final class Meter implements Writable {
 
   void record(Result result, long latency) {
     if (!Requests.isDone(result)) {
-      failures.merge(result.getCode().name(), 1, Integer::sum);
+      failures.merge(Requests.failureOf(result), 1, Integer::sum);
     } else if (latency > Driver.PATIENCE.toNanos()) {
       failures.merge("LATE", 1, Integer::sum);
     } else {

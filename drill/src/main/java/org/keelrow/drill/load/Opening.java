@@ -61,6 +61,9 @@ public final class Opening {
       chooseDeadline(shared, sharing.size() / Math.max(CAUTIOUS_RATE, ordinary.size() / seconds));
       openAll(sharing);
     }
+    if (run.scenario().book().startAtRenewal()) {
+      firstHeight = startHeight + run.scenario().book().renewAfterBlocks();
+    }
     int count =
         run.driver()
             .call(
@@ -73,13 +76,13 @@ public final class Opening {
     run.log("opened %d contracts in %.1f s".formatted(count, seconds));
   }
 
-  /** With a shared deadline, waits for the block from which that was counted. */
+  /** Waits for the block from which a shared deadline was counted, or for that of the renewals. */
   public void awaitFirstHeight() {
     if (firstHeight > 0 && run.chain().height() > firstHeight) {
       run.log(
           "time 0 is "
               + (run.chain().height() - firstHeight)
-              + " blocks late, so the shared deadline is that much nearer");
+              + " blocks later than the shared deadline or the renewals were planned for");
     }
     if (run.awaitNone(
             "blocks before time 0", () -> (int) Math.max(0, firstHeight - run.chain().height()))

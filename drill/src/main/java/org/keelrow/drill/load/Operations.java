@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Request;
@@ -301,9 +300,7 @@ final class Operations {
 
   /** The drill must have its own reason to think so: the node's word alone would hide a kill. */
   private static boolean hadJustEnded(Contract contract, Result result) {
-    return !Requests.isDone(result)
-        && !contract.isLive()
-        && result.getCode() != ErrorCode.UNREACHABLE;
+    return !Requests.isDone(result) && !contract.isLive() && !Requests.wasGivenUp(result);
   }
 
   private void count(String what, Meter meter, Result result, long latency) {

@@ -70,6 +70,11 @@ public final class Bulk<T> implements Driver.Source {
   private long fastest = Long.MAX_VALUE;
   private long lastTick;
 
+  /** Of the latest calls that were made while their lanes were at their narrowest. */
+  private long fastestUnqueued = Long.MAX_VALUE;
+
+  private int unqueued;
+
   public Bulk(List<T> items, Params ledger, Function<T, Collection<?>> lanesOf, Job<T> job) {
     this.items = items;
     this.lanesOf = lanesOf;
@@ -111,14 +116,30 @@ public final class Bulk<T> implements Driver.Source {
     needed.forEach(lane -> lane.taken++);
     Place place = new Place(needed, now);
     places.add(place);
+    boolean narrow = needed.stream().allMatch(lane -> lane.taken <= FEWEST);
     job.start(
         item,
         () -> {
-          fastest = Math.min(fastest, lastTick - now);
+          time(lastTick - now, narrow);
           release(place, lastTick);
           finished.incrementAndGet();
         });
     return true;
+  }
+
+  /**
+   * Calls that had no queue of ours before them show how fast the network is now, so that one quick
+   * reply does not make every later one seem slow.
+   */
+  private void time(long took, boolean narrow) {
+    fastest = Math.min(fastest, took);
+    if (narrow) {
+      fastestUnqueued = Math.min(fastestUnqueued, took);
+      if (++unqueued % FEWEST == 0) {
+        fastest = fastestUnqueued;
+        fastestUnqueued = Long.MAX_VALUE;
+      }
+    }
   }
 
   /** On a network with long round trips, even a call that waits in no queue is slow. */

@@ -42,6 +42,10 @@ final class Pipe {
       new PriorityQueue<>(Comparator.comparingLong(ticket -> ticket.repeatAt));
   private @Nullable CommandStream stream;
   private boolean probing;
+
+  /** When a probe last found the node not ready. */
+  private @Nullable Long awayAt;
+
   private long probedAt = System.nanoTime() - PROBE_GAP;
 
   Pipe(Driver driver, NodeApi node) {
@@ -75,7 +79,7 @@ final class Pipe {
       }
       Ticket ticket = waiting.remove();
       if (ticket.hasPerished(now)) {
-        driver.finish(ticket, ticket.unsent(), now);
+        perish(ticket, now);
       } else {
         batch.add(ticket.request(now));
         driver.noteSent(ticket);
@@ -119,16 +123,23 @@ final class Pipe {
     for (Ticket ticket : List.copyOf(waiting)) {
       waiting.remove();
       if (ticket.hasPerished(now)) {
-        driver.finish(ticket, ticket.unsent(), now);
+        perish(ticket, now);
       } else {
         waiting.add(ticket);
       }
     }
   }
 
+  private void perish(Ticket ticket, long now) {
+    long due = ticket.call.dueNanos();
+    boolean away = node.wasDownSince(due) || (awayAt != null && awayAt - due >= 0);
+    driver.finish(ticket, away ? ticket.unreachable() : ticket.unsent(), now);
+  }
+
   private void onProbed(boolean ready) {
     probing = false;
     if (!ready) {
+      awayAt = System.nanoTime();
       return;
     }
     stream =

@@ -5,6 +5,7 @@ import java.util.List;
 import org.keelrow.api.v1.CloseChannel;
 import org.keelrow.api.v1.DeclineLease;
 import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.HandOffLease;
 import org.keelrow.api.v1.IndexValue;
@@ -27,6 +28,16 @@ import org.keelrow.protocol.doc.Side;
 /** The commands that a drill sends. */
 public final class Requests {
   private Requests() {}
+
+  /** Whether the drill gave it up, so that the outcome says nothing about its contract. */
+  public static boolean wasGivenUp(Result result) {
+    return result.getCode() == ErrorCode.UNREACHABLE || result.getCode() == ErrorCode.NO_ERROR;
+  }
+
+  /** The name under which a failure is counted. */
+  public static String failureOf(Result result) {
+    return result.getCode() == ErrorCode.NO_ERROR ? "UNSENT" : result.getCode().name();
+  }
 
   public static boolean isDone(Result result) {
     return result.getOutcome() == Result.Outcome.DONE;

@@ -35,7 +35,15 @@ final class Ticket {
         : call.request();
   }
 
+  /** For a call that the drill itself was too late to send. It has no code, as no node gave one. */
   Result unsent() {
+    return unreachable().toBuilder()
+        .clearCode()
+        .setDetail("the drill did not send it in time, because earlier requests were unanswered")
+        .build();
+  }
+
+  Result unreachable() {
     return Result.newBuilder()
         .setTag(call.request().getTag())
         .setOutcome(Result.Outcome.FAILED)

@@ -54,6 +54,7 @@ public record Scenario(
       Range lifeBlocks,
       boolean lifeFromStart,
       int renewAfterBlocks,
+      boolean startAtRenewal,
       int indexes,
       @Nullable ThroughHub throughHub,
       @Nullable SharedDeadline sharedDeadline) {}

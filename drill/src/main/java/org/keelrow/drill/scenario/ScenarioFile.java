@@ -135,14 +135,20 @@ public final class ScenarioFile {
         file.section("book")
             .allowing(
                 "contracts collateral life_blocks life_from_start renew_after_blocks indexes"
-                    + " through_hub shared_deadline");
+                    + " start_at_renewal through_hub shared_deadline");
     int contracts = book.count("contracts", 0, MOST_CONTRACTS, 10_000);
+    book.require(
+        !book.flag("start_at_renewal")
+            || (book.has("renew_after_blocks") && !book.has("shared_deadline")),
+        "start_at_renewal",
+        "needs renew_after_blocks, and no shared_deadline");
     return new Book(
         scaled(book, "contracts", contracts, MOST_CONTRACTS),
         range(book, "collateral", MOST_COLLATERAL, 100_000, 50_000_000),
         range(book, "life_blocks", 1_000_000_000, 1_296_000, 5_184_000),
         book.flag("life_from_start"),
         book.count("renew_after_blocks", 1, params.lease() / 2, 0),
+        book.flag("start_at_renewal"),
         book.count("indexes", 1, 1000, 20),
         book.has("through_hub")
             ? throughHub(book.section("through_hub"), contracts, longestPath)

@@ -54,6 +54,38 @@ class DisputeLogTest {
     assertThat(report(Set.of()).path("claims").asInt()).isZero();
   }
 
+  @Test
+  void theAuditWaitsForAChallengeToBeAnsweredButNotForThePotToBeJudged() {
+    Status.Window later = new Status.Window(0, 11, 41);
+    log.onStatus(unjudged(null, null), 10);
+    assertThat(log.open()).isZero();
+    log.onStatus(unjudged(null, later), 11);
+    assertThat(log.open()).isEqualTo(1);
+    log.onStatus(unjudged(new LeaseVersion.Active(2, 0, 9, List.of()), later), 12);
+    assertThat(log.open()).as("a version that ended before the hand-off").isEqualTo(1);
+    log.onStatus(unjudged(TERM, later), 13);
+    assertThat(log.open()).isZero();
+    assertThat(log.unjudged()).isEqualTo(1);
+  }
+
+  @Test
+  void aFastHandOffOfAClosedLeaseIsStale() {
+    log.onStatus(unjudged(null, null), 10);
+    LeaseVersion.Closed closed = new LeaseVersion.Closed(0, 5, List.of());
+    log.onStatus(
+        new Status.Lease(LEASE, List.of(1, 0, 2), closed, null, null, closed.verdict(), null, 0),
+        11);
+    assertThat(report(Set.of()).path("stale_claims").asInt()).isEqualTo(1);
+    assertThat(log.unjudged()).isZero();
+  }
+
+  private static Status.Lease unjudged(
+      @Nullable LeaseVersion shown, Status.@Nullable Window window) {
+    Status.Unjudged bond = new Status.Unjudged(1, 0, 100);
+    return new Status.Lease(
+        LEASE, List.of(1, 0, 2), shown, window, new Status.Pot(0, 10), null, null, 0, bond, false);
+  }
+
   private ObjectNode report(Set<Object> staleWon) {
     ObjectNode disputes = JsonNodeFactory.instance.objectNode();
     log.report(disputes, staleWon);

@@ -39,6 +39,28 @@ class BulkTest {
   }
 
   @Test
+  void oneQuickReplyDoesNotKeepASlowNetworksCallsFew() {
+    Map<Long, List<Runnable>> byTick = new HashMap<>();
+    long[] tick = {0};
+    Bulk<Integer> bulk =
+        new Bulk<>(
+            IntStream.range(0, 10_000).boxed().toList(),
+            Params.DEFAULT,
+            Bulk::oneLane,
+            (item, done) ->
+                byTick
+                    .computeIfAbsent(tick[0] + (item == 0 ? 1 : 10), _ -> new ArrayList<>())
+                    .add(done));
+
+    // All but the first take a second. With 32 at a time they would take five minutes.
+    while (bulk.tick(Duration.ofMillis(100 * tick[0]).toNanos())) {
+      byTick.getOrDefault(++tick[0], List.of()).forEach(Runnable::run);
+    }
+
+    assertThat(Duration.ofMillis(100 * tick[0])).isLessThan(Duration.ofSeconds(20));
+  }
+
+  @Test
   void aFarAwayMachineAmongManyDoesNotHoldTheRestUp() {
     List<Runnable> near = new ArrayList<>();
     Map<Long, List<Runnable>> farByTick = new HashMap<>();

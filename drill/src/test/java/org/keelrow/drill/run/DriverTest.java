@@ -38,15 +38,15 @@ class DriverTest {
           .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
           .service(GrpcService.builder().addService(new GrudgingNode()).build())
           .build();
+  private NodeApi node;
   private Driver driver;
 
   @BeforeEach
   void start() {
     server.start().join();
     URI api = URI.create("http://127.0.0.1:" + server.activeLocalPort());
-    driver =
-        new Driver(
-            List.of(new NodeApi("node", new KeelrowClient(api, "token"))), Share.ALL, recorder);
+    node = new NodeApi("node", new KeelrowClient(api, "token"));
+    driver = new Driver(List.of(node), Share.ALL, recorder);
     recorder.add(
         new Observer() {
           @Override
@@ -95,10 +95,17 @@ class DriverTest {
 
   @Test
   void trafficThatIsTooLateFailsUnsent() {
-    assertThat(offer(Driver.PATIENCE.plusSeconds(1)).getCode()).isEqualTo(ErrorCode.UNREACHABLE);
+    assertThat(Requests.failureOf(offer(Driver.PATIENCE.plusSeconds(1)))).isEqualTo("UNSENT");
 
     assertThat(asked).isEmpty();
     assertThat(recorded).isEmpty();
+  }
+
+  @Test
+  void trafficForANodeThatIsAwayFailsAsUnreachable() {
+    node.setFaults(true, false);
+
+    assertThat(offer(Driver.PATIENCE.plusSeconds(1)).getCode()).isEqualTo(ErrorCode.UNREACHABLE);
   }
 
   /** Breaks the stream, then says pending, then overloaded, and only then done. */
