@@ -26,7 +26,6 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
@@ -76,8 +75,7 @@ final class RandomValues {
       return Hash.of(bytes(8));
     } else if (plain == Signature.class) {
       return new Signature(bytes(64));
-    } else if (plain == Merged.class) {
-      return merged(1 + random.nextInt(7));
+
     } else if (plain == Item.HandOff.class && random.nextInt(3) == 0) {
       return mergedHandOff();
     } else if (plain == Fingerprint.class) {
@@ -143,11 +141,8 @@ final class RandomValues {
   private Item.HandOff mergedHandOff() {
     LeaseTerms terms = (LeaseTerms) of(LeaseTerms.class);
     SignedLease version = new SignedLease((LeaseVersion) of(LeaseVersion.class), List.of());
-    return new Item.HandOff(terms, number(), version, null, merged(terms.parties().size() - 1));
-  }
-
-  private Merged merged(int signers) {
-    return new Merged(new Blob(bytes(32 * (signers + 1))));
+    return new Item.HandOff(
+        terms, number(), version, null, new Blob(bytes(32 * terms.parties().size())));
   }
 
   private int number() {

@@ -33,7 +33,6 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.Node;
-import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Network;
@@ -121,13 +120,13 @@ public final class WriteFolders {
     return requireNonNull(views.lease(address));
   }
 
-  /** A party would merge signatures only for a channel with many more leases. */
+  /** In two transactions that share a place, which a party would not send. */
   private static void handOff(Site site, List<LeaseView> leases)
       throws IOException, InterruptedException {
     Home home = site.home("node");
     Genesis genesis = GenesisFile.read(site.genesisFile());
     Network network = genesis.network();
-    Directory directory = Sample.directory(genesis);
+
     String seed = Files.readAllLines(home.keysFile()).get(ALICE);
     Signer key = Ed25519.SCHEME.signer(HexFormat.of().parseHex(seed));
     try (Transport transport = new Transport(Identity.generate(), null, 1);
@@ -136,7 +135,7 @@ public final class WriteFolders {
       List<Tx> transactions = new ArrayList<>();
       for (LeaseView lease : leases) {
         SignedLease term = requireNonNull(lease.term());
-        Item item = Item.HandOff.merged(network.id(), directory, lease.terms(), 0, term, 0);
+        Item item = new Item.HandOff(lease.terms(), 0, term, null);
         transactions.add(Tx.sign(network.id(), ALICE, key, expiry, List.of(item)));
       }
       // Just after a block, so that both are queued before the next.

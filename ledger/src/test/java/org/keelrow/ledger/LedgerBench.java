@@ -157,7 +157,7 @@ class LedgerBench {
     for (int hub = 1; hub <= HUBS; hub++) {
       List<Item> items = new ArrayList<>();
       for (int i = hub - 1; i < leases.size(); i += HUBS) {
-        items.add(Item.HandOff.brief(leases.get(i), 1, signed.get(i), 2));
+        items.add(new Item.HandOff(leases.get(i), 1, signed.get(i), null));
       }
       all.addAll(Tx.pack(net.network, hub, net.keys.get(hub), 10_000, items));
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Status;
@@ -98,6 +99,10 @@ final class Audit {
         && held.version().version() instanceof LeaseVersion.Closed closed) {
       return closed.verdict();
     }
+    Verdict early = byFastHandOff(account, terms);
+    if (early != null) {
+      return early;
+    }
     Status.Lease status = ledger.lease(address);
     if (status != null && status.verdict() != null) {
       return status.verdict();
@@ -110,6 +115,30 @@ final class Audit {
       }
     }
     return new Verdict.Voided();
+  }
+
+  /**
+   * What a hub is owed as soon as a fast hand-off is in a block. It may then forget the lease, and
+   * the pot may never be judged, or be judged in a way that pays nothing.
+   */
+  private @Nullable Verdict byFastHandOff(int account, LeaseTerms terms) {
+    Hash address = terms.address();
+    Status.Lease fast = world.chain.fastPots.get(address);
+    var held = world.defences.of(account, address).lastEntry();
+    if (!world.plan.isHub(account)
+        || fast == null
+        || held == null
+        || !(((Answer.OnLease) held.getValue()).version().version()
+            instanceof LeaseVersion.Active term)) {
+      return null;
+    }
+    Status.Pot pot = requireNonNull(fast.pot());
+    boolean highest =
+        archive.versionsOfLease(address).stream()
+            .noneMatch(v -> v.rank() > term.rank() && archive.hasSigned(account, address, v));
+    return highest && pot.height() <= term.deadline()
+        ? term.handedOff(pot.hop(), pot.height(), terms.total(), Plan.BLOCK_MS)
+        : null;
   }
 
   /** What an end got from a lease over its stake. A hub gets back exactly what it lent. */

@@ -72,10 +72,10 @@ final class ExitCosts {
       }
     }
     if (status instanceof Status.Lease lease
-        && lease.unjudged() instanceof Status.Unjudged pot
-        && isAnHonestHub(pot.sender())
+        && lease.unjudged() != null
+        && isAnHonestHub(lease.unjudged().sender())
         && requireNonNull(lease.pot()).height() == world.height()) {
-      take(new Step(pot.sender(), "hand-off", lease.address()));
+      take(new Step(lease.unjudged().sender(), "hand-off", lease.address()));
     }
     if (status instanceof Status.Balance balance && isAnHonestHub(balance.account())) {
       long steps = asked.stream().filter(step -> step.hub == balance.account()).count();

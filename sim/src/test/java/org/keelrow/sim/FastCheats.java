@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
@@ -87,7 +88,10 @@ final class FastCheats {
       return;
     }
     LeaseTerms terms = world.archive.terms(lease.address());
-    if (lease.unjudged() != null && lease.window() == null) {
+    if (lease.isBeingJudged() && lease.shown() == null && dice.percent(challengePercent)) {
+      // The honest party may have forgotten the lease, and then only this is shown.
+      later(1, () -> answerWithATerm(terms));
+    } else if (lease.unjudged() != null && lease.window() == null) {
       if (dice.percent(challengePercent)) {
         // At once, or when the proxies are gone, or when the lease may have been forgotten.
         long forgotten = lastDeadline(terms) + world.window() + 2 - world.height();
@@ -114,6 +118,17 @@ final class FastCheats {
             ? null
             : dice.percent(50) ? versions.getFirst() : dice.pick(versions);
     cheatAmong(terms.parties(), new Item.ClaimPot(terms.address(), shown));
+  }
+
+  private void answerWithATerm(LeaseTerms terms) {
+    dice.any(
+            loot.ofLease(terms).stream()
+                .filter(signed -> signed.version() instanceof LeaseVersion.Active)
+                .toList())
+        .ifPresent(
+            term ->
+                world.chain.submitNow(
+                    "cheats", new Answer.OnLease(terms.address(), term, List.of())));
   }
 
   private void squat(LeaseTerms terms) {

@@ -162,7 +162,15 @@ final class InterestAudit {
         .filter(closed -> world.archive.hasSigned(account, lease, closed))
         .map(LeaseVersion.Closed::asOf)
         .findFirst()
-        .orElseGet(() -> requireNonNull(status().pot()).height());
+        .orElseGet(this::potHeight);
+  }
+
+  /** A fast hand-off that the hub's term covers stays the end, even if its pot later goes back. */
+  private long potHeight() {
+    Status.Lease fast = world.chain.fastPots.get(lease);
+    long first = fast == null ? Long.MAX_VALUE : requireNonNull(fast.pot()).height();
+    boolean covered = ran(heldRank()).stream().anyMatch(term -> first <= term.deadline());
+    return covered || status().pot() == null ? first : status().pot().height();
   }
 
   private Status.Lease status() {

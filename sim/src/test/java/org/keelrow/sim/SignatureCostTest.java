@@ -12,7 +12,6 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Signer;
@@ -92,16 +91,6 @@ class SignatureCostTest {
     @Override
     public boolean isSound(Blob key) {
       return Stamps.SCHEME.isSound(key);
-    }
-
-    @Override
-    public Merged merge(Hash digest, List<Blob> keys, List<Signature> signatures) {
-      throw new AssertionError("nothing is handed off");
-    }
-
-    @Override
-    public boolean verifies(Hash digest, List<Blob> keys, Merged merged) {
-      throw new AssertionError("only the ledger checks these");
     }
   }
 }

@@ -2,11 +2,8 @@ package org.keelrow.sim;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Signer;
@@ -48,20 +45,6 @@ final class Stamps implements Scheme {
   @Override
   public boolean isSound(Blob key) {
     return key.size() == 32;
-  }
-
-  /** Good only if every stamp is, so merging forges nothing. */
-  @Override
-  public Merged merge(Hash digest, List<Blob> keys, List<Signature> signatures) {
-    Hash all = Hash.of(new Out().put(digest).list(keys).list(signatures).toBytes());
-    return new Merged(new Blob(Arrays.copyOf(all.encode(), 32 * (signatures.size() + 1))));
-  }
-
-  @Override
-  public boolean verifies(Hash digest, List<Blob> keys, Merged merged) {
-    List<Signature> good =
-        keys.stream().map(key -> new Signature(stamp(digest, key.bytes()))).toList();
-    return merged.equals(merge(digest, keys, good));
   }
 
   private static byte[] stamp(Hash digest, byte[] key) {

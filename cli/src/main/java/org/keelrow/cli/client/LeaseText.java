@@ -43,7 +43,8 @@ final class LeaseText {
           "Handed off",
           times.when(lease.getPot().getHeight())
               + ", from the channel "
-              + Words.path(lease.getPathList().subList(hop, hop + 2)));
+              + Words.path(lease.getPathList().subList(hop, hop + 2))
+              + (lease.getPot().getUnjudged() ? "; its pot is not judged yet" : ""));
     }
     if (lease.hasDispute()) {
       facts.row("Dispute", dispute(lease.getDispute(), times));

@@ -99,6 +99,14 @@ public final class MoneyCommands {
               + Dollars.of(summary.getFeeReserve())
               + " for hand-offs, and new leases are refused when nothing more is left.");
     }
+    if (summary.getUnjudgedPots() > 0) {
+      screen.say(
+          "The pots of "
+              + Words.count(summary.getUnjudgedPots(), "handed-off lease")
+              + " are not judged yet, and hold "
+              + Dollars.of(summary.getPotBonds())
+              + " of these bonds.");
+    }
     if (summary.getAtRisk() > 0) {
       screen.say(
           Words.count(summary.getAtRisk(), "lease")

@@ -33,10 +33,15 @@ final class MoneyReport {
   MoneyReport withTotals(PartySummary totals) {
     found.setTotals(totals);
     add(
-        lock(Lock.Kind.BONDS, totals.getLedger().getBonded())
+        lock(Lock.Kind.BONDS, totals.getLedger().getBonded() - totals.getPotBonds())
             .setWhy("bonds posted with claims and hand-offs")
             .setWaitingFor("their dispute windows to end"),
         clock.height() + (long) Params.LONGEST_WINDOWS * params.window());
+    add(
+        lock(Lock.Kind.BONDS, totals.getPotBonds())
+            .setWhy("bonds posted with fast hand-offs")
+            .setWaitingFor("their unjudged pots to be judged"),
+        views.judgedBy(clock.height()));
     views.channels(0, this::addChannel);
     return this;
   }
@@ -73,7 +78,9 @@ final class MoneyReport {
             .setId(id)
             .setWhy(why)
             .setWaitingFor("the verdict on a hand-off that was drawn from it"),
-        clock.height() + (long) Params.LONGEST_WINDOWS * params.window());
+        status.unjudged() > 0
+            ? views.judgedBy(clock.height())
+            : clock.height() + (long) Params.LONGEST_WINDOWS * params.window());
     return true;
   }
 

@@ -39,7 +39,12 @@ record Release(String waitingFor, long backBy) {
     ContractView contract = unsettled(lease, views);
     return contract != null && contract.version().lease().equals(lease.address())
         ? new Release(MATURITY, aloneFrom(Math.max(height, maturity(contract)), params))
-        : new Release("both ends' release of the pot, or else a claim", aloneFrom(height, params));
+        : new Release(
+            (lease.status() != null && lease.status().unjudged() != null
+                    ? "the unjudged pot to be judged, and then "
+                    : "")
+                + "both ends' release of the pot, or else a claim",
+            aloneFrom(height, params));
   }
 
   static boolean isHub(LeaseView lease) {

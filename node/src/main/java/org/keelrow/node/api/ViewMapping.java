@@ -189,6 +189,8 @@ record ViewMapping(Host host, Names names) {
             .setClosing(summary.closing())
             .setOwed(summary.owed())
             .setInPots(summary.inPots())
+            .setUnjudgedPots(summary.unjudgedPots())
+            .setPotBonds(summary.potBonds())
             .setLastEvent(summary.lastEvent())
             .setPolicy(PolicyMapping.show(summary.policy(), names));
     shown
@@ -290,7 +292,11 @@ record ViewMapping(Host host, Names names) {
     Status.Lease status = view.status();
     dispute(status).ifPresent(shown::setDispute);
     if (status != null && status.pot() != null) {
-      shown.getPotBuilder().setHop(status.pot().hop()).setHeight(status.pot().height());
+      shown
+          .getPotBuilder()
+          .setHop(status.pot().hop())
+          .setHeight(status.pot().height())
+          .setUnjudged(status.unjudged() != null);
       if (status.potPaid() != null) {
         shown.getPotBuilder().setPaid(split(status.potPaid()));
       }

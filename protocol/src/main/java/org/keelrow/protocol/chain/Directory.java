@@ -1,6 +1,5 @@
 package org.keelrow.protocol.chain;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,9 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Keyring;
-import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Scheme;
-import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Verifier;
 
 /**
@@ -117,17 +114,6 @@ public final class Directory implements Keyring {
         : verifiers.computeIfAbsent(account, _ -> scheme.verifier(listing.key()));
   }
 
-  /** Merges good signatures on a digest, which are by these accounts in this order. */
-  public Merged merge(Hash digest, List<Integer> signers, List<Signature> signatures) {
-    return scheme.merge(digest, keysOf(signers), signatures);
-  }
-
-  /** Whether all of these accounts exist, and signed the digest. */
-  public boolean isBy(List<Integer> signers, Merged merged, Hash digest) {
-    return signers.stream().allMatch(listings::containsKey)
-        && scheme.verifies(digest, keysOf(signers), merged);
-  }
-
   public Status.@Nullable Listing listing(int account) {
     return listings.get(account);
   }
@@ -197,10 +183,6 @@ public final class Directory implements Keyring {
 
   public FixingBook fixings() {
     return fixings;
-  }
-
-  private List<Blob> keysOf(List<Integer> accounts) {
-    return accounts.stream().map(account -> requireNonNull(listings.get(account)).key()).toList();
   }
 
   private void list(Status.Listing listing) {

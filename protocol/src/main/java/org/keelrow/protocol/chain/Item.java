@@ -9,7 +9,6 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -200,20 +199,20 @@ public sealed interface Item extends Writable {
   /**
    * Moves a lease's total from a hop's channel into its pot.
    *
-   * <p>The <i>brief</i> form leaves out the sender's signature on the version, for which its
-   * signature on the transaction stands: it could have made the one as well as the other. It needs
-   * no proxy, even from a closed channel.
+   * <p>Releases up to 0.4.0 sent a <i>brief</i> form, which leaves out the sender's signature on
+   * the version and needs no proxy. Only the first edition takes it, and stored logs hold it.
    *
    * @param version absent to rely on the version that the ledger already holds
-   * @param proxy from a closed channel, in every other form; it lifts the deadline
-   * @param merged in a brief one, the signatures that its version then leaves out
+   * @param proxy from a closed channel; it lifts the deadline
+   * @param merged in a brief one from a stored log, the signatures that its version leaves out.
+   *     They were checked before they were logged, and are now only bytes
    */
   record HandOff(
       LeaseTerms terms,
       int hop,
       @Nullable SignedLease version,
       @Nullable Proven proxy,
-      @Nullable Merged merged)
+      @Nullable Blob merged)
       implements Item {
     static final int TAG = 11;
     static final int BRIEF_TAG = 15;
@@ -225,36 +224,13 @@ public sealed interface Item extends Writable {
               || (proxy == null
                   && version != null
                   && version.signatures().isEmpty()
-                  && merged.signers() == terms.parties().size() - 1),
+                  && merged.size() == mergedBytes(terms)),
           "merged signatures stand for all but the sender's");
     }
 
     public HandOff(
         LeaseTerms terms, int hop, @Nullable SignedLease version, @Nullable Proven proxy) {
       this(terms, hop, version, proxy, null);
-    }
-
-    /** The brief form of a complete version, for the party at this position of the path. */
-    public static HandOff brief(LeaseTerms terms, int hop, SignedLease complete, int position) {
-      List<Signature> others = without(position, complete.signatures());
-      return new HandOff(terms, hop, new SignedLease(complete.version(), others), null);
-    }
-
-    /** The brief form with its signatures merged, which is smaller and dearer to check. */
-    public static HandOff merged(
-        Hash network,
-        Directory directory,
-        LeaseTerms terms,
-        int hop,
-        SignedLease complete,
-        int position) {
-      LeaseVersion version = complete.version();
-      Merged merged =
-          directory.merge(
-              version.digest(network, terms.address()),
-              without(position, terms.parties()),
-              without(position, complete.signatures()));
-      return new HandOff(terms, hop, new SignedLease(version, List.of()), null, merged);
     }
 
     /**
@@ -269,10 +245,8 @@ public sealed interface Item extends Writable {
           : expiry;
     }
 
-    private static <T> List<T> without(int position, List<T> all) {
-      List<T> others = new ArrayList<>(all);
-      others.remove(position);
-      return others;
+    private static int mergedBytes(LeaseTerms terms) {
+      return 32 * terms.parties().size();
     }
 
     static HandOff readMerged(In in) {
@@ -282,7 +256,7 @@ public sealed interface Item extends Writable {
           in.id(),
           new SignedLease(LeaseVersion.read(in), List.of()),
           null,
-          Merged.read(in, terms.parties().size() - 1));
+          new Blob(in.raw(mergedBytes(terms))));
     }
 
     static HandOff readFull(In in) {
@@ -322,7 +296,7 @@ public sealed interface Item extends Writable {
     @Override
     public void write(Out out) {
       if (version != null && merged != null) {
-        out.u8(MERGED_TAG).put(terms).count(hop).put(version.version()).put(merged);
+        out.u8(MERGED_TAG).put(terms).count(hop).put(version.version()).raw(merged.bytes());
       } else if (version != null && isBrief()) {
         out.u8(BRIEF_TAG).put(terms).count(hop).put(version.version());
         version.signatures().forEach(signature -> out.raw(signature.bytes()));

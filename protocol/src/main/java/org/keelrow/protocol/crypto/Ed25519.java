@@ -10,7 +10,6 @@ import java.security.SignatureException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
@@ -102,17 +101,6 @@ public final class Ed25519 implements Scheme {
   public boolean isSound(Blob publicKey) {
     return publicKey.size() == 32
         && org.bouncycastle.math.ec.rfc8032.Ed25519.validatePublicKeyFull(publicKey.bytes(), 0);
-  }
-
-  @Override
-  public Merged merge(Hash digest, List<Blob> keys, List<Signature> signatures) {
-    return HalfAggregation.merge(digest, keys, signatures);
-  }
-
-  @Override
-  public boolean verifies(Hash digest, List<Blob> keys, Merged merged) {
-    checked.add(keys.size());
-    return HalfAggregation.verifies(digest, keys, merged);
   }
 
   private static Provider provider() {

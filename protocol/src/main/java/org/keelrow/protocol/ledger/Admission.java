@@ -66,8 +66,13 @@ final class Admission {
   private Checked check(Tx tx, long height) {
     Refusal.INVALID.unless(tx.items().size() <= network.params().itemsPerTx(), "too many items");
     Refusal.INVALID.unless(tx.encode().length <= Params.MAX_TX_BYTES, "over 16 KiB");
+    Checked.Items all = new Checked.Items(tx.sender(), tx.expiry(), tx.items());
     Checked.Items wanted =
-        stillWanted(new Checked.Items(tx.sender(), tx.expiry(), tx.items()), height);
+        stillWanted(
+            tx.items().getFirst() instanceof Item.HandOff
+                ? keep(all, this::requireCurrentForm)
+                : all,
+            height);
     Refusal.BAD_SIGNATURE.unless(
         tx.signature().isBy(keys.keyOf(tx.sender()), tx.digest(network.id())),
         "not signed by its sender");
@@ -87,6 +92,14 @@ final class Admission {
     answers.requireUseful(dispute, defence);
     Refusal.BAD_SIGNATURE.unless(isSigned(kept), "a signature is missing or bad");
     return defence;
+  }
+
+  /** It is not a rule of blocks, since the queue and stored logs may still hold the old forms. */
+  private void requireCurrentForm(Item item) {
+    Refusal.INVALID.unless(
+        !(item instanceof Item.HandOff handOff)
+            || (handOff.merged() == null && (!handOff.isBrief() || keys.edition().isFirst())),
+        "this form of hand-off is no longer taken: upgrade the node");
   }
 
   private long centsFor(int sender, Item item, long height) {
@@ -164,10 +177,7 @@ final class Admission {
     }
     Hash lease = handOff.terms().address();
     Hash digest = signed.version().digest(network.id(), lease);
-    if (handOff.merged() != null) {
-      return keys.isBy(
-          path.stream().filter(party -> party != sender).toList(), handOff.merged(), digest);
-    }
+
     TxQueue.Shown earlier = queue.shown(lease, signed.version());
     for (int position = 0; position < path.size(); position++) {
       Signature signature = handOff.signatureAt(position, sender);

@@ -27,7 +27,7 @@ final class FeeReserve {
 
   void add(LeaseState lease, int sign) {
     forLeases += lease.tallied.mayNeedTheLedger() ? sign * forLease(lease) : 0;
-    potBonds += sign * lease.tallied.potBonds() * params.bond();
+    potBonds += sign * params.bond() * lease.tallied.potBonds();
     if (lease.tallied.stage() != LeaseView.Stage.ENDED) {
       for (int hop : lease.hops()) {
         Tally.count(leasesByChannel, lease.terms.channels().get(hop), sign);

@@ -166,8 +166,11 @@ final class LeaseClaims {
           ChannelClaims.claim(c, channel, reason);
         }
       }
-    } else if (c.channels.get(drawnOn) instanceof ChannelState channel) {
-      ChannelClaims.claim(c, channel, reason);
+    } else {
+      ChannelState channel = c.channels.get(drawnOn);
+      if (channel != null) {
+        ChannelClaims.claim(c, channel, reason);
+      }
     }
   }
 

@@ -271,7 +271,8 @@ final class LeaseState extends Stored {
 
   /** Whether an unjudged pot was drawn from one of this party's channels. */
   boolean isDrawnOn() {
-    return unjudged() instanceof Status.Unjudged pot && hopIn(pot.channel()) >= 0;
+    Status.Unjudged pot = unjudged();
+    return pot != null && hopIn(pot.channel()) >= 0;
   }
 
   Status.@Nullable Window window() {

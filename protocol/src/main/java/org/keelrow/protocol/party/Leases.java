@@ -62,7 +62,8 @@ final class Leases {
     }
     LeaseProxies.advance(c, lease, verdict, repeat);
     LeaseClaims.advance(c, lease, repeat);
-    if (lease.unjudged() instanceof Status.Unjudged pot) {
+    Status.Unjudged pot = lease.unjudged();
+    if (pot != null) {
       c.potClaims.advance(c, lease, pot, verdict);
     }
     if (!lease.isHub() && !lease.collected) {

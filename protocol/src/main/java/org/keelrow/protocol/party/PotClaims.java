@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -75,12 +77,9 @@ final class PotClaims {
 
   /** A pot is its sender's to claim, since that is whose bond it holds. */
   void queueIfOwn(Context c, Status.@Nullable Lease status) {
-    if (status != null
-        && status.window() == null
-        && status.unjudged() instanceof Status.Unjudged unjudged
-        && status.pot() instanceof Status.Pot pot
-        && unjudged.sender() == c.account) {
-      leisurely.add(pot.height(), status.address());
+    Status.Unjudged pot = status == null || status.window() != null ? null : status.unjudged();
+    if (status != null && pot != null && pot.sender() == c.account) {
+      leisurely.add(requireNonNull(status.pot()).height(), status.address());
     }
   }
 

@@ -90,6 +90,11 @@ public final class Views {
     Journal.read(store, account, after, visitor);
   }
 
+  /** By when a pot that is unjudged at this height has been judged, if the ledger has room. */
+  public long judgedBy(long height) {
+    return height + margins.patience() + 2L * params.window();
+  }
+
   static Hash address(byte[] key) {
     return Hash.read(new In(Records.id(key)));
   }
@@ -172,10 +177,8 @@ public final class Views {
   }
 
   private static String waitingFor(LeaseState lease) {
-    if (lease.unjudged() != null) {
-      return lease.tallied.stage() == LeaseView.Stage.ENDED
-          ? ""
-          : "the neighbour to pay out the proxy, or else the unjudged pot to be judged";
+    if (lease.unjudged() != null && lease.tallied.stage() != LeaseView.Stage.ENDED) {
+      return "the unjudged pot to be judged, unless the neighbour pays out the proxy first";
     }
     return switch (lease.tallied.stage()) {
       case INSTALLING -> "everyone's signature, or else a refund after arm-by";

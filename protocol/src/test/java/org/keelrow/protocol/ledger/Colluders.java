@@ -101,7 +101,7 @@ final class Colluders {
       case 12 ->
           new Item.ReleasePot(m.cosigned(new Release(lease.address(), cents(), count()), A, B));
       case 13 -> new Item.CollectPot(lease.address());
-      case 14, 15 -> Item.HandOff.brief(lease, hop, leaseVersion(lease), Math.min(sender, B));
+      case 14, 15 -> Market.brief(lease, hop, leaseVersion(lease), Math.min(sender, B));
       default ->
           new Item.HandOff(
               lease,

@@ -1,11 +1,9 @@
 package org.keelrow.protocol.ledger;
 
 import java.util.Arrays;
-import java.util.List;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.crypto.Merged;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Signer;
@@ -42,22 +40,6 @@ final class CountingScheme implements Scheme {
   @Override
   public boolean isSound(Blob key) {
     return key.size() == 32 && !key.equals(new Blob(new byte[32]));
-  }
-
-  @Override
-  public Merged merge(Hash digest, List<Blob> keys, List<Signature> signatures) {
-    Hash all = Hash.of(new Out().list(signatures).toBytes());
-    return new Merged(new Blob(Arrays.copyOf(all.encode(), 32 * (signatures.size() + 1))));
-  }
-
-  @Override
-  public boolean verifies(Hash digest, List<Blob> keys, Merged merged) {
-    checks += keys.size();
-    return merged.equals(
-        merge(
-            digest,
-            keys,
-            keys.stream().map(key -> new Signature(signature(key, digest))).toList()));
   }
 
   private static byte[] signature(Blob key, Hash digest) {

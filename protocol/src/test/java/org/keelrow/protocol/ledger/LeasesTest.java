@@ -18,6 +18,7 @@ import static org.keelrow.protocol.ledger.Market.handOff;
 import static org.keelrow.protocol.ledger.Market.lease;
 import static org.keelrow.protocol.ledger.Market.proxy;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +26,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Interest;
@@ -87,7 +87,10 @@ class LeasesTest {
   void refusesAnIncompleteVersion() {
     SignedLease partial = new SignedLease(first.version(), first.signatures().subList(1, 4));
     assertThat(m.send(A, new Item.ClaimLease(lease, partial))).isEqualTo(Refusal.BAD_SIGNATURE);
-    assertThat(m.send(H1, handOff(lease, 0, partial))).isEqualTo(Refusal.BAD_SIGNATURE);
+    assertThat(m.send(H1, handOff(lease, 0, partial))).isEqualTo(Refusal.INVALID);
+    SignedLease padded =
+        new SignedLease(first.version(), Collections.nCopies(4, first.signatures().getLast()));
+    assertThat(m.send(H1, handOff(lease, 0, padded))).isEqualTo(Refusal.BAD_SIGNATURE);
     m.run(A, handOff(lease, 0, first));
     assertThat(m.submit(m.answer(lease, m.closed(lease(1), 0)))).isEqualTo(Refusal.BAD_SIGNATURE);
   }
@@ -225,55 +228,6 @@ class LeasesTest {
     m.run(A, new Item.ClaimLease(lease, first));
     m.run(m.answer(lease, m.closed(lease, 0), A));
     assertThat(m.gain(A)).isZero();
-  }
-
-  @Test
-  void aBriefHandOffNeedsEverySignatureButItsSenders() {
-    for (int omitted : List.of(H1, H2, B)) {
-      assertThat(m.send(A, Item.HandOff.brief(lease, 0, first, omitted)))
-          .isEqualTo(Refusal.BAD_SIGNATURE);
-    }
-    m.queue(A, Item.HandOff.brief(lease, 0, first, A));
-    assertThat(m.send(H1, Item.HandOff.brief(lease, 0, first, A)))
-        .as("a copy of another's")
-        .isEqualTo(Refusal.BAD_SIGNATURE);
-    long checks = m.scheme.checks;
-    m.queue(H2, Item.HandOff.brief(lease, 2, first, H2));
-    assertThat(m.scheme.checks - checks).as("the transaction's, and A's").isEqualTo(2);
-    m.block();
-    m.endWindows();
-    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
-  }
-
-  @Test
-  void aMergedHandOffNeedsEverySignatureButItsSendersAndCanBeAnswered() {
-    for (int omitted : List.of(H1, H2, B)) {
-      assertThat(m.send(A, m.merged(lease, 0, first, omitted))).isEqualTo(Refusal.BAD_SIGNATURE);
-    }
-    SignedLease altered = new SignedLease(m.active(lease, 2, 99).version(), first.signatures());
-    assertThat(m.send(A, m.merged(lease, 0, altered, A))).isEqualTo(Refusal.BAD_SIGNATURE);
-    Item good = m.merged(lease, 0, first, A);
-    assertThat(In.decode(good.encode(), Item::read)).isEqualTo(good);
-    assertThat(m.send(H1, good)).as("a copy of another's").isEqualTo(Refusal.BAD_SIGNATURE);
-    m.run(A, good);
-    assertThat(m.status(lease).pot()).isNotNull();
-    m.run(m.answer(lease, m.closed(lease, 0), A));
-    assertThat(m.balance(A).bondsLost()).isEqualTo(BOND);
-  }
-
-  @Test
-  void aClosedChannelTakesABriefHandOffUntilItsDeadline() {
-    m.run(A, m.claimWithProxy(lease, 0));
-    m.endWindows();
-    LeaseTerms stale = lease(1);
-    m.run(A, Item.HandOff.brief(stale, 0, m.active(stale, 1, 20), A));
-    m.run(m.answer(stale, m.closed(stale, 0), A));
-    assertThat(m.balance(A).bondsLost()).isEqualTo(BOND);
-    m.until(20);
-    assertThat(m.send(A, Item.HandOff.brief(lease, 0, first, A))).isEqualTo(Refusal.EXPIRED);
-    m.run(A, Item.HandOff.brief(lease, 0, m.active(lease, 2, 99), A));
-    m.endWindows();
-    assertThat(m.status(lease).verdict()).isInstanceOf(Verdict.HandedOff.class);
   }
 
   @Test

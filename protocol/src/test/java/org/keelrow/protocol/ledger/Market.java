@@ -22,6 +22,7 @@ import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
@@ -79,16 +80,18 @@ final class Market {
         List.of(funded(A, H1, DEPOSIT), funded(H2, H1, DEPOSIT), funded(H2, B, DEPOSIT)));
   }
 
-  /** A hand-off with every signature merged but that of the party at this position. */
-  Item merged(LeaseTerms terms, int hop, SignedLease complete, int position) {
-    return Item.HandOff.merged(network, directory, terms, hop, complete, position);
+  /** The brief form that 0.4.0 sends, without the signature of the party at this position. */
+  static Item brief(LeaseTerms terms, int hop, SignedLease complete, int position) {
+    List<Signature> others = new ArrayList<>(complete.signatures());
+    others.remove(position);
+    return new Item.HandOff(terms, hop, new SignedLease(complete.version(), others), null);
   }
 
   Market(Params params, List<Long> balances, List<Genesis.Channel> channels) {
     this(params, Bet.BOOK.latest(), Bet.BOOK, balances, channels);
   }
 
-  private Market(
+  Market(
       Params params,
       Edition edition,
       RuleBook rules,
@@ -221,6 +224,12 @@ final class Market {
 
   void queue(int sender, Item... items) {
     assertThat(send(sender, items)).isNull();
+  }
+
+  /** Queues items as a replica does that reads them from its log, unchecked. */
+  void replay(int sender, Item... items) {
+    Checked logged = new Checked.Items(sender, ledger.height() + 1000, List.of(items));
+    assertThat(ledger.offer(In.decode(logged.encode(), Checked::read))).isNull();
   }
 
   /** Gets the items into the next block. */

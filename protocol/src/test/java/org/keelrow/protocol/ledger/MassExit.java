@@ -39,8 +39,10 @@ final class MassExit {
   static final int FIRST_SPARE = SENDERS;
 
   final Market m;
+  private final boolean fast;
 
-  MassExit(int itemsPerTx) {
+  MassExit(int itemsPerTx, boolean fast) {
+    this.fast = fast;
     List<Genesis.Channel> channels = new ArrayList<>();
     IntStream.range(0, SENDERS).forEach(hub -> channels.add(funded(hub, DEAD, 1L << 42)));
     IntStream.range(0, 600).forEach(i -> channels.add(funded(DEAD + 1 + i, DEAD, DEPOSIT)));
@@ -49,9 +51,12 @@ final class MassExit {
 
   /** Prints the figures in docs/ledger-rules.md. */
   public static void main(String[] args) {
-    int leases = 400_000;
+    measure(400_000, true);
+    measure(400_000, false);
+  }
 
-    MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
+  private static void measure(int leases, boolean fast) {
+    MassExit exit = new MassExit(Params.AS_MANY_AS_FIT, fast);
     long bytes = IntStream.range(0, 3000).mapToLong(i -> exit.handOff(i).encode().length).sum();
     long slowest = 0;
     Iterator<Tx> unsent = exit.transactions(0, leases).iterator();
@@ -127,6 +132,6 @@ final class MassExit {
 
   private Item handOff(int lease) {
     LeaseTerms terms = terms(lease);
-    return m.merged(terms, 1, version(terms), 1);
+    return fast ? new Item.FastHandOff(terms, 1) : new Item.HandOff(terms, 1, version(terms), null);
   }
 }

@@ -18,7 +18,7 @@ import org.keelrow.protocol.doc.Verdict;
 class MassExitTest {
   @Test
   void twelveThousandClearOneAtATimeWhileStaleClaimsAreAnswered() {
-    MassExit exit = new MassExit(1);
+    MassExit exit = new MassExit(1, false);
     Market m = exit.m;
     exit.handOff(0, 12_000);
     for (int id = MassExit.FIRST_SPARE; id < MassExit.FIRST_SPARE + 600; id++) {
@@ -50,20 +50,28 @@ class MassExitTest {
 
   @Test
   void fortyThousandClearOneAtATimeInFullBlocks() {
-    MassExit exit = new MassExit(1);
+    MassExit exit = new MassExit(1, false);
     exit.handOff(0, 40_000);
     assertThat(clear(exit, 40_000)).isEqualTo(Math.ceilDiv(40_000, 300));
   }
 
   @Test
   void batchedHandOffsFillTheirBlocksAndAllStand() {
-    MassExit exit = new MassExit(Params.AS_MANY_AS_FIT);
+    MassExit exit = new MassExit(Params.AS_MANY_AS_FIT, false);
     exit.handOff(0, 30_000);
-    assertThat(clear(exit, 30_000)).isEqualTo(2);
+    assertThat(clear(exit, 30_000)).isEqualTo(3);
     exit.m.endWindows();
     assertThat(IntStream.range(0, 30_000).mapToObj(MassExit::terms))
         .allMatch(terms -> exit.m.status(terms).verdict() instanceof Verdict.HandedOff);
     assertThat(exit.m.ledger.totals().bondsLost()).isZero();
+  }
+
+  @Test
+  void fastHandOffsTakeOneBlockWhereCompleteOnesTakeThree() {
+    MassExit exit = new MassExit(Params.AS_MANY_AS_FIT, true);
+    exit.handOff(0, 30_000);
+    assertThat(clear(exit, 30_000)).isEqualTo(1);
+    assertThat(exit.m.ledger.openWindows()).isZero();
   }
 
   private static long clear(MassExit exit, int leases) {

@@ -140,14 +140,14 @@ class QueueTest {
   @Test
   void aPlaceIsFilledWithOneSendersMostUrgentHandOffs() {
     Market m = new Market(params(1, WINDOW, 10));
-    m.queue(
+    m.replay(
         H1,
         IntStream.range(0, 10)
-            .mapToObj(i -> Item.HandOff.brief(tiny(i), 0, m.active(tiny(i), 1, 40), 1))
+            .mapToObj(i -> Market.brief(tiny(i), 0, m.active(tiny(i), 1, 40), 1))
             .toArray(Item[]::new));
-    m.queue(A, briefs(m, 30, 40, 99));
-    m.queue(A, briefs(m, 20, 28, 60));
-    IntStream.range(0, 16).forEach(i -> m.queue(A, brief(m, i, i < 10 ? 40 : 50)));
+    m.replay(A, briefs(m, 30, 40, 99));
+    m.replay(A, briefs(m, 20, 28, 60));
+    IntStream.range(0, 16).forEach(i -> m.replay(A, brief(m, i, i < 10 ? 40 : 50)));
     m.until(2);
     assertThat(handedOff(m, 40)).as("the ten that both sent take one place").hasSize(20);
     assertThat(handedOff(m, 40)).containsSequence(9, 10, 11, 12, 13, 14, 15, 20, 21, 22, 23);
@@ -159,9 +159,9 @@ class QueueTest {
   @Test
   void whatIsLeftOfASplitTransactionWaitsByItsOwnDeadline() {
     Market m = new Market(params(1, WINDOW, 2));
-    m.queue(A, brief(m, 0, 40));
-    m.queue(A, brief(m, 1, 41), brief(m, 4, 99));
-    m.queue(A, brief(m, 2, 50), brief(m, 3, 50));
+    m.replay(A, brief(m, 0, 40));
+    m.replay(A, brief(m, 1, 41), brief(m, 4, 99));
+    m.replay(A, brief(m, 2, 50), brief(m, 3, 50));
     m.block();
     Ledger restored =
         Ledger.read(m.genesis, m.scheme, Bet.BOOK, chunks(m.ledger.image()).iterator());
@@ -173,7 +173,7 @@ class QueueTest {
   void aPlaceHoldsNoMoreBytesThanATransaction() {
     Market m = new Market(params(1, WINDOW, Params.AS_MANY_AS_FIT));
     List<Item> all = List.of(briefs(m, 0, 120, 99));
-    all.forEach(item -> m.queue(A, item));
+    all.forEach(item -> m.replay(A, item));
     m.block();
     int fit = Tx.pack(m.ledger.network(), A, m.key(A), 99, all).getFirst().items().size();
     assertThat(handedOff(m, 120)).hasSizeBetween(fit - 1, fit);
@@ -182,7 +182,7 @@ class QueueTest {
   @Test
   void aLogFromBeforePackingKeepsATransactionToAPlace() {
     Market m = new Market(params(1, WINDOW, 10));
-    IntStream.range(0, 3).forEach(i -> m.queue(A, brief(m, i, 99)));
+    IntStream.range(0, 3).forEach(i -> m.replay(A, brief(m, i, 99)));
     m.ledger.nextBlock(0, 1, false);
     assertThat(handedOff(m, 3)).containsExactly(0);
   }
@@ -294,7 +294,7 @@ class QueueTest {
   }
 
   private static Item brief(Market m, long nonce, long deadline) {
-    return Item.HandOff.brief(tiny(nonce), 0, m.active(tiny(nonce), 1, deadline), 0);
+    return Market.brief(tiny(nonce), 0, m.active(tiny(nonce), 1, deadline), 0);
   }
 
   private static Item[] briefs(Market m, int from, int to, long deadline) {

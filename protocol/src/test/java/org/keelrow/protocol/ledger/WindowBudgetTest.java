@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Lane;
@@ -49,7 +50,13 @@ class WindowBudgetTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "2, 1", "30, 1", "5, 7", "5, 20", "1, 16384", "4, 16384"})
   void theLargestAnswersAllFitTheLastBlock(int blockCap, int itemsPerTx) {
-    Market m = chain(blockCap, itemsPerTx);
+    for (Edition edition : List.of(Edition.FIRST, Bet.BOOK.latest())) {
+      answerInTheLastBlock(blockCap, itemsPerTx, edition);
+    }
+  }
+
+  private static void answerInTheLastBlock(int blockCap, int itemsPerTx, Edition edition) {
+    Market m = chain(blockCap, itemsPerTx, edition);
     Random random = new Random(blockCap + itemsPerTx);
     Map<Long, List<Answer>> withheld = new HashMap<>();
     int fullest = 0;
@@ -73,13 +80,13 @@ class WindowBudgetTest {
 
   @Test
   void briefHandOffsFillEveryPlaceAndLeaveRoomForOtherWindows() {
-    Market m = chain(4, Params.AS_MANY_AS_FIT);
+    Market m = chain(4, Params.AS_MANY_AS_FIT, Edition.FIRST);
     for (int from = 0; from < 6000; from += 400) {
       queue(
           m,
           IntStream.range(from, from + 400)
               .mapToObj(i -> path(6, i))
-              .<Item>map(terms -> Item.HandOff.brief(terms, 0, m.active(terms, 1, 9999), 0))
+              .<Item>map(terms -> Market.brief(terms, 0, m.active(terms, 1, 9999), 0))
               .toList());
       while (m.ledger.waiting(Lane.HAND_OFFS) > 4) {
         int used = count(m.block(), Lane.HAND_OFFS);
@@ -137,11 +144,19 @@ class WindowBudgetTest {
   }
 
   private static Market chain(int blockCap, int itemsPerTx) {
+    return chain(blockCap, itemsPerTx, Bet.BOOK.latest());
+  }
+
+  private static Market chain(int blockCap, int itemsPerTx, Edition edition) {
     List<Genesis.Channel> channels = new ArrayList<>();
     IntStream.range(1, PARTIES).forEach(i -> channels.add(funded(i - 1, i, 1L << 45)));
     channels.addAll(Collections.nCopies(SPARE_CHANNELS, funded(0, 1, 1)));
     return new Market(
-        params(blockCap, WINDOW, itemsPerTx), Collections.nCopies(PARTIES, 1L << 40), channels);
+        params(blockCap, WINDOW, itemsPerTx),
+        edition,
+        Bet.BOOK,
+        Collections.nCopies(PARTIES, 1L << 40),
+        channels);
   }
 
   private static LeaseTerms path(int hubs, long nonce) {
@@ -171,7 +186,7 @@ class WindowBudgetTest {
           .get(kind)
           .add(
               switch (kind) {
-                case 0 -> Item.HandOff.brief(terms, 0, m.active(terms, 1, 9999), 0);
+                case 0 -> Market.brief(terms, 0, m.active(terms, 1, 9999), 0);
                 case 1 -> handOff(terms, 0, m.active(terms, 1, 9999));
                 case 2 -> new Item.ClaimLease(terms, null);
                 case 3 ->
