@@ -1,7 +1,12 @@
 package org.keelrow.sim;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.keelrow.protocol.chain.Submission;
 import java.util.function.IntFunction;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
@@ -22,7 +27,7 @@ import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.rules.StandardRules;
 
-/** Two trusting traders and some hubs with no clock, ledger or fault, for counting their work. */
+/** Two trusting traders and some hubs with no clock or fault, for counting their work. */
 final class BareParties {
   private static final Policy TRUSTING =
       new Policy(
@@ -38,16 +43,22 @@ final class BareParties {
 
   final Network network;
 
+  /** Sees the effects of every flush. */
+  Consumer<Effects> watcher = _ -> {};
+
   private final List<Member> members = new ArrayList<>();
+  private final Set<Integer> stopped = new HashSet<>();
+  private final List<Submission> submitted = new ArrayList<>();
+  private final Ledger ledger;
 
   BareParties(int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {
     Genesis genesis =
         new Plan(1, Plan.Weather.CALM, Params.DEFAULT, 2, hubs, false, 0, 0, List.of(), List.of())
             .genesis();
     network = genesis.network();
-    Ledger ledger = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK);
+    ledger = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK);
     for (int account = 0; account < 2 + hubs; account++) {
-      add(account, signers.apply(account), schemes.apply(account), ledger);
+      add(account, signers.apply(account), schemes.apply(account));
     }
     settle();
   }
@@ -58,17 +69,42 @@ final class BareParties {
 
   /** Runs every party until none has work. */
   void settle() {
-    while (members.stream().anyMatch(member -> member.party.hasWork())) {
-      for (int account = 0; account < members.size(); account++) {
-        flush(account);
-      }
+    while (running().anyMatch(account -> get(account).party.hasWork())) {
+      running().forEach(this::flush);
     }
+  }
+
+  void stop(int account) {
+    stopped.add(account);
+  }
+
+  /** Makes a block of what has been submitted, and gives it to the parties. */
+  void nextBlock() {
+    submitted.forEach(ledger::submit);
+    submitted.clear();
+    Block block = ledger.nextBlock();
+    for (int account : running().toArray()) {
+      get(account).directory.apply(block);
+      show(get(account).party, account, block);
+    }
+  }
+
+  private IntStream running() {
+    return IntStream.range(0, members.size()).filter(account -> !stopped.contains(account));
+  }
+
+  private static void show(Party party, int account, Block block) {
+    party.onBlock(
+        block.height(),
+        block.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
   }
 
   /** Saves one flush at once, and delivers its messages, prechecked as in a node. */
   Effects flush(int account) {
     Member member = get(account);
     Effects effects = member.party.flush(true);
+    watcher.accept(effects);
+    submitted.addAll(effects.submissions());
     member.disk.apply(effects.writes());
     member.party.onSaved(effects.batch());
     for (Effects.Send send : effects.sends()) {
@@ -84,7 +120,7 @@ final class BareParties {
     return effects;
   }
 
-  private void add(int account, Signer signer, Scheme scheme, Ledger ledger) {
+  private void add(int account, Signer signer, Scheme scheme) {
     Block snapshot = ledger.snapshot(List.of(account));
     Directory directory = new Directory(scheme);
     directory.apply(snapshot);
@@ -102,8 +138,7 @@ final class BareParties {
                 () -> false,
                 new RoundPace(),
                 new OpenPace()));
-    party.onBlock(
-        0, snapshot.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
+    show(party, account, snapshot);
     members.add(new Member(party, disk, directory));
   }
 }

@@ -14,6 +14,9 @@ import org.keelrow.protocol.store.Write;
 final class Disk implements Store {
   private final NavigableMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
 
+  /** How many records have been looked up. */
+  long reads;
+
   Disk copy() {
     Disk copy = new Disk();
     copy.records.putAll(records);
@@ -36,6 +39,7 @@ final class Disk implements Store {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    reads++;
     return records.get(key);
   }
 
