@@ -22,6 +22,7 @@ final class ChannelProxies {
     for (Change change : channel.unapplied) {
       LeaseState lease = requireNonNull(c.lease(change.lease()));
       int hop = lease.hopIn(channel.id());
+      Repayments.noteHandOff(c, lease);
       record(c, channel, lease, change);
       if (change.pays() != null) {
         lease.place(hop, null);

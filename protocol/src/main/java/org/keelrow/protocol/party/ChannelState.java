@@ -62,6 +62,9 @@ final class ChannelState extends Stored {
   /** How much of what the ledger says it owes this party will never come. */
   long writtenOff;
 
+  /** The last height at which a hand-off that this party sent from it could still land. */
+  long handOffUntil;
+
   // Not saved.
   final ProxySlots slots = new ProxySlots();
 
@@ -138,6 +141,7 @@ final class ChannelState extends Stored {
       channel.lastOvertaken = in.count();
       channel.writtenOff = in.cents();
     }
+    channel.handOffUntil = in.isDone() ? 0 : in.count();
     return channel;
   }
 
@@ -151,8 +155,11 @@ final class ChannelState extends Stored {
     }
     out.list(removalsGiven).maybe(ownWithdrawal).maybe(peerWithdrawal).signed(withdrawalRequest);
     out.flag(claimed).count(troubleAt).text(reason).count(proxies);
-    if (lastOvertaken > 0 || writtenOff > 0) {
+    if (lastOvertaken > 0 || writtenOff > 0 || handOffUntil > 0) {
       out.count(lastOvertaken).count(writtenOff);
+    }
+    if (handOffUntil > 0) {
+      out.count(handOffUntil);
     }
     return out.toBytes();
   }

@@ -109,9 +109,7 @@ final class Context {
     self = PartyState.load(setup.store(), account);
     tally = new Tally(params);
     channels = new Table<>(_ -> null, channel -> channel.status.id());
-    leases =
-        new Table<>(
-            address -> LeaseState.load(setup.store(), account, address, params), l -> l.address);
+    leases = new Table<>(this::loadLease, l -> l.address);
     contracts =
         new Table<>(address -> ContractState.load(setup.store(), account, address), k -> k.address);
     journal = new Journal(this);
@@ -169,8 +167,18 @@ final class Context {
   @Nullable LeaseState lease(Hash address) {
     LeaseState lease = leases.get(address);
     Status.Lease status = unseen.isEmpty() ? null : unseen.remove(address);
-    if (status != null) {
-      LeaseClaims.onStatus(this, lease, status);
+    if (status != null && lease != null) {
+      Repayments.takeStatus(this, lease, status);
+    } else if (status != null) {
+      LeaseClaims.onStatus(this, null, status);
+    }
+    return lease;
+  }
+
+  private @Nullable LeaseState loadLease(Hash address) {
+    LeaseState lease = LeaseState.load(setup.store(), account, address, params);
+    if (lease != null) {
+      HandOffsUnderWay.onLoad(this, lease);
     }
     return lease;
   }
@@ -236,7 +244,9 @@ final class Context {
 
   /** At a new block, for the records whose rounds have not ended. */
   void scheduleHeld() {
-    leases.forEachHolding(l -> l.putOn(leaseAgenda, l.address, l.heldWake, height));
+    leases.forEachHolding(l -> {
+      if (!l.repaying || l.heldWake <= height) { l.putOn(leaseAgenda, l.address, l.heldWake, height); }
+    });
     contracts.forEachHolding(k -> k.putOn(contractAgenda, k.address, k.heldWake, height));
   }
 }

@@ -39,8 +39,7 @@ final class LeaseClaims {
       if (lease.reason.isEmpty()) {
         lease.reason = "handed off from hop " + pot.hop();
       }
-      String text = status.unjudged() == null ? lease.reason : lease.reason + Event.UNJUDGED;
-      c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), text);
+      lease.handOffNote = status.unjudged() == null ? lease.reason : lease.reason + Event.UNJUDGED;
     }
     if ((pot == null) != (lease.pot() == null)
         || (status.verdict() == null) != (lease.verdict() == null)) {

@@ -190,7 +190,7 @@ final class LeaseExit {
         lease.reason =
             channel.isUsable() ? whatFailed(lease) : "channel " + channel.id() + " is being closed";
       }
-      c.leases.changed(lease);
+      HandOffsUnderWay.save(c, lease, channel);
     }
     if (c.fastHandOffs.choose(c, lease, term, channel)) {
       // One that landed after the deadline would lose its bond.

@@ -25,8 +25,8 @@ final class LeaseProxies {
       Proxy proxy = lease.proxy(hop);
       if (verdict != null
           && proxy == null
-          && channel.mayChange(lease.address)
-          && c.height >= c.outOfPatience(lease.since)) {
+          && c.height >= c.outOfPatience(lease.since)
+          && channel.mayChange(lease.address)) {
         ChannelClaims.claim(c, channel, "the neighbour left a proxy half signed: " + lease.address);
       }
       boolean due =

@@ -120,6 +120,12 @@ final class LeaseState extends Stored {
   /** Not saved. */
   Tally.Entry tallied = Tally.Entry.NONE;
 
+  /** The text of a hand-off's event, until the batch that writes its status. */
+  @Nullable String handOffNote;
+
+  /** Whether it stays in memory while its proxies are removed; see {@link Repayments}. */
+  boolean repaying;
+
   /** The principal that a closed channel gave for a proxy. An end collects in the same advance. */
   @Nullable Long recovered;
 

@@ -3,6 +3,7 @@ package org.keelrow.protocol.party;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
@@ -75,12 +76,20 @@ final class Leases {
     if (verdict != null) {
       forgetInTime(c, lease);
     }
-    if (!c.isSaved(lease) || (lease.window() != null && !repeat)) {
+    Repayments.advance(c, lease, repeat);
+    if (!c.isSaved(lease) || (!repeat && owesAnAnswer(lease))) {
       // In case of a restart before the save is heard of, or of an answer that is lost.
       lease.wakeBy(c.margins.retry(lease.since, c.height));
     }
-    c.schedule(
-        c.leaseAgenda, lease, lease.address, lease.status == null && lease.since == c.height);
+    boolean justMoved = lease.repaying || (lease.status == null && lease.since == c.height);
+    c.schedule(c.leaseAgenda, lease, lease.address, justMoved);
+  }
+
+  private static boolean owesAnAnswer(LeaseState lease) {
+    return lease.window() != null
+        && lease.status != null
+        && lease.answer() instanceof Answer answer
+        && answer.beats(lease.status);
   }
 
   private static void answerHandOffRequests(Context c, LeaseState lease) {
@@ -133,6 +142,10 @@ final class Leases {
     // The first end paid the interest, so it keeps the papers for as long as its statement.
     long kept = lease.position == 0 ? c.margins.retention() : c.margins.window();
     long safe = Math.max(lease.terms.armBy(), lease.greatestDeadline) + kept;
+    if (c.height <= safe) {
+      lease.wakeBy(safe + 1);
+      return;
+    }
     // A paid proxy's leaf is needed for the proofs of the others in its closed channel.
     boolean needed =
         Arrays.stream(lease.hops())
@@ -140,9 +153,7 @@ final class Leases {
                 hop ->
                     c.channelOf(lease, hop).mayChange(lease.address)
                         || (lease.placed(hop) != null && c.channelOf(lease, hop).proxies > 0));
-    if (c.height <= safe) {
-      lease.wakeBy(safe + 1);
-    } else if (needed) {
+    if (needed) {
       lease.wakeBy(c.height + c.margins.patience());
     } else {
       c.leases.delete(lease);

@@ -65,11 +65,7 @@ public final class Party {
       c.startedAt = height;
       sweepAt = height + c.account % c.params.lease();
     }
-    for (Status status : statuses) {
-      if (status instanceof Status.Lease lease) {
-        c.unseen.put(lease.address(), lease);
-      }
-    }
+    Repayments.byChannel(statuses, c.account).forEach(lease -> c.unseen.put(lease.address(), lease));
     for (Status status : statuses) {
       switch (status) {
         case Status.Balance balance -> Errands.onBalance(c, balance);
@@ -320,7 +316,7 @@ public final class Party {
     List<Write> writes = new ArrayList<>(c.looseWrites);
     c.looseWrites.clear();
     c.channels.flush(c.account, batch, writes, _ -> {});
-    c.leases.flush(c.account, batch, writes, lease -> c.tally.update(lease, c.params));
+    c.leases.flush(c.account, batch, writes, this::beforeWrite);
     c.tally.noteIfComplete(c);
     c.contracts.flush(c.account, batch, writes, c.tally::update);
     c.requests.table.flush(c.account, batch, writes, _ -> {});
@@ -334,6 +330,13 @@ public final class Party {
       summaries.clear();
     }
     return c.outbox.drain(batch, writes, c.journal.last());
+  }
+
+  private void beforeWrite(LeaseState lease) {
+    c.tally.update(lease, c.params);
+    if (lease.dirty) {
+      Repayments.noteHandOff(c, lease);
+    }
   }
 
   private boolean hasBacklog() {

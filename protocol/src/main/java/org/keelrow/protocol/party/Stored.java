@@ -7,6 +7,9 @@ abstract class Stored {
   /** Changed since it was last written. */
   boolean dirty;
 
+  /** Changed only in ways that a restart would repeat. It stays in memory until it is written. */
+  boolean deferred;
+
   boolean deleted;
 
   /** On its table's list for the next flush. */

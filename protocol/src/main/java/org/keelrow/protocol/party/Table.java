@@ -54,6 +54,12 @@ final class Table<K, R extends Stored> {
     list(record);
   }
 
+  /** Leaves what has changed since the last write for the next one. */
+  void defer(R record) {
+    record.dirty = false;
+    record.deferred = true;
+  }
+
   void delete(R record) {
     record.deleted = true;
     changed(record);
@@ -76,7 +82,7 @@ final class Table<K, R extends Stored> {
     return !used.isEmpty();
   }
 
-  /** Writes what has changed, and shows each such record to the listener first. */
+  /** Writes what has changed, and first shows the listener each such or deferred record. */
   void flush(int account, long batch, List<Write> writes, Consumer<R> listener) {
     if (used.isEmpty()) {
       return;
@@ -89,8 +95,11 @@ final class Table<K, R extends Stored> {
         listener.accept(record);
         writes.add(new Write(record.key(account), record.deleted ? null : record.encode()));
         record.dirty = false;
+        record.deferred = false;
         record.writtenIn = batch;
         unsaved.add(new Written<>(batch, record));
+      } else if (record.deferred) {
+        listener.accept(record);
       } else if (record.writtenIn == 0) {
         release(record);
       }
@@ -121,7 +130,8 @@ final class Table<K, R extends Stored> {
   }
 
   private void release(R record) {
-    if (!record.listed && (record.deleted || !(record.isPinned() || record.holdsAWake()))) {
+    boolean kept = record.deferred || record.isPinned() || record.holdsAWake();
+    if (!record.listed && (record.deleted || !kept)) {
       cache.remove(identify.apply(record), record);
     }
   }
