@@ -30,7 +30,7 @@ class ExitWorkTest {
   private static final List<Integer> LIVE = List.of(0, LEFT_HUB, RIGHT_HUB, 1);
 
   private final BareParties parties = new BareParties(3, Stamps::keyOf, _ -> Stamps.SCHEME);
-  private final Map<String, Double> each = new TreeMap<>();
+  private final Map<String, Double> work = new TreeMap<>();
 
   @Test
   void aRepaidLeaseIsWrittenOnceByEachParty() {
@@ -43,8 +43,11 @@ class ExitWorkTest {
       parties.settle();
     }
     add("reads", reads() - reads);
-    System.out.println("WORK " + each);
 
+    assertThat(work.get("LEASE writes")).isEqualTo(4.0 * LEASES);
+    assertThat(work.get("reads")).as("and once by each hub to see who hands off").isLessThan(6.1 * LEASES);
+    assertThat(work.get("bytes")).isLessThan(3300.0 * LEASES);
+    assertThat(work.get("versions")).isLessThan(0.04 * LEASES);
     assertThat(channel(LEFT_HUB, 0).proxies()).isZero();
     assertThat(channel(RIGHT_HUB, 1).proxies()).isZero();
     LIVE.forEach(party -> assertThat(events(party, Event.Kind.HANDED_OFF)).isEqualTo(LEASES));
@@ -90,7 +93,7 @@ class ExitWorkTest {
   }
 
   private void add(String what, long count) {
-    each.merge(what, (double) count / LEASES, Double::sum);
+    work.merge(what, (double) count, Double::sum);
   }
 
   private long reads() {
