@@ -45,7 +45,9 @@ class ExitWorkTest {
     add("reads", reads() - reads);
 
     assertThat(work.get("LEASE writes")).isEqualTo(4.0 * LEASES);
-    assertThat(work.get("reads")).as("and once by each hub to see who hands off").isLessThan(6.1 * LEASES);
+    assertThat(work.get("reads"))
+        .as("and once by each hub to see who hands off")
+        .isLessThan(6.1 * LEASES);
     assertThat(work.get("bytes")).isLessThan(3300.0 * LEASES);
     assertThat(work.get("versions")).isLessThan(0.04 * LEASES);
     assertThat(channel(LEFT_HUB, 0).proxies()).isZero();

@@ -244,9 +244,12 @@ final class Context {
 
   /** At a new block, for the records whose rounds have not ended. */
   void scheduleHeld() {
-    leases.forEachHolding(l -> {
-      if (!l.repaying || l.heldWake <= height) { l.putOn(leaseAgenda, l.address, l.heldWake, height); }
-    });
+    leases.forEachHolding(
+        l -> {
+          if (!l.repaying || l.heldWake <= height) {
+            l.putOn(leaseAgenda, l.address, l.heldWake, height);
+          }
+        });
     contracts.forEachHolding(k -> k.putOn(contractAgenda, k.address, k.heldWake, height));
   }
 }

@@ -144,6 +144,7 @@ final class LeaseState extends Stored {
     In in = new In(value);
     Answer.OnLease answer = Records.answer(in, Answer.OnLease.class);
     LeaseState l = new LeaseState(address, LeaseTerms.read(in), account);
+    Malformed.unless(l.position >= 0, "another party's lease");
     l.term = in.maybe(SignedLease::read);
     Malformed.unless(
         l.term == null || l.term.version() instanceof LeaseVersion.Active, "not a term");

@@ -65,7 +65,8 @@ public final class Party {
       c.startedAt = height;
       sweepAt = height + c.account % c.params.lease();
     }
-    Repayments.byChannel(statuses, c.account).forEach(lease -> c.unseen.put(lease.address(), lease));
+    Repayments.byChannel(statuses, c.account)
+        .forEach(lease -> c.unseen.put(lease.address(), lease));
     for (Status status : statuses) {
       switch (status) {
         case Status.Balance balance -> Errands.onBalance(c, balance);

@@ -22,14 +22,18 @@ final class Repayments {
   private Repayments() {}
 
   /**
-   * Orders a block's lease statuses by the neighbour on the left. This party proposes the removals on
-   * that side, and one version can then carry all that the block brought for a channel.
+   * Orders a block's lease statuses by the neighbour on the left. This party proposes the removals
+   * on that side, and one version can then carry all that the block brought for a channel.
    */
   static List<Status.Lease> byChannel(List<Status> statuses, int account) {
-    if (statuses.isEmpty()) { return List.of(); }
+    if (statuses.isEmpty()) {
+      return List.of();
+    }
     List<Status.Lease> leases = new ArrayList<>();
     for (Status status : statuses) {
-      if (status instanceof Status.Lease lease) { leases.add(lease); }
+      if (status instanceof Status.Lease lease) {
+        leases.add(lease);
+      }
     }
     leases.sort(
         Comparator.comparingInt(
