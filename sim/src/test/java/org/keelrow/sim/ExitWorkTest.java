@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -115,8 +116,8 @@ class ExitWorkTest {
   }
 
   private ChannelView channel(int party, int neighbour) {
-    int id = parties.get(party).directory().neighbours(party).get(neighbour);
-    return views(party).channel(id);
+    int id = requireNonNull(parties.get(party).directory().neighbours(party).get(neighbour));
+    return requireNonNull(views(party).channel(id));
   }
 
   private Views views(int party) {

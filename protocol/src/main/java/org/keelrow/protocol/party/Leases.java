@@ -86,10 +86,8 @@ final class Leases {
   }
 
   private static boolean owesAnAnswer(LeaseState lease) {
-    return lease.window() != null
-        && lease.status != null
-        && lease.answer() instanceof Answer answer
-        && answer.beats(lease.status);
+    Answer answer = lease.window() == null ? null : lease.answer();
+    return answer != null && lease.status != null && answer.beats(lease.status);
   }
 
   private static void answerHandOffRequests(Context c, LeaseState lease) {

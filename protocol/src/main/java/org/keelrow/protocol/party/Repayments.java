@@ -73,7 +73,8 @@ final class Repayments {
 
   /** Only for a lease that this batch writes. */
   static void noteHandOff(Context c, LeaseState lease) {
-    if (lease.handOffNote != null && lease.pot() instanceof Status.Pot pot) {
+    Status.Pot pot = lease.pot();
+    if (lease.handOffNote != null && pot != null) {
       c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), lease.handOffNote);
       lease.handOffNote = null;
     }
