@@ -16,6 +16,7 @@ import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.LeaseQuery;
+import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.SettleContract;
@@ -45,22 +46,34 @@ public final class Day {
   }
 
   public void begin() {
+    trust();
     readBooks();
     record.note(Entry.TRADING, "");
     for (Client party : floor.everyone()) {
       Office office = new Office(floor, party);
       start(watching, office::followEvents);
       start(watching, office::readBalances);
+      if (floor.traders.contains(party)) {
+        start(watching, office::decide);
+      }
+    }
+    MassExit exit = new MassExit(floor);
+    Tasks opening = new Tasks();
+    start(opening, exit::openAll);
+    finish("the first opens stayed pending", opening);
+    start(trading, exit::run);
+    for (Client party : floor.everyone()) {
+      Office office = new Office(floor, party);
       start(trading, office::moveMoney);
       start(trading, office::repeatOldRequests);
       if (floor.hubs.contains(party)) {
         start(trading, office::runHub);
       } else {
-        start(watching, office::decide);
         start(trading, office::withdrawAsks);
+        start(trading, office::acceptRates);
       }
     }
-    start(trading, new Office(floor, floor.publisher())::postFixings);
+    start(trading, new Publisher(floor)::run);
     for (int i = 0; i < DEALERS; i++) {
       start(
           trading,
@@ -103,6 +116,13 @@ public final class Day {
     finish("decisions stayed pending", watching);
     record.note(Entry.CLOSING, "");
     readBooks();
+  }
+
+  /** The truster trusts all but one of the others, for two or three contracts at a time. */
+  private void trust() {
+    var policy = PartyPolicy.newBuilder().setTrustLimit(4 * Deal.STAKE);
+    floor.traders.subList(0, 2).forEach(one -> policy.getTrustedBuilder().addParties(one.name()));
+    floor.truster().run(Request.newBuilder().setSetPolicy(policy), random);
   }
 
   private void start(Tasks tasks, Consumer<Random> client) {

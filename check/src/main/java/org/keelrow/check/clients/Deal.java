@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.OpenContract;
@@ -20,13 +22,17 @@ import org.keelrow.api.v1.UpdateContract;
 /** One contract's life, with both ends acting on it at once. */
 final class Deal {
   static final long PRICE = 2_000_000;
-  private static final long STAKE = 1_000_000_000;
+  static final long STAKE = 1_000_000_000;
   private static final int PAYERS_AN_END = 2;
 
   private final Floor floor;
   private final Random random;
   private final List<Client> ends;
   private final boolean forward;
+
+  /** In a quiet deal an ask often outlasts the next change, and in a busy one it seldom does. */
+  private final int mostPauseMs;
+
   private String id = "";
   private volatile boolean over;
 
@@ -37,6 +43,7 @@ final class Deal {
     Collections.shuffle(traders, random);
     ends = traders.subList(0, 2);
     forward = random.nextBoolean();
+    mostPauseMs = random.nextInt(3) == 0 ? 4000 : 200;
   }
 
   void run() {
@@ -80,9 +87,9 @@ final class Deal {
                 .setBuyer(random.nextBoolean() ? End.FIRST : End.SECOND)
                 .setIndex(Floor.INDEX)
                 .setPublisher(floor.publisher().name())
-                .addAllDates(Floor.pricingDates())
+                .addAllDates(pricingDates())
                 .setCutOff(maturity)
-                .setCorrectionBlocks(2 + maturity % 10)
+                .setCorrectionBlocks(random.nextInt(2, 30))
                 .setLongStop(maturity + 40)
                 .setLots(random.nextInt(500, 20_000))
                 .setPrice(price(random))
@@ -90,6 +97,12 @@ final class Deal {
                 .setBuyerCollateral(first)
                 .setSellerCollateral(second))
         .build();
+  }
+
+  /** A few days, of which the publisher may not have posted the last by the cut-off. */
+  private List<String> pricingDates() {
+    int first = floor.today.get() + random.nextInt(8);
+    return IntStream.range(first, first + random.nextInt(1, 6)).mapToObj(Floor::date).toList();
   }
 
   static long price(Random random) {
@@ -107,14 +120,19 @@ final class Deal {
 
   private void update(Client end, Random own) {
     List<Request> done = new ArrayList<>();
-    while (floor.pause(own, 200) && !over) {
+    while (floor.pause(own, mostPauseMs) && !over) {
       int dice = own.nextInt(20);
       if (dice == 0 && !done.isEmpty()) {
         end.resolve(Tasks.pick(own, done), own);
       } else if (dice == 1) {
         misuse(end, done, own);
       } else {
-        Request request = end.request("r", updating(operation(own)));
+        Operation operation = operation(own);
+        Request.Builder command = updating(operation);
+        if ((operation.hasUnwind() || operation.hasCollateral()) && own.nextInt(4) > 0) {
+          askOnWhatIsRead(end, command, own);
+        }
+        Request request = end.request("r", command);
         if (end.resolve(request, own).getOutcome() == Result.Outcome.DONE) {
           done.add(request);
         }
@@ -123,6 +141,14 @@ final class Deal {
     for (int i = 0; i < 3 && !done.isEmpty(); i++) {
       end.resolve(Tasks.pick(own, done), own);
     }
+  }
+
+  /** Names the version that this end reads now, and dawdles, so that some asks are stale. */
+  private ContractState askOnWhatIsRead(Client end, Request.Builder command, Random own) {
+    ContractState seen = end.contract(id).orElse(Contract.getDefaultInstance()).getState();
+    command.setSeenVersion(seen.getVersion()).setAskLifetimeMs(own.nextInt(4) == 0 ? 1500 : 0);
+    floor.pause(own, 300);
+    return seen;
   }
 
   private Operation operation(Random own) {
@@ -140,6 +166,7 @@ final class Deal {
               .getCollateralBuilder()
               .setBuyer(own.nextLong(STAKE / 2, 3 * STAKE))
               .setSeller(own.nextLong(STAKE / 2, 3 * STAKE));
+      case 4 -> operation.getUnwindBuilder().setLots(own.nextInt(1, 200)).setPrice(2 * price(own));
       case 3 -> operation.setMark(2 * price(own));
       default -> operation.setMark(price(own));
     }
@@ -191,10 +218,14 @@ final class Deal {
   private void move(Client end, Random own) {
     while (floor.pause(own, 10_000) && !over) {
       Request.Builder command = Request.newBuilder();
-      switch (own.nextInt(20)) {
+      switch (own.nextInt(24)) {
         case 0 -> command.getFreezeBuilder().setContract(id);
         case 1 ->
             command.getSettleBuilder().setContract(id).setGain(own.nextLong(-STAKE / 4, STAKE / 4));
+        case 7, 8, 9, 10 -> {
+          long owed = askOnWhatIsRead(end, command, own).getBalance();
+          command.getSettleBuilder().setContract(id).setGain(owed + own.nextInt(-1000, 1000));
+        }
         case 2, 3, 4, 5, 6 -> command.getHandOffBuilder().setId(id);
         default -> command.getRerouteBuilder().setContract(id).setRoute(route(own));
       }

@@ -1,9 +1,10 @@
 package org.keelrow.check.clients;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the clients of a run share: each other, the height, and whether to go on. */
@@ -13,6 +14,10 @@ final class Floor {
   final List<Client> traders;
   final List<Client> hubs;
   final AtomicLong height = new AtomicLong();
+
+  /** The publisher's latest day. */
+  final AtomicInteger today = new AtomicInteger();
+
   volatile boolean trading = true;
   volatile boolean watching = true;
 
@@ -37,7 +42,12 @@ final class Floor {
     return trading;
   }
 
-  static List<String> pricingDates() {
-    return IntStream.rangeClosed(1, 28).mapToObj("2030-02-%02d"::formatted).toList();
+  /** The one trader whose policy approves some asks. */
+  Client truster() {
+    return traders.getLast();
+  }
+
+  static String date(int day) {
+    return LocalDate.of(2030, 2, 1).plusDays(day).toString();
   }
 }

@@ -2,19 +2,18 @@ package org.keelrow.check.clients;
 
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.DecideAsk;
 import org.keelrow.api.v1.EventPage;
-import org.keelrow.api.v1.Forward;
-import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeaseQuery;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PartyPolicy;
-import org.keelrow.api.v1.PostFixings;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.WithdrawAsk;
 
@@ -32,22 +31,48 @@ final class Office {
 
   /**
    * Approves most asks, rejects some and ignores a few. An ask's id decides, so it never wavers.
+   * Some are decided late, when the contract has changed or the ask has gone.
    */
   void decide(Random random) {
-
+    Tasks decisions = new Tasks();
+    Set<Long> inHand = ConcurrentHashMap.newKeySet();
     while (floor.watching) {
       for (Contract contract :
           party.contracts(ContractQuery.newBuilder().setNeedsDecision(true)).orElse(List.of())) {
         for (ContractAsk ask : contract.getAsksList()) {
-          int lot = Math.floorMod(ask.getId(), 16);
-          if (ask.getNeedsDecision() && (lot > 0 || !floor.trading)) {
+          int lot = MassExit.owns(contract) ? 4 : Math.floorMod(ask.getId(), 16);
+          if (ask.getNeedsDecision() && (lot > 0 || !floor.trading) && inHand.add(ask.getId())) {
             var decision = DecideAsk.newBuilder().setContract(contract.getId()).setAsk(ask.getId());
-            party.run(Request.newBuilder().setDecide(decision.setApprove(lot > 3)), random);
+            Random own = new Random(random.nextLong());
+            decisions.start(
+                () -> {
+                  floor.pause(own, lot > 12 ? 2500 : 1);
+                  party.run(Request.newBuilder().setDecide(decision.setApprove(lot > 3)), own);
+                  inHand.remove(ask.getId());
+                });
           }
         }
       }
-
       Tasks.sleep(150);
+    }
+    decisions.join();
+  }
+
+  /** Reads what its hubs charge, and accepts some of their rises. */
+  void acceptRates(Random random) {
+    while (floor.pause(random, 3000)) {
+      party.leases(LeaseQuery.newBuilder().addStages(Lease.Stage.ACTIVE));
+      var query = ContractQuery.newBuilder().setNeedsRateConsent(true);
+      for (Contract contract : party.contracts(query).orElse(List.of())) {
+        if (contract.getId().hashCode() % 2 == 0) {
+          Request.Builder command = Request.newBuilder();
+          command
+              .getAcceptRateBuilder()
+              .setContract(contract.getId())
+              .setRatePpm(contract.getAskedRatePpm());
+          party.run(command, random);
+        }
+      }
     }
   }
 
@@ -63,7 +88,10 @@ final class Office {
               contract.getPhase() == Contract.Phase.OPENING
                   || asked.hasUnwind()
                   || asked.hasCollateral();
-          if (suits && !ask.getNeedsDecision() && random.nextInt(3) == 0) {
+          if (suits
+              && !MassExit.owns(contract)
+              && !ask.getNeedsDecision()
+              && random.nextInt(3) == 0) {
             var withdraw =
                 WithdrawAsk.newBuilder().setContract(contract.getId()).setAsk(ask.getId());
             party.run(Request.newBuilder().setWithdrawAsk(withdraw), random);
@@ -157,23 +185,6 @@ final class Office {
     return used.toBuilder().setSetPolicy(PartyPolicy.newBuilder().setMaxRatePpm(limit)).build();
   }
 
-  void postFixings(Random random) {
-    for (String date : Floor.pricingDates()) {
-      if (floor.pause(random, 5000)) {
-        var value =
-            IndexValue.newBuilder()
-                .setIndex(Floor.INDEX)
-                .setDate(date)
-                .setUnit(Forward.Unit.DAY)
-                .setValue(Deal.price(random));
-        party.run(
-            Request.newBuilder()
-                .setPostFixings(PostFixings.newBuilder().addValues(value).setConfirm(true)),
-            random);
-      }
-    }
-  }
-
   /** Follows its events closely, and now and then reads old ones again and takes a statement. */
   void followEvents(Random random) {
     long cursor = 0;
@@ -181,6 +192,7 @@ final class Office {
       cursor = party.events(cursor, 100, 1000).map(EventPage::getCursor).orElse(cursor);
       switch (random.nextInt(40)) {
         case 0 -> party.statement(Math.max(0, cursor - random.nextInt(30)));
+        case 3 -> party.statement(random.nextLong(cursor + 1));
         case 1, 2 -> party.events(random.nextLong(cursor + 1), 10, 0);
         default -> Tasks.sleep(100);
       }

@@ -1,5 +1,8 @@
 package org.keelrow.check.faults;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.keelrow.check.clients.Tasks;
 import org.keelrow.check.record.Entry;
@@ -36,28 +40,39 @@ public final class Nemesis {
     TWIN,
     WIPE,
     ROLL_BACK,
+    /** It is killed, and one bit of its files is flipped. */
+    FLIP,
     /** For a keeper: one with another key and address takes its place. */
     REPLACE;
 
     boolean spoilsDisk() {
-      return this == WIPE || this == ROLL_BACK || this == REPLACE;
+      return this == WIPE || this == ROLL_BACK || this == FLIP || this == REPLACE;
     }
   }
 
   private static final List<Fault> FOR_ANY_PROCESS =
-      List.of(Fault.KILL, Fault.PAUSE, Fault.CUT, Fault.WIPE, Fault.ROLL_BACK);
+      List.of(
+          Fault.KILL, Fault.PAUSE, Fault.CUT, Fault.WIPE, Fault.ROLL_BACK, Fault.FLIP, Fault.FLIP);
 
   private final Testbed network;
   private final RecordFile record;
   private final Random random;
+  private final Random bits;
   private final Consumer<String> log;
   private final Deque<Fault> deck = new ArrayDeque<>();
   private boolean diskInDoubt;
+
+  /** Places whose disk may hold a flipped bit that nobody has read yet. */
+  private final Set<String> flipped = ConcurrentHashMap.newKeySet();
+
+  /** Of those, the ones that have not yet stopped in order to mend it, which each may do once. */
+  private final Set<String> mayStop = ConcurrentHashMap.newKeySet();
 
   public Nemesis(Testbed network, RecordFile record, Random random, Consumer<String> log) {
     this.network = network;
     this.record = record;
     this.random = random;
+    this.bits = new Random(random.nextLong());
     this.log = log;
   }
 
@@ -67,12 +82,17 @@ public final class Nemesis {
     Tasks.sleep(2000);
     Tasks.forEach(network.children(), Nemesis::keepDisk);
     int everything = random.nextInt(1, 4);
+    int keepersLost = random.nextInt(4);
     for (int round = 0; System.nanoTime() - began < length.toNanos(); round++) {
+      if (round % 10 == keepersLost && !emptyAllKeepers()) {
+        return;
+      }
       Map<String, Fault> faults = round % 5 == everything ? everything() : some();
       if (round % 5 == (everything + 3) % 5) {
         faults.keySet().removeAll(Testbed.KEEPERS);
         faults.put(Tasks.pick(random, Testbed.KEEPERS), Fault.REPLACE);
       }
+      keepToOneBadDisk(faults);
       boolean spoils =
           faults.entrySet().stream()
               .anyMatch(
@@ -89,7 +109,10 @@ public final class Nemesis {
         if (!awaitWhole()) {
           return;
         }
-        keepDisk(Tasks.pick(random, network.children()));
+        String place = Tasks.pick(random, network.names());
+        if (!flipped.contains(place)) {
+          keepDisk(network.child(place));
+        }
       }
     }
     awaitWhole();
@@ -97,12 +120,71 @@ public final class Nemesis {
 
   /** Notes each process that has stopped by itself, and starts it again. */
   public void noteCrashes() {
-    for (Child child : network.children()) {
+    for (String place : network.names()) {
+      Child child = network.child(place);
       if (!child.isAlive()) {
-        record.note(Entry.TROUBLE, child.name() + " stopped by itself");
+        if (!mayStop.remove(place) || !hasReportedDamage(child)) {
+          record.note(Entry.TROUBLE, child.name() + " stopped by itself");
+        }
         child.start();
       }
     }
+  }
+
+  private static boolean hasReportedDamage(Child child) {
+    try {
+      return Files.readString(child.home().log(), StandardCharsets.ISO_8859_1)
+          .contains("is damaged");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A flipped bit may lie unread, so the next bad disk of its group is that same one. */
+  private void keepToOneBadDisk(Map<String, Fault> faults) {
+    for (String place : flipped) {
+      faults.replace(place, Fault.TWIN, Fault.WIPE);
+      for (String other : Testbed.KEEPERS.contains(place) ? Testbed.KEEPERS : Testbed.REPLICAS) {
+        Fault fault = faults.get(other);
+        if (!Testbed.NODES.contains(place) && fault != null && fault.spoilsDisk()) {
+          faults.compute(other, (_, _) -> faults.get(place));
+          faults.put(place, fault);
+        }
+      }
+    }
+  }
+
+  /**
+   * All keepers lose their disks, so each node's own is the only copy. The nodes must say that they
+   * are not ready. Then they are restarted, as docs/keepers.md says.
+   */
+  private boolean emptyAllKeepers() {
+    List<String> unsound = Testbed.NODES.stream().filter(flipped::contains).toList();
+    unsound.forEach(node -> begin(node, Fault.WIPE));
+    unsound.forEach(node -> end(node, Fault.WIPE));
+    if (!awaitWhole()) {
+      return false;
+    }
+    Tasks.sleep(random.nextInt(500, 3000));
+    announce("all keepers emptied, and the nodes restarted on their own disks");
+    Tasks.forEach(Testbed.KEEPERS, keeper -> begin(keeper, Fault.WIPE));
+    Tasks.forEach(
+        Testbed.NODES,
+        node -> {
+          if (!Tasks.await(Testbed.PATIENCE, () -> network.admitsItIsNotReady(node))) {
+            record.note(Entry.TROUBLE, node + " has no keeper, and says that it is ready");
+          }
+        });
+    Testbed.KEEPERS.forEach(keeper -> end(keeper, Fault.WIPE));
+    Tasks.sleep(random.nextInt(4000));
+    Testbed.NODES.forEach(node -> begin(node, Fault.KILL));
+    Testbed.NODES.forEach(node -> end(node, Fault.KILL));
+    return awaitWhole();
+  }
+
+  private void announce(String fault) {
+    log.accept(fault);
+    record.note(Entry.FAULT, fault);
   }
 
   private Map<String, Fault> some() {
@@ -142,9 +224,7 @@ public final class Nemesis {
   private void strike(Map<String, Fault> faults) {
     noteCrashes();
     int millis = random.nextInt(200, random.nextInt(4) == 0 ? 10_000 : 3000);
-    String text = faults + " for " + millis + " ms";
-    log.accept(text);
-    record.note(Entry.FAULT, text);
+    announce(faults + " for " + millis + " ms");
     Tasks.forEach(
         faults.entrySet(),
         fault -> {
@@ -174,8 +254,18 @@ public final class Nemesis {
 
   private void begin(String place, Fault fault) {
     Child child = network.child(place);
+    if (fault.spoilsDisk()) {
+      flipped.remove(place);
+      mayStop.remove(place);
+    }
     switch (fault) {
       case KILL -> child.kill();
+      case FLIP -> {
+        child.kill();
+        flipped.add(place);
+        mayStop.add(place);
+        announce(child.name() + ": flipped " + FlippedBits.flipOne(child.home().data(), bits));
+      }
       case PAUSE -> child.pause();
       case CUT -> network.wires.setIsolated(place, true);
       case MUTE -> network.wires.mute(place, Set.copyOf(Testbed.NODES));
@@ -201,7 +291,7 @@ public final class Nemesis {
     network.wires.mute(place, Set.of());
     switch (fault) {
       case PAUSE -> child.resume();
-      case KILL, STRAND, WIPE, ROLL_BACK, REPLACE -> child.start();
+      case KILL, STRAND, WIPE, ROLL_BACK, FLIP, REPLACE -> child.start();
       case CUT, MUTE, TWIN -> {}
     }
   }

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Fleet;
@@ -139,12 +141,20 @@ public final class Testbed implements AutoCloseable {
         && apis.values().stream().allMatch(Testbed::hasAllKeepers);
   }
 
+  /** Whether a node that answers says that it cannot do its job. */
+  boolean admitsItIsNotReady(String node) {
+    return status(requireNonNull(apis.get(node))).filter(now -> !now.getReady()).isPresent();
+  }
+
   private static boolean hasAllKeepers(KeelrowClient node) {
+    return status(node).filter(now -> now.getKeepersInStep() == KEEPERS.size()).isPresent();
+  }
+
+  private static Optional<NodeStatus> status(KeelrowClient node) {
     try {
-      return node.calls().getNode(NodeQuery.getDefaultInstance()).getKeepersInStep()
-          == KEEPERS.size();
+      return Optional.of(node.calls().getNode(NodeQuery.getDefaultInstance()));
     } catch (StatusRuntimeException away) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -83,10 +83,7 @@ final class Balances {
   /** By the first ends' lists of leases. It adds up to zero, so right balances conserve money. */
   private static Map<String, Long> interest(History history, Verdict verdict) {
     Map<String, Long> interest = new HashMap<>();
-    LedgerParams params =
-        history.ledgers.isEmpty()
-            ? LedgerParams.getDefaultInstance()
-            : history.ledgers.getFirst().value().getParams();
+    LedgerParams params = history.params();
     for (History.Seen<Lease> seen :
         history.closing(history.leases, seen -> seen.party() + seen.value().getId())) {
       Lease lease = seen.value();

@@ -13,10 +13,10 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.WithdrawAsk;
 
-/** Checks that the other end approved each step that its default policy does not allow. */
+/** Checks that the other end approved each step that its policy does not allow. */
 final class Consent {
   /** The default band of 10%, around every price that the clients publish or mark at unasked. */
-  private static final long FAR_MARK = 3_000_000;
+  static final long FAR_PRICE = 3_000_000;
 
   private Consent() {}
 
@@ -49,6 +49,7 @@ final class Consent {
             .mapToLong(Order::endedAt)
             .min()
             .orElse(Long.MAX_VALUE);
+    Trust trust = new Trust(history);
     Map<String, String> firstEnds = new HashMap<>();
     history.done(Request::hasOpen).forEach(open -> firstEnds.put(open.contract(), open.party()));
     for (Order order : history.done(_ -> true)) {
@@ -64,8 +65,10 @@ final class Consent {
                           && approval.sentAt() < order.endedAt()
                           && isFor(
                               asks.get(approval.request().getDecide().getAsk()), order.request()));
-      verdict.that(Promise.CONSENT, approved, order, "was done with no approval");
+      verdict.that(
+          Promise.CONSENT, approved || trust.covers(order), order, "was done with no approval");
     }
+    trust.checkLimits(events, verdict);
   }
 
   /** An ask is known by its operation, whose numbers are random, or else it is the open. */
@@ -94,7 +97,7 @@ final class Consent {
       case REROUTE -> !byFirstEnd && request.getReroute().getRoute().getViaCount() > 0;
       case UPDATE ->
           operation.hasMark()
-              ? operation.getMark() > FAR_MARK && order.sentAt() > published
+              ? operation.getMark() > FAR_PRICE && order.sentAt() > published
               : !operation.hasPay();
       default -> false;
     };
@@ -121,7 +124,7 @@ final class Consent {
                         && event.getHeight() >= last.getMaturity());
     long byRules =
         new Model(last.getTerms(), last.getFirst().getName())
-            .outcome(last.getState(), Funds.fixings(history));
+            .outcome(last.getState(), history.posts);
     return matured
         && !last.getState().getSettled()
         && byRules == order.request().getSettle().getGain();

@@ -16,7 +16,6 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.EventPage;
-import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -54,7 +53,6 @@ final class Contracts {
             .map(History.Seen::value)
             .collect(Collectors.groupingBy(Contract::getId));
     Map<String, Long> stood = frozenAt(history);
-    List<IndexValue> fixings = Funds.fixings(history);
     Map<String, Long> gains = new HashMap<>();
     for (Order open : history.done(Request::hasOpen)) {
       String id = open.contract();
@@ -62,7 +60,8 @@ final class Contracts {
       contract.replay();
       contract.compare(reads.getOrDefault(id, List.of()), stood.getOrDefault(id, Long.MAX_VALUE));
       long gain =
-          contract.checkEnding(Objects.requireNonNullElse(closing.remove(id), List.of()), fixings);
+          contract.checkEnding(
+              Objects.requireNonNullElse(closing.remove(id), List.of()), history.posts);
       gains.merge(open.party(), gain, Long::sum);
       gains.merge(open.request().getOpen().getPeer(), -gain, Long::sum);
     }
@@ -174,7 +173,7 @@ final class Contracts {
   }
 
   /** Returns what the first end should have gained. */
-  private long checkEnding(List<Contract> ends, List<IndexValue> fixings) {
+  private long checkEnding(List<Contract> ends, Fixings fixings) {
     verdict.that(
         Promise.KEPT, ends.size() == 2, id, "of", open, "is known to", ends.size(), "ends");
     if (ends.isEmpty()) {

@@ -1,16 +1,13 @@
 package org.keelrow.check.judge;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.End;
-import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Split;
 
-/** Checks the ledger's channels and fixings against the requests that were done. */
+/** Checks the ledger's channels against the requests that were done. */
 final class Funds {
   private Funds() {}
 
@@ -68,28 +65,6 @@ final class Funds {
           channel);
     }
     verdict.that(Promise.FUNDS, deposited.isEmpty(), "gone:", deposited.keySet());
-
-    Map<String, Long> posted = new TreeMap<>();
-    history
-        .done(Request::hasPostFixings)
-        .forEach(
-            order ->
-                order
-                    .request()
-                    .getPostFixings()
-                    .getValuesList()
-                    .forEach(value -> posted.put(value.getDate(), value.getValue())));
-    Map<String, Long> listed = new TreeMap<>();
-    fixings(history).forEach(value -> listed.put(value.getDate(), value.getValue()));
-    verdict.that(
-        Promise.FUNDS, posted.equals(listed), "the fixings are", listed, "and not", posted);
-  }
-
-  /** The clients post one index, and each date once. */
-  static List<IndexValue> fixings(History history) {
-    return history.closing(history.fixings, seen -> seen.value().getDate()).stream()
-        .map(History.Seen::value)
-        .toList();
   }
 
   static String side(History.Seen<Channel> seen) {

@@ -20,6 +20,7 @@ import org.keelrow.api.v1.FixingPage;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeasePage;
+import org.keelrow.api.v1.LedgerParams;
 import org.keelrow.api.v1.LedgerStatus;
 import org.keelrow.api.v1.Lock;
 import org.keelrow.api.v1.MoneyPage;
@@ -42,6 +43,7 @@ public final class History {
   final List<Seen<Lock>> locks = new ArrayList<>();
   final List<Seen<IndexValue>> fixings = new ArrayList<>();
   final List<Seen<LedgerStatus>> ledgers = new ArrayList<>();
+  final Fixings posts;
   private final long tradingAt;
   final long closingAt;
 
@@ -69,6 +71,7 @@ public final class History {
       }
     }
     orders = List.copyOf(byRequest.values());
+    posts = new Fixings(done(Request::hasPostFixings));
     tradingAt = timeOf(Entry.TRADING);
     closingAt = timeOf(Entry.CLOSING);
   }
@@ -90,6 +93,12 @@ public final class History {
           .merge(how.toString(), 1, Integer::sum);
     }
     return outcomes;
+  }
+
+  LedgerParams params() {
+    return ledgers.isEmpty()
+        ? LedgerParams.getDefaultInstance()
+        : ledgers.getFirst().value().getParams();
   }
 
   List<Order> done(Predicate<Request> which) {

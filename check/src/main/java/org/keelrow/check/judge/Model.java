@@ -1,11 +1,9 @@
 package org.keelrow.check.judge;
 
-import java.util.List;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
-import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Split;
 import org.keelrow.api.v1.Terms;
@@ -71,7 +69,7 @@ record Model(Terms terms, String firstEnd) {
   }
 
   /** What the first end gains at maturity. */
-  long outcome(ContractState state, List<IndexValue> fixings) {
+  long outcome(ContractState state, Fixings fixings) {
     if (terms.hasBalance()) {
       return state.getBalance();
     }
@@ -79,16 +77,8 @@ record Model(Terms terms, String firstEnd) {
     ForwardPosition held = state.getForward();
     // The clients name a long-stop, so a record with none was made under forward.1.
     boolean waits = forward.getLongStop() > 0;
-    // Each date is posted once and is waited for, so only the long-stop leaves one out.
     var values =
-        fixings.stream()
-            .filter(
-                value ->
-                    waits
-                        ? value.getHeight() + forward.getCorrectionBlocks() <= forward.getLongStop()
-                        : value.getHeight() < forward.getCutOff())
-            .mapToLong(IndexValue::getValue)
-            .summaryStatistics();
+        fixings.valuesThatCount(forward).stream().mapToLong(Long::longValue).summaryStatistics();
     long steps = values.getCount() * forward.getStep();
     long price =
         steps == 0

@@ -11,11 +11,15 @@ public enum Promise {
   KEPT("no confirmed version or setting is lost"),
   NEVER_BACK("reads never go back"),
   CONSENT("what needs approval happens only with it, and never once it is withdrawn"),
+  AS_SEEN("an ask is signed as it was shown, and only on the state that it was made on"),
+  TRUST("what is approved with no person stays within the owner's limit"),
+  PRICE("hubs charge no more than was accepted, and no lease outlives its contract"),
   EVENTS("events have no gaps and never change"),
   STATEMENTS("statements agree with the events and the balances"),
+  ROWS("a statement's row never changes, and a block has one time"),
   FUNDS("deposits, withdrawals, new channels and fixings happen once if done, else never"),
   MOVES("a re-route, hand-off or freeze that is done has happened"),
-  PAID("each end is paid by its confirmed versions"),
+  PAID("each end is paid by its confirmed versions and the fixings that count"),
   BALANCES("final balances are right to the cent, and no hub loses");
 
   private final String text;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.StatementChunk;
@@ -23,10 +24,17 @@ final class Statements {
   private Statements() {}
 
   static void check(History history, Events events, Verdict verdict) {
+    Map<List<String>, List<String>> rows = new HashMap<>();
+    Map<String, String> times = new HashMap<>();
     for (Entry entry : history.entries) {
       if (entry.query() instanceof StatementQuery query
           && entry.answer() instanceof StatementChunk statement) {
         check(query, statement.getCsv(), events.of(query.getParty()), verdict);
+        rows(statement.getCsv())
+            // Release 0.4.0 had only an estimate, which promised nothing.
+            .filter(row -> row.getHeader().contains("time"))
+            .filter(row -> !row.getField("kind").matches("(OPENING|CLOSING)_BALANCE"))
+            .forEach(row -> checkUnchanged(query.getParty(), row, rows, times, verdict));
       }
     }
     Map<List<Object>, Map<String, Long>> sums = new HashMap<>();
@@ -69,7 +77,7 @@ final class Statements {
     Map<String, Long> running = balances(events, query.getAfter());
     Set<Long> listed = new HashSet<>();
     long last = -1;
-    for (NamedCsvRecord row : CsvReader.builder().allowUnclosedQuote(false).ofNamedCsvRecord(csv)) {
+    for (NamedCsvRecord row : rows(csv).toList()) {
       long number = Long.parseLong(row.getField("event"));
       String account = row.getField("account");
       String kind = row.getField("kind");
@@ -114,6 +122,31 @@ final class Statements {
         query.getParty(),
         "has a statement that leaves something out, after event",
         query.getAfter());
+  }
+
+  private static void checkUnchanged(
+      String party,
+      NamedCsvRecord row,
+      Map<List<String>, List<String>> rows,
+      Map<String, String> times,
+      Verdict verdict) {
+    List<String> first =
+        rows.computeIfAbsent(List.of(party, row.getField("event")), _ -> row.getFields());
+    verdict.that(
+        Promise.ROWS, first.equals(row.getFields()), party, "read", first, "and", row.getFields());
+    String time = times.computeIfAbsent(row.getField("height"), _ -> row.getField("time"));
+    verdict.that(
+        Promise.ROWS,
+        !time.isEmpty() && time.equals(row.getField("time")),
+        party,
+        "has the row",
+        row.getFields(),
+        "in a block of",
+        time);
+  }
+
+  private static Stream<NamedCsvRecord> rows(String csv) {
+    return CsvReader.builder().allowUnclosedQuote(false).ofNamedCsvRecord(csv).stream();
   }
 
   /** What a closed channel or a pot pays changes the ledger account under another event. */

@@ -23,8 +23,11 @@ public final class Verdict {
     Events events = new Events(history, verdict);
     Consent.check(history, events, verdict);
     Consent.checkWithdrawals(history, verdict);
+    Asks.check(history, verdict);
+    Prices.check(history, events, verdict);
     Statements.check(history, events, verdict);
     Funds.check(history, verdict);
+    history.posts.check(history, verdict);
     Moves.check(history, events, verdict);
     Balances.check(history, events, Contracts.check(history, verdict), verdict);
     for (Promise promise : Promise.values()) {

@@ -2,20 +2,25 @@ package org.keelrow.check.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelrow.check.judge.Lies.ask;
+import static org.keelrow.check.judge.Lies.breaks;
+import static org.keelrow.check.judge.Lies.closing;
+import static org.keelrow.check.judge.Lies.closingContracts;
+import static org.keelrow.check.judge.Lies.done;
+import static org.keelrow.check.judge.Lies.honest;
+import static org.keelrow.check.judge.Lies.payment;
+import static org.keelrow.check.judge.Lies.plus;
+import static org.keelrow.check.judge.Lies.statementsWithout;
+import static org.keelrow.check.judge.Lies.tell;
+import static org.keelrow.check.judge.Lies.without;
 
-import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.ErrorCode;
@@ -23,24 +28,24 @@ import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
-import org.keelrow.api.v1.StatementChunk;
 import org.keelrow.check.record.Entry;
 import org.keelrow.check.record.RecordFile;
 
-/** Doctors the record of a real run, thinned of most reads and pending tries, one lie at a time. */
+/** Tells one lie at a time about a real run. */
 class VerdictTest {
-  private static List<Entry> honest = List.of();
-
-  @BeforeAll
-  static void read() throws IOException {
-    honest = RecordFile.read(Path.of("src/test/resources/record.jsonl.gz"));
-  }
-
   @Test
   void theHonestRecordHolds() {
     Verdict verdict = Verdict.of(new History(honest));
     assertThat(Promise.values())
         .allSatisfy(promise -> assertThat(verdict.broken(promise)).isEmpty());
+  }
+
+  /** Its forwards are forward.1, and its clients had no trust and no block times. */
+  @Test
+  void aRecordOfAnEarlierReleaseLacksOnlyTheNewerPromises() {
+    Verdict verdict = Verdict.of(new History(Lies.read("record-0.4.0.jsonl.gz")));
+    assertThat(Stream.of(Promise.values()).filter(promise -> !verdict.broken(promise).isEmpty()))
+        .containsExactly(Promise.TRUST, Promise.ROWS);
   }
 
   @Test
@@ -122,31 +127,16 @@ class VerdictTest {
 
   @Test
   void aFailedPaymentThatWasApplied() {
-    breaks(Promise.EXACTLY_ONCE, tell(payment(), VerdictTest::fail));
+    breaks(Promise.EXACTLY_ONCE, tell(payment(), Lies::fail));
   }
 
   @Test
   void aPaymentThatWasAppliedTwice() {
     Order payment = payment();
-    Request.Builder half = payment.request().toBuilder();
-    half.getUpdateBuilder()
-        .getOperationBuilder()
-        .setPay(half.getUpdate().getOperation().getPay() / 2);
+    long half = payment.request().getUpdate().getOperation().getPay() / 2;
     breaks(
         Promise.EXACTLY_ONCE,
-        honest.stream()
-            .map(
-                entry ->
-                    payment.tries().contains(entry)
-                        ? new Entry(
-                            entry.call(),
-                            entry.sent(),
-                            entry.answered(),
-                            half.build(),
-                            entry.answer(),
-                            "")
-                        : entry)
-            .toList());
+        ask(payment, request -> request.getUpdateBuilder().getOperationBuilder().setPay(half)));
   }
 
   @Test
@@ -175,16 +165,9 @@ class VerdictTest {
 
   @Test
   void anUnwindThatWasNotApproved() {
-    String contract = done(request -> request.getUpdate().getOperation().hasUnwind()).contract();
-    breaks(
-        Promise.CONSENT,
-        honest.stream()
-            .filter(
-                entry ->
-                    !(entry.query() instanceof Request request
-                        && request.getDecide().getContract().equals(contract)
-                        && isUnwind(request.getDecide().getAsk())))
-            .toList());
+    List<Entry> undecided =
+        without(request -> request.hasDecide() && isUnwind(request.getDecide().getAsk()));
+    breaks(Promise.CONSENT, undecided);
   }
 
   @Test
@@ -198,11 +181,7 @@ class VerdictTest {
 
   @Test
   void aSettlementThatWasNotApproved() {
-    List<Entry> undecided =
-        honest.stream()
-            .filter(entry -> !(entry.query() instanceof Request request && request.hasDecide()))
-            .toList();
-    assertThat(Verdict.of(new History(undecided)).broken(Promise.CONSENT))
+    assertThat(Verdict.of(new History(without(Request::hasDecide))).broken(Promise.CONSENT))
         .anyMatch(words -> words.contains("(SETTLE)"));
   }
 
@@ -245,7 +224,7 @@ class VerdictTest {
 
   @Test
   void aFailedWithdrawalThatHappened() {
-    breaks(Promise.FUNDS, tell(done(Request::hasWithdraw), VerdictTest::fail));
+    breaks(Promise.FUNDS, tell(done(Request::hasWithdraw), Lies::fail));
   }
 
   @Test
@@ -261,7 +240,7 @@ class VerdictTest {
 
   @Test
   void aFailedTransferThatHappened() {
-    breaks(Promise.BALANCES, tell(done(Request::hasTransfer), VerdictTest::fail));
+    breaks(Promise.BALANCES, tell(done(Request::hasTransfer), Lies::fail));
   }
 
   @Test
@@ -279,21 +258,6 @@ class VerdictTest {
             }));
   }
 
-  private static void breaks(Promise promise, List<Entry> doctored) {
-    Verdict verdict = Verdict.of(new History(doctored));
-    assertThat(verdict.broken(promise)).isNotEmpty();
-    assertThat(verdict.holds()).isFalse();
-  }
-
-  private static List<Entry> statementsWithout(String kind) {
-    return closing(
-        StatementChunk.class,
-        statement ->
-            statement.toBuilder()
-                .setCsv(statement.getCsv().replaceFirst(".*," + kind + ",.*\\R", ""))
-                .build());
-  }
-
   private static boolean isUnwind(long id) {
     return honest.stream()
         .anyMatch(
@@ -302,69 +266,5 @@ class VerdictTest {
                     && page.getContractsList().stream()
                         .flatMap(contract -> contract.getAsksList().stream())
                         .anyMatch(ask -> ask.getId() == id && ask.getOperation().hasUnwind()));
-  }
-
-  private static void fail(Result.Builder result) {
-    result
-        .clear()
-        .setOutcome(Result.Outcome.FAILED)
-        .setCode(ErrorCode.EXPIRED)
-        .setDetail("too late");
-  }
-
-  private static Order payment() {
-    return done(request -> request.getUpdate().getOperation().hasPay());
-  }
-
-  private static Order done(Predicate<Request> which) {
-    return new History(honest).done(which).getFirst();
-  }
-
-  private static List<Entry> plus(Entry entry) {
-    return Stream.concat(honest.stream(), Stream.of(entry)).toList();
-  }
-
-  /** Changes every answer to a request. */
-  private static List<Entry> tell(Order order, Consumer<Result.Builder> lie) {
-    return answers(
-        order.tries()::contains,
-        Result.class,
-        result -> {
-          Result.Builder doctored = result.toBuilder();
-          lie.accept(doctored);
-          return doctored.build();
-        });
-  }
-
-  private static List<Entry> closingContracts(Consumer<Contract.Builder> lie) {
-    return closing(
-        ContractPage.class,
-        page -> {
-          ContractPage.Builder doctored = page.toBuilder();
-          doctored.getContractsBuilderList().forEach(lie);
-          return doctored.build();
-        });
-  }
-
-  private static <A extends Message> List<Entry> closing(Class<A> type, UnaryOperator<A> lie) {
-    long closingAt = new History(honest).closingAt;
-    return answers(entry -> entry.sent() >= closingAt, type, lie);
-  }
-
-  private static <A extends Message> List<Entry> answers(
-      Predicate<Entry> which, Class<A> type, UnaryOperator<A> lie) {
-    return honest.stream()
-        .map(
-            entry ->
-                type.isInstance(entry.answer()) && which.test(entry)
-                    ? new Entry(
-                        entry.call(),
-                        entry.sent(),
-                        entry.answered(),
-                        entry.query(),
-                        lie.apply(type.cast(entry.answer())),
-                        "")
-                    : entry)
-        .toList();
   }
 }

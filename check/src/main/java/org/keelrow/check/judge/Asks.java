@@ -1,0 +1,152 @@
+package org.keelrow.check.judge;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.ContractState;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Request;
+
+/** Checks that an ask is signed only on the state that it was made on, and as it was shown. */
+final class Asks {
+  private record Shown(String contract, ContractAsk ask) {}
+
+  private final Verdict verdict;
+  private final Map<Long, Shown> shown = new HashMap<>();
+
+  /** By contract, the done payments, unwinds and changes of collateral. */
+  private final Map<String, List<Order>> changes;
+
+  private Asks(History history, Verdict verdict) {
+    this.verdict = verdict;
+    changes = history.done(Asks::isChange).stream().collect(Collectors.groupingBy(Order::contract));
+  }
+
+  static void check(History history, Verdict verdict) {
+    Asks asks = new Asks(history, verdict);
+    for (History.Seen<Contract> seen : history.contracts) {
+      seen.value().getAsksList().forEach(ask -> asks.read(seen.value().getId(), ask));
+    }
+    Map<String, Long> frozen = Contracts.frozenAt(history);
+    for (Order order : history.orders) {
+      long seen = order.request().getSeenVersion();
+      if (order.isDone()) {
+        asks.checkDone(order);
+      } else if (order.result().getCode() == ErrorCode.STALE
+          && seen > 0
+          && !frozen.containsKey(order.contract())) {
+        verdict.that(
+            Promise.AS_SEEN,
+            !asks.changesAfter(order.contract(), seen).isEmpty(),
+            order,
+            "failed as stale, but only marks and paths changed after version",
+            seen);
+      }
+    }
+  }
+
+  static boolean isChange(Request request) {
+    return request.hasUpdate() && !request.getUpdate().getOperation().hasMark();
+  }
+
+  private void read(String contract, ContractAsk ask) {
+    Shown earlier = shown.get(ask.getId());
+    if (earlier == null || (ask.hasEffect() && !earlier.ask.hasEffect())) {
+      shown.put(ask.getId(), new Shown(contract, ask));
+    }
+    verdict.that(
+        Promise.AS_SEEN,
+        earlier == null || terms(earlier.ask).equals(terms(ask)),
+        "one ask was shown as",
+        earlier,
+        "and as",
+        ask);
+  }
+
+  private void checkDone(Order order) {
+    Request request = order.request();
+    Operation operation = request.getUpdate().getOperation();
+    if (request.getDecide().getApprove()) {
+      checkApproval(order);
+    } else if (request.hasSettle() || operation.hasUnwind() || operation.hasCollateral()) {
+      checkBasis(order, request.getSeenVersion());
+      for (Shown one : shown.values()) {
+        if (request.hasUpdate()
+            && one.contract.equals(order.contract())
+            && one.ask.getOperation().equals(operation)) {
+          checkBasis(order, one.ask.getSeenVersion());
+          checkEffect(order, one.ask);
+        }
+      }
+    }
+  }
+
+  private void checkBasis(Order order, long seen) {
+    if (seen > 0) {
+      List<Order> between =
+          changesAfter(order.contract(), seen).stream()
+              .filter(change -> !change.request().equals(order.request()))
+              .filter(
+                  change ->
+                      order.request().hasSettle()
+                          || change.result().getNumber() <= order.result().getNumber())
+              .toList();
+      verdict.that(
+          Promise.AS_SEEN,
+          between.isEmpty(),
+          order,
+          "was made on version",
+          seen,
+          "and done after",
+          between);
+    }
+  }
+
+  private void checkEffect(Order order, ContractAsk ask) {
+    if (ask.hasEffect() && order.result().hasState()) {
+      ContractState signed = unmarked(order.result().getState());
+      verdict.that(
+          Promise.AS_SEEN,
+          signed.equals(unmarked(ask.getEffect().getState())),
+          order,
+          "was shown as",
+          ask,
+          "and signed as",
+          signed);
+    }
+  }
+
+  /** An approval fails if its own party had confirmed a change since the ask was made. */
+  private void checkApproval(Order approval) {
+    Shown one = shown.get(approval.request().getDecide().getAsk());
+    if (one != null && one.ask.getSeenVersion() > 0 && !one.ask.getOperation().hasMark()) {
+      List<Order> known =
+          changesAfter(one.contract, one.ask.getSeenVersion()).stream()
+              .filter(change -> change.party().equals(approval.party()))
+              .filter(change -> change.endedAt() < approval.sentAt())
+              .toList();
+      verdict.that(
+          Promise.AS_SEEN, known.isEmpty(), approval, "approved", one, "after its own", known);
+    }
+  }
+
+  private List<Order> changesAfter(String contract, long version) {
+    return changes.getOrDefault(contract, List.of()).stream()
+        .filter(change -> change.result().getNumber() > version)
+        .toList();
+  }
+
+  private static ContractState unmarked(ContractState state) {
+    ContractState.Builder bare = Model.bare(state).toBuilder();
+    bare.getForwardBuilder().clearMark();
+    return bare.build();
+  }
+
+  private static List<Object> terms(ContractAsk ask) {
+    return List.of(ask.getBy(), ask.getOperation(), ask.getGain(), ask.getSeenVersion());
+  }
+}

@@ -1,0 +1,118 @@
+package org.keelrow.check.judge;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+
+/** Checks what hubs charge against what first ends accepted, from docs/waits-and-prices.md. */
+final class Prices {
+  private Prices() {}
+
+  static void check(History history, Events events, Verdict verdict) {
+    Map<String, List<History.Seen<Contract>>> reads =
+        history.contracts.stream()
+            .filter(seen -> seen.value().hasAcceptedRatePpm())
+            .sorted(Comparator.comparingLong(History.Seen::sent))
+            .collect(Collectors.groupingBy(seen -> seen.value().getId()));
+    Map<String, List<Order>> consents =
+        history.orders.stream()
+            .filter(order -> order.request().hasAcceptRate() || order.request().hasReroute())
+            .filter(order -> order.result().getOutcome() != Result.Outcome.FAILED)
+            .collect(Collectors.groupingBy(Prices::contract));
+    reads.forEach((id, all) -> checkRises(all, consents.getOrDefault(id, List.of()), verdict));
+    for (History.Seen<Lease> seen : history.leases) {
+      if (seen.value().getPosition() == 0 && seen.value().getTerm() > 0) {
+        checkTerm(seen, reads.getOrDefault(seen.value().getContract(), List.of()), verdict);
+      }
+    }
+    checkRenewals(history, events, verdict);
+  }
+
+  /** Only the first end's own consent or re-route raises the accepted price. */
+  private static void checkRises(
+      List<History.Seen<Contract>> reads, List<Order> consents, Verdict verdict) {
+    History.Seen<Contract> earlier = reads.getFirst();
+    for (History.Seen<Contract> later : reads) {
+      if (later.sent() > earlier.answered()) {
+        long rate = later.value().getAcceptedRatePpm();
+        long since = earlier.sent();
+        boolean agreed =
+            rate <= earlier.value().getAcceptedRatePpm()
+                || consents.stream()
+                    .filter(order -> order.party().equals(later.party()))
+                    .filter(order -> order.sentAt() < later.answered())
+                    .anyMatch(
+                        order ->
+                            order.request().hasReroute()
+                                ? order.endedAt() > since
+                                : order.request().getAcceptRate().getRatePpm() >= rate);
+        verdict.that(
+            Promise.PRICE,
+            agreed,
+            later.value().getId(),
+            "went with no consent from",
+            earlier.value().getAcceptedRatePpm(),
+            "to",
+            rate,
+            "at",
+            later.sent());
+        earlier = later;
+      }
+    }
+  }
+
+  /** A term costs at most what had been accepted by the next read that shows its lease in use. */
+  private static void checkTerm(
+      History.Seen<Lease> seen, List<History.Seen<Contract>> reads, Verdict verdict) {
+    Lease lease = seen.value();
+    long price = lease.getRatesPpmList().stream().mapToLong(Long::longValue).sum();
+    long accepted = 0;
+    for (History.Seen<Contract> read : reads) {
+      accepted = Math.max(accepted, read.value().getAcceptedRatePpm());
+      if (read.sent() > seen.answered()
+          && read.value().getState().getLease().equals(lease.getId())) {
+        verdict.that(Promise.PRICE, price <= accepted, "only", accepted, "was accepted for", lease);
+        return;
+      }
+    }
+  }
+
+  /** A renewal that was under way when its contract ended has a window to finish. */
+  private static void checkRenewals(History history, Events events, Verdict verdict) {
+    Map<String, String> contracts = new HashMap<>();
+    history.leases.forEach(seen -> contracts.put(seen.value().getId(), seen.value().getContract()));
+    for (String party : history.summaries.stream().map(History.Seen::party).distinct().toList()) {
+      Map<String, Long> ended = new HashMap<>();
+      for (PartyEvent event : events.of(party).values()) {
+        switch (event.getKind()) {
+          case CONTRACT_SETTLED, CONTRACT_ENDED, CONTRACT_FAILED ->
+              ended.putIfAbsent(event.getSubject(), event.getHeight());
+          case LEASE_RENEWED -> {
+            Long at = ended.get(contracts.get(event.getSubject()));
+            verdict.that(
+                Promise.PRICE,
+                at == null || event.getHeight() <= at + history.params().getWindowBlocks(),
+                party,
+                "had a contract end at",
+                at,
+                "and then",
+                event);
+          }
+          default -> {}
+        }
+      }
+    }
+  }
+
+  private static String contract(Order order) {
+    Request request = order.request();
+    return request.hasAcceptRate() ? request.getAcceptRate().getContract() : order.contract();
+  }
+}
