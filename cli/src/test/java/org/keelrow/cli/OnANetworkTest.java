@@ -128,8 +128,10 @@ class OnANetworkTest {
           .contains(
               "you buy 7.5 lots of tc for 2099-0" + month + " at $21,250.00 a day", "forward.2")
           .containsPattern("You could then lose +up to \\$30,000.00");
-      as("charterer", "contract withdraw " + reference).done();
     }
+    as("charterer", "contract withdraw S1#2of3").done();
+    assertThat(as("charterer", "contract list --phase failed").done())
+        .contains("S1#1of3", "S1#2of3", "S1#3of3");
 
     String blotter =
         "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher\n";

@@ -184,7 +184,7 @@ public final class ForwardRules implements ContractRules {
   @Override
   public long publishedValue(Blob params, Blob state, Fixings fixings) {
     ForwardTerms terms = terms(params);
-    return ForwardState.of(state).gainAt(terms, terms.newestFixing(fixings).orElse(terms.price()));
+    return ForwardState.of(state).gainAt(terms, new Pricing(terms, fixings).expectedByNewest());
   }
 
   private ForwardTerms terms(Blob params) {
@@ -208,15 +208,14 @@ public final class ForwardRules implements ContractRules {
 
   /**
    * The prices at which money may move unseen. The newest value may be a slip, and the latest that
-   * counts may be stale, so they must be near both.
+   * counts may be stale, so they must be near the settlement price that each implies.
    */
   private record Bands(Band newest, Band counted) {
     static Bands around(ForwardTerms terms, Fixings fixings, long ppm) {
       // Never around the last mark, which could be walked anywhere.
       Pricing pricing = new Pricing(terms, fixings);
       return new Bands(
-          Band.around(pricing.newest().orElse(terms.price()), ppm),
-          Band.around(pricing.latest().orElse(terms.price()), ppm));
+          Band.around(pricing.expectedByNewest(), ppm), Band.around(pricing.expected(), ppm));
     }
 
     boolean has(long price) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Fixings.Posting;
@@ -47,6 +48,41 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     return latest();
   }
 
+  /**
+   * The price at which it would settle if the index stayed where it is: the values that count by
+   * now, with the latest of them for each date that has none.
+   */
+  long expected() {
+    Waits waits = terms.waits();
+    return expected(latest(), all -> waits == null ? null : counted(all, waits, fixings.height()));
+  }
+
+  /** The same, by values that may still be corrected. */
+  long expectedByNewest() {
+    return expected(newest(), all -> all.isEmpty() ? null : all.getLast());
+  }
+
+  private long expected(OptionalLong ofALot, Function<List<Posting>, @Nullable Posting> choice) {
+    long standIn = ofALot.orElse(terms.price()) * terms.unit().parts();
+    SortedMap<Integer, Long> values = new TreeMap<>();
+    for (int date : terms.dates().all()) {
+      if (terms.waits() == null) {
+        values.put(date, valueAtCutOff(date).orElse(standIn));
+      } else {
+        Posting posting = choice.apply(postings(date));
+        OptionalLong value = posting == null ? OptionalLong.of(standIn) : posting.value();
+        value.ifPresent(cents -> values.put(date, cents));
+      }
+    }
+    return new Settlement(terms.cutOff(), terms.unit(), values, List.of())
+        .average(terms.step())
+        .orElse(terms.price());
+  }
+
+  private OptionalLong valueAtCutOff(int date) {
+    return fixings.valueBefore(terms.publisher(), terms.index(), date, terms.cutOff());
+  }
+
   private OptionalLong ofALot(Posting posting) {
     return OptionalLong.of(posting.value().orElseThrow() / terms.unit().parts());
   }
@@ -55,8 +91,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     SortedMap<Integer, Long> values = new TreeMap<>();
     List<Integer> missing = new ArrayList<>();
     for (int date : terms.dates().all()) {
-      fixings
-          .valueBefore(terms.publisher(), terms.index(), date, terms.cutOff())
+      valueAtCutOff(date)
           .ifPresentOrElse(value -> values.put(date, value), () -> missing.add(date));
     }
     return new Settlement(terms.cutOff(), terms.unit(), values, missing);

@@ -148,8 +148,8 @@ class LateAndWrongValuesTest {
 
   @Test
   void trustMovesNoMoneyAtAValueThatMayStillBeCorrected() {
-    post(1, 2_000_00, 5);
-    post(2, 1_500_00, 50);
+    post(4, 2_000_00, 5);
+    post(5, 1_500_00, 50);
     fixings.reach(50 + CORRECTION - 1);
     assertThat(isFairGain(-50_000_00)).isFalse();
     assertThat(isFairGain(0)).as("nor at the one before it").isFalse();
@@ -235,6 +235,47 @@ class LateAndWrongValuesTest {
 
   private String doubt(String index, LotUnit unit) {
     return RULES.doubt(terms(index, unit).with(Waits.usual(CUT_OFF, LEASE)).toBlob(), fixings);
+  }
+
+  @Test
+  void itIsWorthTheAverageOfWhatHasFixedAndNotTheLatestValue() {
+    post(1, 2_600_00, 1);
+    post(2, 2_000_00, 2);
+    fixings.reach(50);
+    assertWorth(TERMS, 20_000_00);
+    holiday(3, 51);
+    post(4, 1_500_00, 52);
+    fixings.reach(90);
+    assertWorth(TERMS, 30_000_00);
+    assertWorth(OLD_TERMS, 3_333_00);
+  }
+
+  @Test
+  void aCoarseRoundingStepShowsInWhatItIsWorth() {
+    var coarse =
+        new ForwardTerms(
+            Side.SECOND,
+            "C7",
+            PUBLISHER,
+            TERMS.dates(),
+            CUT_OFF,
+            100,
+            LotUnit.DAY,
+            2_000_00,
+            10_000_00,
+            60_000_00,
+            60_000_00,
+            TERMS.waits());
+    assertWorth(coarse, 60_000_00);
+  }
+
+  /** That is what a person is shown, and trust does not settle it for nothing. */
+  private void assertWorth(ForwardTerms terms, long gain) {
+    ForwardRules rules = terms.waits() == null ? OLD : RULES;
+    Blob state = rules.start(terms.toBlob());
+    assertThat(rules.publishedValue(terms.toBlob(), state, fixings)).isEqualTo(gain);
+    assertThat(rules.isFairGain(terms.toBlob(), state, gain, fixings, 10_000)).isTrue();
+    assertThat(rules.isFairGain(terms.toBlob(), state, 0, fixings, 10_000)).isFalse();
   }
 
   private static Blob marked() {

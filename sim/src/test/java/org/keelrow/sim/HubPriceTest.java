@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
@@ -30,7 +32,10 @@ import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
 
 /** A first end never pays its hubs more than its owner accepted. */
 class HubPriceTest {
@@ -137,6 +142,45 @@ class HubPriceTest {
     assertThat(scene.ended(scene.clients.ask(BOB, new Command.AcceptRate(contract, 1))).isDone())
         .isFalse();
     assertThat(scene.view(BOB, contract).price()).isNull();
+  }
+
+  @Test
+  void aHubThatRaisesItsRateOnceAnOpenIsAskedForDoesNotGetIt() {
+    Clients.Request open = openWhileHubsRaiseTheirRates(Route.via(List.of(HUB)), HUB);
+    assertThat(scene.ended(open).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.code()).isEqualTo(Refusal.RATE_TOO_LOW));
+  }
+
+  @Test
+  void theOpenThenTakesAPathWhosePriceHasStood() {
+    contract = scene.done(openWhileHubsRaiseTheirRates(Route.ANY, HUB, SPARE_HUB)).contract();
+    assertThat(hubs()).containsExactly(PATH.getLast());
+  }
+
+  @Test
+  void anOpenThatNamesItsPricePaysNoMore() {
+    assertThat(scene.ended(openAt(BAIT - 1)).isDone()).isFalse();
+    scene.done(openAt(BAIT));
+  }
+
+  private Clients.Request openAt(long ratePpm) {
+    Blob terms = new BalanceTerms(new Amounts(STAKE, STAKE), 2 * LEASE).toBlob();
+    Ask.Scope named = new Ask.Scope(0, 0, ratePpm);
+    return scene.clients.ask(
+        ALICE, new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, named));
+  }
+
+  private Clients.Request openWhileHubsRaiseTheirRates(Route route, int... hubs) {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Grant));
+    Clients.Request open = scene.askToOpen(ALICE, route, new Amounts(STAKE, STAKE), 2 * LEASE);
+    world.run(1);
+    for (int hub : hubs) {
+      publish(hub, 80_000);
+    }
+    world.wires.gates.clear();
+    return open;
   }
 
   private void consentTo(long ratePpm) {

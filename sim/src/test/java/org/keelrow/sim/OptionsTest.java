@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -9,6 +10,7 @@ import static org.keelrow.sim.Scene.SPARE_HUB;
 import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
@@ -222,6 +225,57 @@ class OptionsTest {
     world.host(ALICE + BOB - end).kill();
     world.run(2 * OPTION + 4 * WINDOW);
     assertThat(scene.view(end, contract).payout()).isEqualTo(STAKE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void anEndCollectsAtMaturityThoughTheOtherIsSilent(int end) {
+    Hash contract = scene.open(WINDOW);
+    world.host(ALICE + BOB - end).kill();
+    world.run(SPARE_STAKE);
+    assertThat(scene.transactions()).isZero();
+    world.run(SPARE_STAKE + 5 * WINDOW);
+    assertThat(scene.view(end, contract).payout()).isEqualTo(STAKE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void anEndCollectsAtMaturityThoughTheOtherSettlesAndThenVanishes(int end) {
+    Hash contract = scene.open(WINDOW);
+    world.wires.gates.add(letter -> !isAboutEndingALease(letter.message()));
+    world.run(WINDOW + 2);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.SETTLED);
+    world.host(ALICE + BOB - end).kill();
+    world.run(SPARE_STAKE - WINDOW);
+    assertThat(scene.transactions()).isZero();
+    world.run(3 * SPARE_STAKE + 5 * WINDOW);
+    assertThat(scene.view(end, contract).payout()).isEqualTo(STAKE);
+  }
+
+  @Test
+  void aRenewalThatArrivesLateDoesNotProlongASpareLease() {
+    Route renewedSoon = new Route(PATH, 0, world.height() + 2, true);
+    Hash contract =
+        scene.done(scene.askToOpen(ALICE, renewedSoon, new Amounts(STAKE, STAKE), LIFE)).contract();
+    Hash old = scene.view(BOB, contract).version().lease();
+    List<Wires.Letter> held = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            !(letter.to() == BOB
+                && letter.message() instanceof LeaseMessage.Complete complete
+                && complete.terms().address().equals(old)
+                && held.add(letter)));
+    world.wires.gates.add(letter -> !isAboutEndingALease(letter.message()));
+    world.run(3);
+    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH)));
+    world.host(ALICE).kill();
+    world.run(OPTION - 1);
+    world.wires.gates.clear();
+    world.wires.deliver(held.getFirst());
+    world.run(WINDOW);
+    LeaseView spare = requireNonNull(world.host(BOB).views().lease(old));
+    assertThat(requireNonNull(spare.term()).version().rank()).isEqualTo(2);
+    assertThat(world.chain.ledger.lease(old)).isNotNull();
   }
 
   private static boolean isAboutEndingALease(Message message) {

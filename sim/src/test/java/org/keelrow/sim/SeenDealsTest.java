@@ -132,6 +132,50 @@ class SeenDealsTest {
   }
 
   @Test
+  void aSecondApprovalOfAnOpenDoesNotApproveALaterAskUnderItsId() {
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    Clients.Request open = scene.askToOpen(3 * LEASE);
+    Hash contract = open.contract();
+    long read = awaited(BOB, contract);
+    scene.done(approve(BOB, contract, read));
+    scene.done(open);
+    for (int i = 0; i < 8; i++) {
+      scene.done(scene.pay(BOB, contract, 1));
+    }
+    long version = scene.view(BOB, contract).version().number();
+    Step step = new Step(Side.FIRST, read, Step.Kind.SETTLE, Blob.EMPTY, STAKE, Hash.ZERO);
+    Ask ask = new Ask(step, Route.ANY, world.height() + 2 * WINDOW, Ask.Stage.SENT, version);
+    var request = new ContractMessage.Request(scene.view(BOB, contract).terms(), "", ask);
+    world.wires.deliver(new Wires.Letter(ALICE, BOB, request));
+    world.run(1);
+    assertThat(outcomeOf(approve(BOB, contract, read))).isEqualTo("ALREADY_DONE");
+    assertThat(scene.view(BOB, contract).asks()).isEmpty();
+  }
+
+  @Test
+  void aWithdrawnApprovalIsNotSignedAtMaturityEither() {
+    Hash contract = careful(scene.open(LEASE));
+    world.wires.gates.add(
+        letter -> letter.to() != BOB || !(letter.message() instanceof ContractMessage.Propose));
+    Ask.Scope brief = new Ask.Scope(0, 2L * Plan.BLOCK_MS);
+    Clients.Request settle = scene.clients.ask(ALICE, new Command.Settle(contract, 0L, brief));
+    long ask = awaited(BOB, contract);
+    scene.done(approve(BOB, contract, ask));
+    world.run(1);
+    world.host(ALICE).kill();
+    scene.done(scene.clients.ask(BOB, new Command.WithdrawAsk(contract, ask)));
+    world.wires.gates.add(letter -> letter.from() != BOB || letter.to() != ALICE);
+    world.run(LEASE - world.height());
+    world.wires.gates.removeFirst();
+    world.run(2);
+    world.host(ALICE).start();
+    world.run(2);
+    world.wires.gates.clear();
+    assertThat(outcomeOf(settle)).isNotEqualTo("DONE");
+    scene.audit();
+  }
+
+  @Test
   void aForwardIsNotSettledAtAMark() {
     Hash contract = scene.openForward(3 * LEASE);
     scene.done(update(BOB, contract, new ForwardOperation.Mark(PRICE * 91 / 100)));

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -127,11 +128,36 @@ class TrustLimitsTest {
     assertThat(codeOf(slow, settle)).isEqualTo(Refusal.EXPIRED);
   }
 
+  @Test
+  void trustNeverPutsUpMoreThanTheAskerDoes() {
+    trust(STAKE * 9);
+    assertThat(opens(forward(world.plan.outsider(), 1_00))).isFalse();
+    Hash contract = scene.done(forward(world.plan.outsider())).contract();
+    assertThat(takes(contract, new ForwardOperation.Collateral(STAKE, 2 * STAKE))).isFalse();
+    assertThat(takes(contract, new ForwardOperation.Collateral(2 * STAKE, 2 * STAKE))).isTrue();
+  }
+
+  @Test
+  void theInterestOnATrustedEndsTopUpCountsAgainstTheLimit() {
+    Hash contract = scene.openForward(3 * LEASE);
+    trust(ALICE, TRUSTING_ANYONE, 1);
+    Blob more = new ForwardOperation.Collateral(STAKE, 10 * STAKE).toBlob();
+    scene.clients.ask(BOB, new Command.Update(contract, more));
+    world.run(2);
+    assertThat(scene.view(ALICE, contract).asks())
+        .map(Ask::stage)
+        .containsExactly(Ask.Stage.WAITING);
+  }
+
   private void trust(long limit) {
-    Policy usual = In.decode(HexFormat.of().parseHex(TRUSTING), Policy::read);
+    trust(BOB, TRUSTING, limit);
+  }
+
+  private void trust(int end, String saved, long limit) {
+    Policy usual = In.decode(HexFormat.of().parseHex(saved), Policy::read);
     var limits = new Policy.TrustLimits(limit, List.of(world.plan.outsider()), 400, false);
     Policy policy = new Policy(usual.trading(), usual.lending(), usual.rebalancing(), limits);
-    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(policy)));
+    scene.done(scene.clients.ask(end, new Command.SetPolicy(policy)));
   }
 
   private Clients.Request balance(long bobs, long blocks) {
@@ -139,6 +165,10 @@ class TrustLimitsTest {
   }
 
   private Clients.Request forward(int publisher) {
+    return forward(publisher, STAKE);
+  }
+
+  private Clients.Request forward(int publisher, long alices) {
     long cutOff = world.height() + LEASE;
     ForwardTerms terms =
         new ForwardTerms(
@@ -151,7 +181,7 @@ class TrustLimitsTest {
                 LotUnit.DAY,
                 PRICE,
                 1,
-                STAKE,
+                alices,
                 STAKE)
             .with(Waits.usual(cutOff, LEASE));
     return scene.clients.ask(

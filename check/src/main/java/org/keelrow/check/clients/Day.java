@@ -166,10 +166,13 @@ public final class Day {
               SettleContract.newBuilder()
                   .setContract(contract.getId())
                   .setGain(contract.getValue());
+          long seen = contract.getState().getVersion();
           boolean again = contract.getEnd() == End.FIRST;
           while (again) {
             again =
-                party.run(Request.newBuilder().setSettle(settle), random).getCode()
+                party
+                        .run(Request.newBuilder().setSettle(settle).setSeenVersion(seen), random)
+                        .getCode()
                     == ErrorCode.REJECTED;
           }
         });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
 import com.google.protobuf.TextFormat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.DirectoryQuery;
 import org.keelrow.api.v1.Documents;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.api.v1.FixingQuery;
@@ -77,6 +79,18 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
         .isEqualTo(seller.getTheirCollateral());
     assertThat(seller.getNearestCapPpm()).isEqualTo(899_999).isEqualTo(buyer.getNearestCapPpm());
     assertThat(List.of(buyer.getNearCap(), buyer.getAtCap())).containsExactly(1, 0);
+  }
+
+  @Test
+  void aSettlementThatNamesNoVersionCannotUndoAPayment() throws Exception {
+    String terms = "terms { balance { stakes { first: 900 second: 900 } maturity: 500000 } }";
+    String id = done("alice", "open { peer: 'bob' %s }", terms).getId();
+    long paid = done("alice", "update { contract: '%s' operation { pay: 500 } }", id).getNumber();
+    String settle = "settle { contract: '%s' gain: 0 }".formatted(id);
+    Result blind = client("bob").execute(request("bob", settle), Duration.ofMinutes(1));
+    assertThat(blind.getCode()).isEqualTo(ErrorCode.STALE);
+    assertThat(blind.getDetail()).contains("seen_version");
+    done("bob", "seen_version: %d %s", paid, settle);
   }
 
   @Test

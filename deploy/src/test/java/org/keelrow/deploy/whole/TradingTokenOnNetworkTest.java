@@ -12,6 +12,7 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Result;
 
 /** Alice's trading token is in a thief's hands, and Bob agrees to anything. */
@@ -68,9 +69,27 @@ class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(atRisk()).isEqualTo(70_000_00);
   }
 
+  @Test
+  void itCannotRunUpInterestPastItsLimit() throws Exception {
+    String id = open("RATE");
+    calls("alice")
+        .updateToken(AccessToken.newBuilder().setId(token.getId()).setDailyLimit(1).build());
+    assertForbidden("accept_rate { contract: '%s' rate_ppm: 1500000 }".formatted(id));
+    assertForbidden("reroute { contract: '%s' }".formatted(id));
+    assertForbidden(approvalOf(COLLATERAL.formatted(id, 10_000_000, 90_000_000), id));
+    String lopsided =
+        FORWARD.formatted("RATE").replace("buyer_collateral: 10000000", "buyer_collateral: 1");
+    assertForbidden("open { peer: 'bob' confirm: true " + lopsided + " }");
+  }
+
   /** Has Bob ask, and gives the command that approves it. */
   private static String approvalOf(String ask, String id) throws Exception {
-    calls("bob").execute(request("bob", ask).toBuilder().setWaitMs(1).build());
+    long seen =
+        calls("bob")
+            .getContract(ObjectQuery.newBuilder().setId(id).build())
+            .getState()
+            .getVersion();
+    calls("bob").execute(request("bob", ask).toBuilder().setSeenVersion(seen).setWaitMs(1).build());
     ContractQuery waiting = ContractQuery.newBuilder().setNeedsDecision(true).build();
     long[] found = new long[1];
     await(

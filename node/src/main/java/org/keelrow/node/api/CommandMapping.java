@@ -73,11 +73,7 @@ final class CommandMapping {
       case ACCEPT_RATE ->
           new Command.AcceptRate(
               contract(request.getAcceptRate().getContract()),
-              Inputs.range(
-                  "rate_ppm",
-                  request.getAcceptRate().getRatePpm(),
-                  0,
-                  LeaseTerms.MAX_HUBS * Interest.MAX_RATE_PPM));
+              rate("rate_ppm", request.getAcceptRate().getRatePpm()));
       case DECIDE ->
           new Command.Decide(
               contract(request.getDecide().getContract()),
@@ -160,9 +156,23 @@ final class CommandMapping {
   }
 
   private static Ask.Scope scope(Request request) {
+    long seen = Inputs.cents("seen_version", request.getSeenVersion());
     return new Ask.Scope(
-        Inputs.cents("seen_version", request.getSeenVersion()),
-        Inputs.cents("ask_lifetime_ms", request.getAskLifetimeMs()));
+        seen == 0 && couldUndo(request) ? Ask.Scope.AS_OPENED : seen,
+        Inputs.cents("ask_lifetime_ms", request.getAskLifetimeMs()),
+        request.getOpen().hasAcceptRatePpm()
+            ? rate("accept_rate_ppm", request.getOpen().getAcceptRatePpm())
+            : null);
+  }
+
+  /** Whether it sets amounts that its maker must have worked out from some state. */
+  private static boolean couldUndo(Request request) {
+    Operation operation = request.getUpdate().getOperation();
+    return request.getSettle().hasGain() || operation.hasCollateral() || operation.hasRaw();
+  }
+
+  private static Long rate(String field, long ratePpm) {
+    return Inputs.range(field, ratePpm, 0, LeaseTerms.MAX_HUBS * Interest.MAX_RATE_PPM);
   }
 
   private static Command settle(SettleContract settle, Ask.Scope scope) {

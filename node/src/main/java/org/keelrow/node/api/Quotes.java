@@ -102,7 +102,6 @@ record Quotes(Host host, Names names) {
   }
 
   private long interest(long total, long ratePpm, long blocks) {
-    return Interest.fine(total, ratePpm, blocks, host.network().params().blockMs())
-        / Interest.FINE_PER_CENT;
+    return Interest.cents(total, ratePpm, blocks, host.network().params().blockMs());
   }
 }

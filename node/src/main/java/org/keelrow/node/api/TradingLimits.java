@@ -7,14 +7,19 @@ import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Result;
 import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.AskEffect;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
@@ -31,6 +36,8 @@ import org.keelrow.rules.StandardRules;
  */
 record TradingLimits(Host host) {
   private static final long BAND_PPM = Policy.DEFAULT.trading().markBandPpm();
+  private static final long DEAREST_PPM =
+      LeaseTerms.MAX_HUBS * Policy.DEFAULT.trading().maxRatePpm();
   private static final Set<Phase> OVER = Set.of(Phase.SETTLED, Phase.ENDED, Phase.FAILED);
 
   static boolean applyTo(Caller caller) {
@@ -59,8 +66,12 @@ record TradingLimits(Host host) {
         switch (command) {
           case Command.Open open -> {
             ContractRules rules = forward(open.rules());
-            yield rules.stakes(open.params(), rules.start(open.params())).first();
+            Amounts stakes = rules.stakes(open.params(), rules.start(open.params()));
+            yield Math.max(stakes.first(), interestOn(stakes.total()));
           }
+          case Command.Reroute reroute -> newPrice(view(account, reroute.contract()), DEAREST_PPM);
+          case Command.AcceptRate accept ->
+              newPrice(view(account, accept.contract()), accept.ratePpm());
           case Command.Update update ->
               ownStep(
                   caller, view(account, update.contract()), Step.Kind.APPLY, update.operation(), 0);
@@ -141,7 +152,8 @@ record TradingLimits(Host host) {
     if (operation instanceof ForwardOperation.Collateral) {
       // What the other end takes out can no longer be won.
       long freed = effect.stakesBefore().of(own.other()) - effect.stakes().of(own.other());
-      return staked + Math.max(conceded, freed);
+      long added = own == Side.FIRST ? effect.stakes().total() - effect.stakesBefore().total() : 0;
+      return Math.max(staked + Math.max(conceded, freed), interestOn(added));
     }
     if (conceded > 0 && !caller.token().getAnyPrice()) {
       Blob params = view.terms().params();
@@ -154,6 +166,23 @@ record TradingLimits(Host host) {
       }
     }
     return staked + conceded;
+  }
+
+  /** The first end pays a higher price from then on, and the hubs could be accomplices too. */
+  private long newPrice(ContractView view, long ratePpm) {
+    HubPrice price = view.price();
+    return price == null ? 0 : interestOn(view.stakes().total(), ratePpm - price.acceptedPpm());
+  }
+
+  private long interestOn(long cents) {
+    return interestOn(cents, DEAREST_PPM);
+  }
+
+  /** For one term. */
+  private long interestOn(long cents, long ratePpm) {
+    Params params = host.network().params();
+    return Interest.cents(
+        Math.max(0, cents), Math.max(0, ratePpm), params.lease(), params.blockMs());
   }
 
   private ContractView view(int account, Hash contract) {

@@ -40,6 +40,7 @@ public final class Directory implements Keyring {
   /** The same, but only the neighbours that are hubs. */
   private final Map<Integer, NavigableMap<Integer, Integer>> hubLinks = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Long> rises = new ConcurrentHashMap<>();
   private final FixingBook fixings;
 
   /** The other usable channels of an account and a peer, for when the newest closes. */
@@ -83,7 +84,7 @@ public final class Directory implements Keyring {
     handOffPlaces = block.byLane().isEmpty() ? 0 : block.byLane().get(Lane.HAND_OFFS.ordinal());
     for (Status status : block.statuses()) {
       if (status instanceof Status.Listing listing) {
-        list(listing);
+        list(listing, block.height());
       }
     }
     for (Status status : block.statuses()) {
@@ -136,6 +137,11 @@ public final class Directory implements Keyring {
     return listing == null ? null : listing.profile().offer();
   }
 
+  /** When this process last saw the hub raise its rate, or begin to lend; 0 if it never has. */
+  public long rateRoseAt(int hub) {
+    return rises.getOrDefault(hub, 0L);
+  }
+
   public Status.@Nullable Channel channel(int id) {
     return channels.get(id);
   }
@@ -185,8 +191,15 @@ public final class Directory implements Keyring {
     return fixings;
   }
 
-  private void list(Status.Listing listing) {
+  private void list(Status.Listing listing, long height) {
     int account = listing.account();
+    Profile.Offer was = offer(account);
+    Profile.Offer now = listing.profile().offer();
+    if (listings.containsKey(account)
+        && now != null
+        && (was == null || now.ratePpm() > was.ratePpm())) {
+      rises.put(account, height);
+    }
     listings.put(account, listing);
     byName.put(listing.profile().name(), account);
     byKey.put(listing.key(), account);

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.command;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
@@ -27,13 +28,23 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    * What an owner says of the ask that its command may make. It is no part of what is asked, so a
    * repeat of the command may differ in it.
    *
-   * @param seenVersion the version that the owner saw; 0 for the one that the party holds
+   * @param seenVersion the version that the owner saw; 0 for the one that the party holds, or
+   *     {@link #AS_OPENED}
    * @param lifetimeMs how long the ask stands, which is cut to half a lease length; 0 for the
    *     default
+   * @param ratePpm for an open, the most that its hubs may charge together; null for their rates
+   *     when the command is taken
    */
-  public record Scope(long seenVersion, long lifetimeMs) {
+  public record Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm) {
+    /** For an owner that has not said what it saw, and is taken to know only the terms. */
+    public static final long AS_OPENED = -1;
+
     public static final Scope USUAL = new Scope(0, 0);
     public static final Scope LONGEST = new Scope(0, Long.MAX_VALUE);
+
+    public Scope(long seenVersion, long lifetimeMs) {
+      this(seenVersion, lifetimeMs, null);
+    }
   }
 
   private static final Stage[] STAGES = Stage.values();

@@ -28,6 +28,11 @@ public final class Interest {
         .longValue();
   }
 
+  /** The same in whole cents, for an estimate. */
+  public static long cents(long cents, long ratePpm, long blocks, long blockMs) {
+    return fine(cents, ratePpm, blocks, blockMs) / FINE_PER_CENT;
+  }
+
   /** Sums, for one hop, the cents owed to the hubs on its right. Hub i is right of hop i. */
   public static long onHop(List<Long> byHub, int hop) {
     long sum = 0;

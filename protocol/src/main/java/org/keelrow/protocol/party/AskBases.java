@@ -30,7 +30,11 @@ final class AskBases {
     long now = contract.standing().number();
     long seen = scope.seenVersion();
     Refusal.INVALID.unless(seen <= now || contract.isFrozen(), "there is no such version yet");
-    if (seen != 0 && !isCurrent(contract, seen)) {
+    // A record from 0.4.0 counts its last version as a change, and version 1 is always the open.
+    Refusal.STALE.unless(
+        seen != Ask.Scope.AS_OPENED || contract.changedIn <= 1,
+        "the contract has changed since it opened; read it, and give its version as seen_version");
+    if (seen > 0 && !isCurrent(contract, seen)) {
       throw Refusal.STALE.because(
           "the contract has changed since version %d; look at it and ask again".formatted(seen));
     }
@@ -53,8 +57,13 @@ final class AskBases {
   /** Notes that the other end's ask is put to the owner. An open's terms are in its address. */
   static void shown(Context c, ContractState contract, long ask) {
     if (contract.isOpened() || contract.isFrozen()) {
-      c.requests.track(recordOf(contract, ask), new Command.Decide(contract.address, ask, true));
+      spend(c, contract, ask);
     }
+  }
+
+  /** Keeps the id from later asks, which a second approval of this one would otherwise grant. */
+  static void spend(Context c, ContractState contract, long ask) {
+    c.requests.track(recordOf(contract, ask), new Command.Decide(contract.address, ask, true));
   }
 
   /** Keeps why such an ask has ended, for an approval that comes too late. */

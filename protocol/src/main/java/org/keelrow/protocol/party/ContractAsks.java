@@ -57,6 +57,9 @@ final class ContractAsks {
             free ? Ask.Stage.GRANTED : Ask.Stage.SENT,
             AskBases.basisFor(contract, step, scope));
     contract.asks.add(ask);
+    if (ContractMoves.isOwnersChoice(step) && step.kind() == Step.Kind.MOVE) {
+      HubPrices.onAsked(c, contract, scope);
+    }
     contract.since = c.height;
     c.changed(contract);
     if (!free) {
@@ -96,6 +99,7 @@ final class ContractAsks {
     Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
     if (ask != null && ask.stage() != Ask.Stage.GRANTED) {
       grant(c, contract, ask);
+      Strips.onGranted(c, contract);
     }
   }
 
@@ -137,6 +141,7 @@ final class ContractAsks {
               : "it has been approved; withdraw the approval instead");
     } else if (approve) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
+      AskBases.spend(c, contract, id);
       grant(c, contract, ask);
       reply(c, contract, ask.at(Ask.Stage.GRANTED));
     } else {
@@ -214,6 +219,10 @@ final class ContractAsks {
       contract.leasesBehind = true;
     }
     if (step.by() != contract.side) {
+      if (ask.stage() == Ask.Stage.WAITING) {
+        // 0.4.0 kept no record of what it showed.
+        AskBases.shown(c, contract, step.id());
+      }
       AskBases.ended(c, contract, step.id(), failed);
     }
     // The other end's stays, so that a repeat of it is not put to the owner again.
@@ -229,6 +238,7 @@ final class ContractAsks {
       contract.reason = failed.detail();
       c.journal.note(
           Event.Kind.CONTRACT_FAILED, contract.address, 0, failed.code() + ": " + failed.detail());
+      Strips.onFailed(c, contract, failed);
     }
     c.changed(contract);
     c.outbox.send(

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
@@ -48,7 +49,10 @@ final class ContractMoves {
       contract.leasesBehind = true;
       c.contracts.changed(contract);
     }
-    if (move == null || contract.side != Side.FIRST || contract.isDisputed()) {
+    if (move == null
+        || contract.side != Side.FIRST
+        || contract.isDisputed()
+        || Strips.waits(c, contract)) {
       return;
     }
     LeaseState candidate = contract.candidate == null ? null : c.lease(contract.candidate);
@@ -200,7 +204,8 @@ final class ContractMoves {
             || SpareLeases.count(c, contract) == 0,
         "an earlier lease of this contract has not ended yet");
     Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
-    long limit = isOwnersChoice(move.step()) ? Long.MAX_VALUE : HubPrices.limit(c, contract);
+    long limit = HubPrices.limit(c, contract, move.step());
+    IntPredicate risen = hub -> HubPrices.hasRisen(c, contract, move.step(), hub);
     List<Integer> hubs = chosen ? move.route().via() : List.of();
     if (!chosen) {
       if (failed != null) {
@@ -209,7 +214,7 @@ final class ContractMoves {
         c.pathFailures.forget(contract.address);
       }
       hubs =
-          MovePaths.find(c, contract, stakes)
+          MovePaths.find(c, contract, stakes, risen)
               .filter(path -> HubPrices.published(c, path) <= limit)
               .findFirst()
               .or(() -> MovePaths.find(c, contract, stakes).findFirst())
@@ -234,6 +239,11 @@ final class ContractMoves {
             + "path of hubs can carry "
             + Amounts.dollars(stakes.total()));
     long price = HubPrices.published(c, hubs);
+    if (hubs.stream().anyMatch(risen::test)) {
+      throw Refusal.RATE_TOO_LOW.because(
+          "a hub has raised its rate since this was asked, and the path now costs %s a year"
+              .formatted(HubPrices.percent(price)));
+    }
     if (price > limit) {
       throw Refusal.RATE_TOO_LOW.because(
           "the hubs ask %s a year, and the first end has accepted %s"

@@ -80,6 +80,9 @@ final class ContractOutcomes {
       contract.asks.remove(contract.ask(id));
       contract.queue.remove(id);
       contract.doomed.remove(id);
+      if (AskBases.isChange(c, contract, step)) {
+        contract.changedIn = version.number();
+      }
       if (step.by() == contract.side) {
         contract.unconfirmed.removeIf(waiting -> waiting.id() == step.id());
         ContractRepeats.done(c, contract, step, done, false);

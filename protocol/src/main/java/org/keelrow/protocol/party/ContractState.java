@@ -119,6 +119,12 @@ final class ContractState extends Stored {
   /** What approvals by trust have put at stake in it, until it ends. */
   long trustStake;
 
+  /** When the owner asked for the path that is being sought, at the rates of then; or 0. */
+  long pricedAt;
+
+  /** When this end first offered to settle it at maturity; or 0. */
+  long settlingSince;
+
   long payout;
   String reason = "";
 
@@ -216,6 +222,8 @@ final class ContractState extends Stored {
     // An older record does not say, so whatever was asked on an earlier version is stale.
     k.changedIn = in.isDone() ? k.versions.held.number() : in.count();
     k.trustStake = in.isDone() ? 0 : in.cents();
+    k.pricedAt = in.isDone() ? 0 : in.count();
+    k.settlingSince = in.isDone() ? 0 : in.count();
     for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
       signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
     }
@@ -237,7 +245,7 @@ final class ContractState extends Stored {
     out.count(endedAt).count(since).count(firstVisit()).count(payout).text(reason);
     out.flag(filesMarks).list(overtaken.stream().map(Overtaken::proposal).toList());
     out.count(signedAt).maybe(price).flag(toldOfDelay).count(changedIn).count(trustStake);
-    return out.toBytes();
+    return out.count(pricedAt).count(settlingSince).toBytes();
   }
 
   @Override

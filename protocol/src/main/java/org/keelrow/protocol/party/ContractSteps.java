@@ -117,7 +117,10 @@ final class ContractSteps {
           Refusal.REJECTED.unless(
               step.by() == proposer
                   && (agreed
-                      || (!lease.isZero() && isMature(c, contract) && step.gain() == outcome())),
+                      || (Contracts.isAtMaturity(step)
+                          && !lease.isZero()
+                          && isMature(c, contract)
+                          && step.gain() == outcome())),
               "not an agreed settlement, nor the outcome at maturity");
       case MOVE ->
           Refusal.REJECTED.unless(

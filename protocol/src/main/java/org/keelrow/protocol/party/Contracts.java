@@ -98,9 +98,15 @@ final class Contracts {
       }
       Step step = Maturities.settlement(contract.side, new ContractSteps(c, contract));
       contract.queue.putIfAbsent(ContractState.StepId.of(step), step);
+      if (contract.settlingSince == 0) {
+        contract.settlingSince = Math.max(1, c.height);
+        c.contracts.changed(contract);
+      }
     }
     contract.wakeBy(c.margins.retry(maturity, c.height));
-    if (c.height >= c.outOfPatience(maturity)) {
+    if (c.height >= c.outOfPatience(maturity)
+        || (contract.settlingSince > 0
+            && Maturities.isOverdue(c, contract, contract.address, contract.settlingSince))) {
       ContractClaims.claim(c, contract, "the other end did not settle at maturity");
     }
   }

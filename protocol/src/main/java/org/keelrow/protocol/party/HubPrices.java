@@ -8,10 +8,12 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
@@ -41,6 +43,35 @@ final class HubPrices {
     return Math.max(
         price == null ? 0 : price.acceptedPpm() + c.policy().trading().rateRisePpm(),
         contract.leases.contains(backing) ? rateOf(requireNonNull(c.lease(backing))) : 0);
+  }
+
+  /** The owner has asked for a path: at the price that it names, or else at the present rates. */
+  static void onAsked(Context c, ContractState contract, Ask.Scope scope) {
+    Long named = scope.ratePpm();
+    if (named != null && !contract.isOpened()) {
+      contract.price = new HubPrice(named, 0);
+    } else {
+      contract.pricedAt = Math.max(1, c.height);
+    }
+  }
+
+  /** The most that this move's path may cost. */
+  static long limit(Context c, ContractState contract, Step move) {
+    if (!ContractMoves.isOwnersChoice(move)) {
+      return limit(c, contract);
+    }
+    HubPrice named = contract.isOpened() ? null : contract.price;
+    return named == null ? Long.MAX_VALUE : named.acceptedPpm();
+  }
+
+  /**
+   * Whether the hub has raised its rate since the owner asked for this move. It may have done so on
+   * seeing the first try, or on a word from the other end.
+   */
+  static boolean hasRisen(Context c, ContractState contract, Step move, int hub) {
+    return contract.pricedAt > 0
+        && c.directory.rateRoseAt(hub) > contract.pricedAt
+        && ContractMoves.isOwnersChoice(move);
   }
 
   /** The hubs' published rates, added up. */

@@ -34,6 +34,21 @@ final class Maturities {
         : rules.maturity(params, c.directory.fixings(), c.height);
   }
 
+  /**
+   * Whether to go to the ledger for what has been due since a height. A whole month's contracts
+   * mature together, so each has its own turns, and skips one that finds the ledger busy.
+   */
+  static boolean isOverdue(Context c, Stored record, Hash address, long since) {
+    long apart = c.margins.stakeWait();
+    long first = since + apart + address.spread(apart);
+    if (!c.hasWaited(record, first)) {
+      return false;
+    }
+    long intoTurn = (c.height - first) % apart;
+    record.wakeBy(c.height + apart - intoTurn);
+    return intoTurn < c.margins.window() && !FastHandOffs.isRush(c);
+  }
+
   /** Tells the owner, once, that the contract has passed its earliest maturity and waits. */
   static void tellOfDelay(Context c, ContractState contract, long maturity) {
     ContractView.Phase phase = contract.phase();

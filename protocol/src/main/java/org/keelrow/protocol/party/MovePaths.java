@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.keelrow.protocol.doc.Amounts;
 
@@ -16,6 +17,12 @@ final class MovePaths {
    * can; a re-route leaves all its hubs, or else at least one.
    */
   static Stream<List<Integer>> find(Context c, ContractState contract, Amounts stakes) {
+    return find(c, contract, stakes, _ -> false);
+  }
+
+  /** The same, but a new path has none of the barred hubs. */
+  static Stream<List<Integer>> find(
+      Context c, ContractState contract, Amounts stakes, IntPredicate barred) {
     LeaseState backing = contract.isOpened() ? c.lease(contract.versions.held.lease()) : null;
     List<Integer> old = backing == null ? List.of() : hubsOf(backing);
     boolean resize = !stakes.equals(contract.stakes);
@@ -29,13 +36,13 @@ final class MovePaths {
       shunned.add(List.of());
     }
     Stream<List<Integer>> others =
-        shunned.stream().flatMap(shun -> without(c, contract, stakes, shun));
+        shunned.stream().flatMap(shun -> without(c, contract, stakes, barred.or(shun::contains)));
     return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
         .filter(hubs -> !hubs.isEmpty());
   }
 
   private static Stream<List<Integer>> without(
-      Context c, ContractState contract, Amounts stakes, List<Integer> shun) {
+      Context c, ContractState contract, Amounts stakes, IntPredicate shunned) {
     return c.pathFailures.untried(
         c,
         contract.address,
@@ -46,7 +53,7 @@ final class MovePaths {
                 contract.peer(),
                 stakes,
                 c.policy().trading().maxRatePpm(),
-                hub -> shun.contains(hub) || contract.avoid.contains(hub),
+                hub -> shunned.test(hub) || contract.avoid.contains(hub),
                 hub -> hasRoomWith(c, hub, stakes),
                 doubts));
   }

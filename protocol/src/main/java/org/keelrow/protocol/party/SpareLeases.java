@@ -8,9 +8,9 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 
 /**
- * An end's leases that hold its stake and back nothing: one that a move or an early settlement has
- * left, or that was armed and never named. Each is closed, or else handed off and released, or else
- * freed by a claim.
+ * An end's leases that hold its stake and back nothing: one that a move or a settlement has left,
+ * or that was armed and never named. Each is closed, or else handed off and released, or else freed
+ * by a claim.
  */
 final class SpareLeases {
   private SpareLeases() {}
@@ -69,17 +69,17 @@ final class SpareLeases {
     if (backs || c.height > lease.terms.armBy()) {
       startClosing(c, lease);
     }
-    if (backs && lease.closingSince >= c.rulesOf(contract).maturity(contract.terms.params())) {
-      // A whole month's contracts mature together, so these leave at LeaseExit's staggered slots.
-      return;
-    }
+    boolean matured =
+        backs && lease.closingSince >= c.rulesOf(contract).maturity(contract.terms.params());
     if (lease.closingSince == 0) {
       return;
     }
     if (lease.pot() == null) {
       // One hand-off is enough, so the second end goes later.
-      long wait = c.margins.optionWait() + (lease.isLast() ? c.margins.window() / 3 : 0);
-      if (c.hasWaited(lease, lease.closingSince + wait)) {
+      long since = lease.closingSince + (lease.isLast() ? c.margins.window() / 3 : 0);
+      if (matured
+          ? Maturities.isOverdue(c, lease, lease.address, since)
+          : c.hasWaited(lease, since + c.margins.optionWait())) {
         LeaseExit.now(c, lease, "it backs no contract, and was not closed");
       }
     } else if (lease.verdict() instanceof Verdict.HandedOff && !contract.isDisputed()) {
@@ -87,7 +87,10 @@ final class SpareLeases {
           Math.max(
               lease.closingSince + (backs ? c.margins.optionWait() : c.margins.stakeWait()),
               lease.since + c.margins.optionWait());
-      if (c.hasWaited(lease, due)) {
+      long since = Math.max(lease.closingSince, lease.since);
+      if (matured
+          ? Maturities.isOverdue(c, lease, lease.address, since)
+          : c.hasWaited(lease, due)) {
         ContractClaims.claim(c, contract, "the other end would not release lease " + lease.address);
       }
     }

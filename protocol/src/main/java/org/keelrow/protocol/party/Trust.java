@@ -6,6 +6,8 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.AskEffect;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 
@@ -14,7 +16,8 @@ import org.keelrow.protocol.rules.Fixings;
  *
  * <p>One limit covers them all, so that many small deals can take no more than one large one. A
  * stake that trust puts up counts until its contract ends, and what was lost of it counts for good.
- * So does what an unwind or a settlement gives up against the published price.
+ * So does what an unwind or a settlement gives up against the published price, and the interest
+ * that a top-up adds.
  */
 final class Trust {
   private Trust() {}
@@ -44,6 +47,10 @@ final class Trust {
     long staked = Math.max(0, Math.min(raised, stake - contract.trustStake));
     // Whatever an open's price gives up comes out of its stake.
     long conceded = open ? 0 : Math.max(0, -effect.gainOf(contract.side));
+    if (!limits.anyPrice() && raised > 0 && isOneSided(c, contract, effect)) {
+      return false;
+    }
+    conceded += addedInterest(c, contract, effect);
     if (staked + conceded > Math.max(0, limits.limit() - used(c))) {
       return false;
     }
@@ -69,6 +76,22 @@ final class Trust {
   /** How much of the limit is at stake or has been lost. */
   static long used(Context c) {
     return c.tally.trustStakes + c.self.trustLost;
+  }
+
+  /** At a fair price, more to lose than to win is still an option for the asker. */
+  private static boolean isOneSided(Context c, ContractState contract, AskEffect effect) {
+    return effect.stakes().of(contract.side) > effect.stakes().of(contract.side.other())
+        && !c.rulesOf(contract).publishers(contract.terms.params()).isEmpty();
+  }
+
+  /** The first end pays the hubs for whatever either end adds, until maturity. */
+  private static long addedInterest(Context c, ContractState contract, AskEffect effect) {
+    long added = effect.stakes().total() - effect.stakesBefore().total();
+    if (contract.side != Side.FIRST || added <= 0) {
+      return 0;
+    }
+    long life = Math.max(0, c.rulesOf(contract).maturity(contract.terms.params()) - c.height);
+    return Interest.cents(added, HubPrices.limit(c, contract), life, c.params.blockMs());
   }
 
   private static void lose(Context c, long cents) {

@@ -88,7 +88,7 @@ public interface ContractRules {
     return List.of();
   }
 
-  /** The gain at the latest published prices, whatever the marks say. */
+  /** The gain at maturity if published prices stayed as they are, whatever the marks say. */
   default long publishedValue(Blob params, Blob state, Fixings fixings) {
     return value(params, state);
   }
