@@ -76,6 +76,12 @@ export function readSpan(text) {
   return match[1] * MS[match[2]];
 }
 
+/** The text that readSpan reads back, in the largest unit that is exact. */
+export function spanText(ms) {
+  const unit = ['d', 'h', 'm'].find((each) => ms % MS[each] === 0) ?? 's';
+  return `${Math.ceil(ms / MS[unit])}${unit}`;
+}
+
 function span(ms) {
   if (ms >= 3 * MS.d) return `${count(Math.floor(ms / MS.d))} days`;
   if (ms >= 2 * MS.h) return `${Math.floor(ms / MS.h)} h`;

@@ -3,7 +3,7 @@
 import { call, shared } from './api.js';
 import { bars } from './charts.js';
 import { html } from './dom.js';
-import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readRate, shortId } from './format.js';
+import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readRate, readSpan, shortId, spanText } from './format.js';
 import { action, ask } from './forms.js';
 import { channelsPanel, feeWarning, usable } from './money.js';
 import { panel } from './panels.js';
@@ -91,6 +91,8 @@ async function interest(party) {
   ];
 }
 
+const silence = (policy) => (policy.silent_hub_blocks ? spanText(policy.silent_hub_blocks * clock.blockMs) : '');
+
 async function limits(party) {
   const { offer, policy, lent } = await shared('GetSummary', { party });
   const caps = Object.entries(policy.caps.by_neighbour);
@@ -104,6 +106,7 @@ async function limits(party) {
       ['Cap for a neighbour', limit(policy.neighbour_cap) || 'no limit'],
       ...caps.map(([name, cap]) => [`Cap for ${name}`, dollars(cap)]),
       ['Renews leases', policy.renew ? 'yes' : 'no'],
+      ['Leaves a silent hub', silence(policy) ? `after ${silence(policy)}` : 'never'],
       ['Rebalances', policy.rebalance_high === '0' ? 'no'
         : `to between ${dollars(policy.rebalance_low)} and ${dollars(policy.rebalance_high)} free in each channel`]),
     html('div', { class: 'buttons' },
@@ -166,6 +169,7 @@ const limitsForm = (policy, caps) => ({
       hint: 'london=5,000,000; athens=0',
       optional: true,
     },
+    { name: 'silence', label: 'Close the channel with a hub silent for', value: silence(policy), hint: 'never', optional: true },
     { name: 'renew', label: 'Renew leases', type: 'checkbox', value: policy.renew },
   ],
   command: (read) => ({
@@ -175,6 +179,7 @@ const limitsForm = (policy, caps) => ({
       rebalance_low: read('low', readDollars),
       rebalance_high: read('high', readDollars),
       caps: { by_neighbour: read('caps', readCaps) },
+      silent_hub_blocks: read('silence', (text) => (text ? Math.ceil(readSpan(text) / clock.blockMs) : 0)),
       renew: read('renew'),
     },
   }),

@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.BlockSizes;
 import org.keelrow.ledger.client.Held;
 import org.keelrow.ledger.client.Holdings;
 import org.keelrow.ledger.client.Overview;
@@ -75,6 +76,8 @@ final class Desk implements AutoCloseable {
       case Request.Probe _ -> batcher.sync(probePace).thenApply(_ -> state());
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
+      case Request.AskSizes _ ->
+          read(ledger -> new BlockSizes(ledger.height(), ledger.recentBytes()));
       case Request.LookUp(Subject subject) ->
           read(
               ledger -> {

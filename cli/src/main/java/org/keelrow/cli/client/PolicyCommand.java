@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +17,7 @@ import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Table;
+import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
 import org.keelrow.protocol.codec.In;
 import picocli.CommandLine.Command;
@@ -134,6 +136,13 @@ public final class PolicyCommand implements Runnable {
   private Optional<Integer> unarmedCap;
 
   @Option(
+      names = "--silent-hub",
+      paramLabel = "TIME",
+      description =
+          "Close the channel with a hub that is silent this long, such as 1h; 0s is never")
+  private Optional<Duration> silentHub;
+
+  @Option(
       names = "--rebalance",
       paramLabel = "DOLLARS",
       arity = "2",
@@ -145,7 +154,8 @@ public final class PolicyCommand implements Runnable {
   @Override
   public void run() {
     Session session = order.session();
-    PartyPolicy change = change(session.summary().getPolicy());
+    Times times = session.times();
+    PartyPolicy change = change(session.summary().getPolicy(), times);
     if (!change.equals(PartyPolicy.getDefaultInstance())) {
       order.send(Request.newBuilder().setSetPolicy(change), _ -> "Saved.");
       if (session.json()) {
@@ -153,10 +163,11 @@ public final class PolicyCommand implements Runnable {
       }
     }
     PartySummary summary = session.summary();
-    session.print(summary.getPolicy(), screen -> screen.show(facts(summary, isForHubs(change))));
+    session.print(
+        summary.getPolicy(), screen -> screen.show(facts(summary, isForHubs(change), times)));
   }
 
-  private PartyPolicy change(PartyPolicy now) {
+  private PartyPolicy change(PartyPolicy now, Times times) {
     var change = PartyPolicy.newBuilder();
     trustAnyone.ifPresent(change::setTrustAnyone);
     trustLimit.map(Dollars::cents).ifPresent(change::setTrustLimit);
@@ -175,6 +186,7 @@ public final class PolicyCommand implements Runnable {
     budget.map(Dollars::cents).ifPresent(change::setBudget);
     neighbourCap.map(Dollars::cents).ifPresent(change::setNeighbourCap);
     unarmedCap.ifPresent(change::setUnarmedCap);
+    silentHub.map(times::blocksIn).ifPresent(change::setSilentHubBlocks);
     if (!trust.isEmpty() || !distrust.isEmpty()) {
       Set<String> trusted = new LinkedHashSet<>(now.getTrusted().getPartiesList());
       trusted.addAll(trust);
@@ -209,10 +221,11 @@ public final class PolicyCommand implements Runnable {
         || change.hasBudget()
         || change.hasNeighbourCap()
         || change.hasCaps()
-        || change.hasUnarmedCap();
+        || change.hasUnarmedCap()
+        || change.hasSilentHubBlocks();
   }
 
-  private static Table facts(PartySummary summary, boolean lendingChanged) {
+  private static Table facts(PartySummary summary, boolean lendingChanged, Times times) {
     PartyPolicy policy = summary.getPolicy();
     List<String> trusted = policy.getTrusted().getPartiesList();
     Table facts =
@@ -250,6 +263,11 @@ public final class PolicyCommand implements Runnable {
       new TreeMap<>(policy.getCaps().getByNeighbourMap())
           .forEach((neighbour, cap) -> facts.row("Lends " + neighbour, limit(cap)));
       facts.row("Unarmed leases a neighbour", Words.number(policy.getUnarmedCap()));
+      facts.row(
+          "Leaves a silent hub",
+          policy.getSilentHubBlocks() == 0
+              ? "never"
+              : "after " + times.blocks(policy.getSilentHubBlocks()));
     }
     return facts;
   }

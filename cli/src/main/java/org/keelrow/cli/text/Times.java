@@ -69,6 +69,11 @@ public record Times(Instant now, long height, int blockMs) {
     return CLOCK.format(now.plus(lengthOf(block - height)));
   }
 
+  /** Rounded up, and no more than a policy can hold. */
+  public int blocksIn(Duration span) {
+    return Math.clamp(Math.ceilDiv(span.toMillis(), blockMs), 0, Integer.MAX_VALUE);
+  }
+
   public long heightAt(Instant time) {
     return height + Math.ceilDiv(Duration.between(now, time).toMillis(), blockMs);
   }

@@ -17,6 +17,7 @@ public final class Audit implements Hooks {
   private final Run run;
   private final Findings findings;
   private final Evidence evidence;
+  private final LedgerBytes bytes;
   private final Optional<ExitClock> exit;
   private final ObjectNode exitReport =
       JsonNodeFactory.instance.objectNode().put("contracts", 0).put("repaid_s", 0);
@@ -29,6 +30,7 @@ public final class Audit implements Hooks {
    */
   public Audit(Run run, List<Child> children) {
     this.run = run;
+    this.bytes = new LedgerBytes(run);
     this.findings = new Findings(run::log);
     LedgerRecord ledger = new LedgerRecord(run.market().roster());
     RequestRecord requests =
@@ -57,6 +59,7 @@ public final class Audit implements Hooks {
 
   @Override
   public void atTimeZero() {
+    run.threads().start("block sizes", bytes::watch);
     exit.ifPresent(clock -> run.threads().start("exit", clock::watch));
   }
 
@@ -72,7 +75,8 @@ public final class Audit implements Hooks {
     // Before any cash-out, which disputes every channel.
     if (exit.isPresent()) {
       exit.get().report(exitReport.removeAll(), inspection.book(), inspection.repayments());
-      exit.get().reportJudging(exitReport);
+      bytes.ask();
+      exit.get().reportLedger(exitReport, bytes);
     }
   }
 
@@ -85,6 +89,8 @@ public final class Audit implements Hooks {
   public void report(ObjectNode report) {
     requireNonNull(latest).report(report);
     evidence.ledger().report(report, findings.subjects(Finding.Kind.STALE_WON));
+    bytes.ask();
+    report.withObjectProperty("ledger").put("bytes", bytes.between(0, Long.MAX_VALUE));
     report.set("exit", exitReport);
     ObjectNode audit = report.putObject("audit");
     audit.put("operations_checked", run.recorder().call(evidence.requests()::operations));

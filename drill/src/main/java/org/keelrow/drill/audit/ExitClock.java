@@ -48,6 +48,11 @@ final class ExitClock implements Observer {
   private final NavigableMap<Long, Long> blockAt = new TreeMap<>();
   private long lastHandOff;
   private long mostBonded;
+
+  /** The heights just before the exit and of its last hand-off, once it has been reported. */
+  private long from;
+
+  private long fundedAt;
   private final Map<Hash, Long> decidedAt = new HashMap<>();
 
   /** Those that the exit was of, once they have been reported. */
@@ -106,7 +111,7 @@ final class ExitClock implements Observer {
   /** Leaves out {@code repaid_s} unless every contract was funded and every hub repaid. */
   synchronized void report(ObjectNode entry, LeaseBook book, Repayments repayments) {
     long started = run.nanosAt(exit.atS());
-    long from =
+    from =
         blockAt.entrySet().stream()
             .filter(block -> block.getValue() - started <= 0)
             .mapToLong(Map.Entry::getKey)
@@ -139,6 +144,7 @@ final class ExitClock implements Observer {
       entry.put("repaid_s", 0);
       return;
     }
+    fundedAt = funded.last();
     entry.put("unrepaid", unrepaid);
     Map.Entry<Long, Long> lastPot = blockAt.ceilingEntry(funded.last());
     if (lastPot == null) {
@@ -163,14 +169,17 @@ final class ExitClock implements Observer {
     }
   }
 
-  /** Adds how far the judging of those leases has come. */
-  synchronized void reportJudging(ObjectNode entry) {
+  /** Adds how far the judging of those leases has come, and what the ledger has carried. */
+  synchronized void reportLedger(ObjectNode entry, LedgerBytes bytes) {
     if (leases.isEmpty()) {
       return;
     }
     long started = run.nanosAt(exit.atS());
     long undecided = leases.stream().filter(lease -> !decidedAt.containsKey(lease)).count();
     entry.put("unjudged", undecided).put("bonds_locked_cents", mostBonded);
+    entry
+        .put("ledger_bytes_to_fund", bytes.between(from, fundedAt))
+        .put("ledger_bytes", bytes.between(from, Long.MAX_VALUE));
     if (undecided == 0) {
       long last =
           leases.stream()

@@ -18,7 +18,12 @@ public record Founders(Market market, List<String> hosts) {
   /** The policy that every party starts with. */
   public static Map<String, Object> policy(Market market) {
     long mostRate = 2 * market.scenario().network().interestPpm();
+    int silentHubS = market.scenario().network().silentHubS();
     return Map.of(
+        "lending",
+        silentHubS == 0
+            ? Map.of()
+            : Map.of("silent_hub_blocks", Math.max(1, market.scenario().blocksIn(silentHubS))),
         "trading",
         Map.of(
             "trust_anyone", true, "max_rate_ppm", mostRate, "rate_rise_ppm", Interest.MAX_RATE_PPM),

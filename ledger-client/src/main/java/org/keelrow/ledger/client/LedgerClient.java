@@ -91,6 +91,10 @@ public final class LedgerClient implements AutoCloseable {
     return replicas.call(new Request.AddUp(), Holdings::read);
   }
 
+  public CompletableFuture<BlockSizes> sizes() {
+    return replicas.call(new Request.AskSizes(), BlockSizes::read);
+  }
+
   /** What one replica says of itself, unless it is silent for a second. */
   public CompletableFuture<Optional<ReplicaState>> describe(int replica) {
     return askOne(replica, new Request.Describe(), ReplicaState::read, System.nanoTime());

@@ -26,6 +26,7 @@ public sealed interface Request extends Writable {
       case 8 -> new AddUp();
       case 9 -> new AskEditions();
       case 10 -> new Upgrade();
+      case 11 -> new AskSizes();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -115,6 +116,14 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(10);
+    }
+  }
+
+  /** The sizes of the latest blocks. */
+  record AskSizes() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(11);
     }
   }
 

@@ -52,7 +52,8 @@ final class PolicyMapping {
             Inputs.cents("budget", next.getBudget()),
             Inputs.cents("neighbour_cap", next.getNeighbourCap()),
             change.hasCaps() ? caps(change.getCaps(), names) : policy.lending().caps(),
-            Inputs.index("unarmed_cap", next.getUnarmedCap())),
+            Inputs.index("unarmed_cap", next.getUnarmedCap()),
+            Inputs.index("silent_hub_blocks", next.getSilentHubBlocks())),
         new Policy.Rebalancing(
             Inputs.cents("rebalance_low", next.getRebalanceLow()),
             Inputs.cents("rebalance_high", next.getRebalanceHigh())),
@@ -81,6 +82,7 @@ final class PolicyMapping {
             .setBudget(policy.lending().budget())
             .setNeighbourCap(policy.lending().neighbourCap())
             .setUnarmedCap(policy.lending().unarmedCap())
+            .setSilentHubBlocks(policy.lending().silentHubBlocks())
             .setRebalanceLow(policy.rebalancing().low())
             .setRebalanceHigh(policy.rebalancing().high());
     shown

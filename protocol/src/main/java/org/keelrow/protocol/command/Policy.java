@@ -45,7 +45,8 @@ public record Policy(
             in.cents(),
             in.cents(),
             in.list(MAX_ENTRIES, i -> new Cap(i.id(), i.cents())),
-            in.id()),
+            in.id(),
+            old ? Lending.SILENT_HUB_BLOCKS : in.id()),
         new Rebalancing(in.cents(), in.cents()),
         old ? TrustLimits.DEFAULT : TrustLimits.read(in));
   }
@@ -116,6 +117,8 @@ public record Policy(
    * @param budget the most cents lent in all
    * @param neighbourCap the most cents lent across the channel with a neighbour not in {@code caps}
    * @param unarmedCap the most leases from one neighbour that are not armed yet
+   * @param silentHubBlocks how long a neighbouring hub may stay silent before its channel is
+   *     claimed, or 0 for ever
    */
   public record Lending(
       boolean renew,
@@ -123,7 +126,22 @@ public record Policy(
       long budget,
       long neighbourCap,
       List<Cap> caps,
-      int unarmedCap) {
+      int unarmedCap,
+      int silentHubBlocks) {
+    /** An hour of 2 s blocks, which is time to move a node to another machine. */
+    static final int SILENT_HUB_BLOCKS = 1800;
+
+    /** With the default wait for a silent hub. */
+    public Lending(
+        boolean renew,
+        boolean draining,
+        long budget,
+        long neighbourCap,
+        List<Cap> caps,
+        int unarmedCap) {
+      this(renew, draining, budget, neighbourCap, caps, unarmedCap, SILENT_HUB_BLOCKS);
+    }
+
     public long capFor(int neighbour) {
       for (Cap cap : caps) {
         if (cap.neighbour == neighbour) {
@@ -159,6 +177,7 @@ public record Policy(
     out.count(trading.maxRatePpm).flag(trading.reroute).count(trading.rateRisePpm);
     out.flag(lending.renew).flag(lending.draining).count(lending.budget);
     out.count(lending.neighbourCap).list(lending.caps).count(lending.unarmedCap);
+    out.count(lending.silentHubBlocks);
     out.count(rebalancing.low).count(rebalancing.high).put(trustLimits);
   }
 }

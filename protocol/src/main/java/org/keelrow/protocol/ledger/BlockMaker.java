@@ -29,6 +29,7 @@ final class BlockMaker {
   private final int[] byLane = new int[Lane.values().length];
   private int placesLeft;
   private int blankClaimsLeft;
+  private long blockBytes;
 
   /** The places used so far, each counted by its budget for windows if that is more. */
   private double charged;
@@ -71,6 +72,11 @@ final class BlockMaker {
     }
     sources.forEach(source -> fillFrom(source, Double.POSITIVE_INFINITY));
     return Arrays.stream(byLane).boxed().toList();
+  }
+
+  /** The size of the transactions and answers that {@link #fill} took. */
+  long bytes() {
+    return blockBytes;
   }
 
   private void fillFrom(Source source, double most) {
@@ -122,11 +128,13 @@ final class BlockMaker {
       if (dispute == null) {
         break;
       }
-      bytes += requireNonNull(dispute.best()).encode().length;
+      int size = requireNonNull(dispute.best()).encode().length;
+      bytes += size;
       if (bytes > WindowBudget.ANSWER_ROOM) {
         break;
       }
       answers.show(dispute);
+      blockBytes += size;
       packed++;
     }
     return packed > 0;
@@ -222,6 +230,7 @@ final class BlockMaker {
       }
       state.accounts.burnFee(sender, plan.burns(fee));
       plan.effect().accept(end);
+      blockBytes += entry.size() + (items == 0 ? Tx.OVERHEAD : 0);
       items++;
       bytes += entry.size();
       blankClaimsLeft -= plan.rationed() ? 1 : 0;

@@ -1,7 +1,9 @@
 package org.keelrow.protocol.ledger;
 
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ import org.keelrow.protocol.rules.RuleBook;
  * time, and may see a block that is still being made. All other calls need one thread at a time.
  */
 public final class Ledger {
+  public static final int SIZES_KEPT = 1000;
+
+  private final Deque<Long> recentBytes = new ArrayDeque<>();
   private final Network network;
   private final State state;
   private final Answers answers;
@@ -140,11 +145,20 @@ public final class Ledger {
   public Block nextBlock(long epochMs, int blankClaims, boolean packsHandOffs) {
     long next = height + 1;
     state.beginBlock(next, epochMs);
-    List<Integer> byLane =
-        new BlockMaker(state, answers, queue, next, blankClaims, packsHandOffs).fill();
+    BlockMaker maker = new BlockMaker(state, answers, queue, next, blankClaims, packsHandOffs);
+    List<Integer> byLane = maker.fill();
+    recentBytes.addLast(maker.bytes());
+    if (recentBytes.size() > SIZES_KEPT) {
+      recentBytes.removeFirst();
+    }
     state.endWindows(next);
     height = next;
     return new Block(next, false, byLane, state.changes.drain());
+  }
+
+  /** The sizes of the latest blocks that this copy made, oldest first. They are not in an image. */
+  public List<Long> recentBytes() {
+    return List.copyOf(recentBytes);
   }
 
   /** The public statuses, and all that concern these accounts. Unknown accounts add nothing. */

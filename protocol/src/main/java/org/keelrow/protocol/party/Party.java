@@ -44,6 +44,8 @@ public final class Party {
   /** Apart, so that messages for a far block cannot crowd out those that are due. */
   private final EarlyMail early = new EarlyMail();
 
+  private final SilentHubs silentHubs = new SilentHubs();
+
   private int inboxWeight;
 
   /** Tickets that wait for a summary of what a flush leaves. */
@@ -88,7 +90,8 @@ public final class Party {
             || !c.contracts.inMemory().isEmpty()
             || !c.leases.inMemory().isEmpty()
             || !c.potClaims.isIdle()
-            || height >= sweepAt;
+            || height >= sweepAt
+            || silentHubs.isDue(c);
   }
 
   /** A message, which the host has made sure is from that account's node. */
@@ -236,6 +239,7 @@ public final class Party {
 
   private void atBlock() {
     c.scheduleHeld();
+    silentHubs.atBlock(c);
     Channels.atBlock(c);
     Contracts.atBlock(c);
     Errands.atBlock(c);
