@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class LogFile implements AutoCloseable {
   private static final int PAGE_BYTES = 4096;
 
-  /** Small, since the system caches a file in the pieces that it was written in, and syncs them. */
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(16 * PAGE_BYTES);
+  /** The system caches a file in the pieces that it was written in, and syncs whole pieces. */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(PAGE_BYTES);
 
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(256 * PAGE_BYTES);
   private @Nullable FileChannel file;

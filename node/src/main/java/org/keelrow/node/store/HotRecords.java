@@ -7,13 +7,13 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /**
- * The last value of each contract record that there is room for, since an update reads one at each
- * end. Values lie in large arrays and are rewritten in place, so the collector has nothing to copy.
+ * The last value of each record of one kind, a lease or a contract, that there is room for. Values lie in large arrays and are rewritten in place, so the collector has nothing to copy.
  * Any thread may call it.
  */
 final class HotRecords {
@@ -31,12 +31,14 @@ final class HotRecords {
   private static final int LONGEST_VALUE = 8 << 10;
   private static final int ABSENT = -1;
 
-  /** The other end chooses a contract's address, so it must not know which ones collide. */
+  /** The other end chooses an address, so it must not know which ones collide. */
   private final long seed = new SecureRandom().nextLong() | 1;
 
+  private final Records.Kind kind;
   private final Part[] parts = new Part[PARTS];
 
-  HotRecords(long mostBytes) {
+  HotRecords(Records.Kind kind, long mostBytes) {
+    this.kind = kind;
     int chunks = Math.clamp(mostBytes / PARTS / CHUNK_BYTES, 1, Integer.MAX_VALUE / CHUNK_BYTES);
     Arrays.setAll(parts, _ -> new Part(chunks));
   }
@@ -58,8 +60,21 @@ final class HotRecords {
     }
   }
 
-  private static boolean isKept(byte[] key) {
-    return key.length == KEY_BYTES && key[Integer.BYTES] == Records.Kind.CONTRACT.ordinal();
+  /** Keeps a value that was read elsewhere, if no {@link #put} can have overtaken the read. */
+  void offer(byte[] key, byte[] value, BooleanSupplier isStillLast) {
+    if (isKept(key)) {
+      long hash = hash(key);
+      Part part = partOf(hash);
+      synchronized (part) {
+        if (isStillLast.getAsBoolean()) {
+          part.put(hash, key, value);
+        }
+      }
+    }
+  }
+
+  private boolean isKept(byte[] key) {
+    return key.length == KEY_BYTES && key[Integer.BYTES] == kind.ordinal();
   }
 
   private long hash(byte[] key) {

@@ -29,12 +29,21 @@ public final class WriteBehindStore implements Store, AutoCloseable {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final RocksCache disk;
-  private final HotRecords hot;
+
+  /** An update reads a contract at each end. */
+  private final HotRecords contracts;
+
+  /** A lease that has been read is soon written, and sealing then needs its old value. */
+  private final HotRecords leases;
+
   private final RequestFilter requests;
   private final Duration interval;
   private final Thread flusher;
   private volatile Layers layers = new Layers(new Layer(), new Layer());
   private volatile boolean closed;
+
+  /** Until the first save, the keepers may still be filling the disk directly. */
+  private volatile boolean restored;
 
   /** Writes go to {@code newer} while {@code older} is being copied to the disk. */
   private record Layers(Layer newer, Layer older) {}
@@ -53,11 +62,12 @@ public final class WriteBehindStore implements Store, AutoCloseable {
 
   /**
    * @param interval how long a write may stay on the heap
-   * @param hotBytes how much of the heap may hold contracts' records for longer
+   * @param hotBytes how much of the heap may hold contracts' records for longer; leases get an eighth as much
    */
   public WriteBehindStore(RocksCache disk, Duration interval, long hotBytes) {
     this.disk = disk;
-    this.hot = new HotRecords(hotBytes);
+    this.contracts = new HotRecords(Records.Kind.CONTRACT, hotBytes);
+    this.leases = new HotRecords(Records.Kind.LEASE, hotBytes / 8);
     this.requests = new RequestFilter(disk, RequestFilter.SMALLEST);
     this.interval = interval;
     this.flusher = Thread.ofPlatform().name("store").daemon().unstarted(this::run);
@@ -66,6 +76,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
 
   /** Takes writes that are saved, in the order of the log, with the watermark that covers them. */
   public synchronized void put(List<Write> writes, byte[] watermark) {
+    restored = true;
     Layer layer = layers.newer;
     long grown = 0;
     for (Write write : writes) {
@@ -99,8 +110,9 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     if (write != null) {
       return write.value();
     }
-    byte[] value = hot.find(key);
-    return value != null || requests.isAbsent(key) ? value : disk.get(key);
+    byte[] value = contracts.find(key);
+    value = value != null ? value : leases.find(key);
+    return value != null || requests.isAbsent(key) ? value : readDisk(key, now);
   }
 
   @Override
@@ -116,6 +128,16 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     closed = true;
     LockSupport.unpark(flusher);
     flusher.join();
+  }
+
+  /** A write that these layers lack reaches the disk, and then the cache, only under later ones. */
+  private byte @Nullable [] readDisk(byte[] key, Layers searched) {
+    boolean mayKeep = restored;
+    byte[] value = disk.get(key);
+    if (value != null && mayKeep) {
+      leases.offer(key, value, () -> layers.equals(searched));
+    }
+    return value;
   }
 
   private NavigableMap<byte[], Write> recent(byte[] prefix, byte[] from) {
@@ -189,7 +211,8 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     older.writes.values().forEach(ofAccount -> writes.addAll(ofAccount.values()));
     writes.sort(Comparator.comparing(Write::key, Arrays::compareUnsigned)); // Cheaper to insert.
     disk.apply(writes, older.watermark);
-    writes.forEach(hot::put);
+    writes.forEach(contracts::put);
+    writes.forEach(leases::put);
     requests.onWritten(writes);
     synchronized (this) {
       layers = new Layers(layers.newer, new Layer());

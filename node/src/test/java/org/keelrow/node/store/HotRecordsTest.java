@@ -25,7 +25,7 @@ class HotRecordsTest {
 
   @Test
   void givesTheLastValueOrNoneWhileRecordsGrowShrinkAndOverflowIt() {
-    HotRecords hot = new HotRecords(4 << 20);
+    HotRecords hot = new HotRecords(Records.Kind.CONTRACT, 4 << 20);
     byte[][] last = new byte[20_000][];
     int found = 0;
     for (int step = 0; step < 300_000; step++) {
@@ -45,8 +45,17 @@ class HotRecordsTest {
   }
 
   @Test
+  void aReadThatAWriteMayHaveOvertakenIsNotKept() {
+    HotRecords hot = new HotRecords(Records.Kind.CONTRACT, 4 << 20);
+    byte[] last = value(300);
+    hot.offer(key(1, 0, 5), last, () -> true);
+    hot.offer(key(1, 0, 5), value(300), () -> false);
+    assertThat(hot.find(key(1, 0, 5))).isEqualTo(last);
+  }
+
+  @Test
   void rewritingRecordsThatFitForgetsNone() {
-    HotRecords hot = new HotRecords(16 << 20);
+    HotRecords hot = new HotRecords(Records.Kind.CONTRACT, 16 << 20);
     for (int step = 0; step < 200_000; step++) {
       hot.put(new Write(key(7, 0, step % 10_000), value(400)));
     }
@@ -55,7 +64,7 @@ class HotRecordsTest {
 
   @Test
   void keysWithOneHashNeverGetEachOthersValues() {
-    HotRecords hot = new HotRecords(4 << 20);
+    HotRecords hot = new HotRecords(Records.Kind.CONTRACT, 4 << 20);
     hot.put(new Write(key(1, 1, 5), value(300)));
     assertThat(hot.find(key(1, 2, 5))).isNull();
 

@@ -26,7 +26,7 @@ class WriteBehindStoreTest {
 
   private byte[] anyKey() {
     Records.Kind kind = random.nextBoolean() ? Records.Kind.LEASE : Records.Kind.CONTRACT;
-    // An id as long as an address lets a contract's record be kept on the heap.
+    // An id as long as an address lets a record be kept on the heap.
     byte[] id = new byte[random.nextBoolean() ? 1 : 32];
     Arrays.fill(id, (byte) (random.nextInt(16) * 17));
     return Records.key(254 + random.nextInt(3), kind, id);
@@ -59,6 +59,22 @@ class WriteBehindStoreTest {
                 .limit(limit)
                 .map(Object::toString)
                 .toList());
+  }
+
+  @Test
+  void aLeaseIsReadFromTheDiskOnce() throws Exception {
+    byte[] key = Records.key(7, Records.Kind.LEASE, new byte[32]);
+    try (RocksCache disk = new RocksCache(folder);
+        WriteBehindStore store = new WriteBehindStore(disk, Duration.ofHours(1), 1 << 20)) {
+      disk.apply(List.of(new Write(key, new byte[] {1})), null);
+      assertThat(store.get(key)).containsExactly(1);
+      disk.apply(List.of(new Write(key, new byte[] {2})), null);
+      store.put(List.of(), new byte[1]);
+      assertThat(store.get(key)).as("as the restore left it").containsExactly(2);
+
+      disk.clear();
+      assertThat(store.get(key)).containsExactly(2);
+    }
   }
 
   @Test
