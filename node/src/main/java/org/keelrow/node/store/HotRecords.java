@@ -13,8 +13,9 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /**
- * The last value of each record of one kind, a lease or a contract, that there is room for. Values lie in large arrays and are rewritten in place, so the collector has nothing to copy.
- * Any thread may call it.
+ * The last value of each record of one kind, a lease or a contract, that there is room for. Values
+ * lie in large arrays and are rewritten in place, so the collector has nothing to copy. Any thread
+ * may call it.
  */
 final class HotRecords {
   private static final int PARTS = 64;

@@ -62,7 +62,8 @@ public final class WriteBehindStore implements Store, AutoCloseable {
 
   /**
    * @param interval how long a write may stay on the heap
-   * @param hotBytes how much of the heap may hold contracts' records for longer; leases get an eighth as much
+   * @param hotBytes how much of the heap may hold contracts' records for longer; leases get an
+   *     eighth as much
    */
   public WriteBehindStore(RocksCache disk, Duration interval, long hotBytes) {
     this.disk = disk;

@@ -20,6 +20,11 @@ public final class Interest {
 
   /** Millionths of a cent earned by lending {@code cents} for a number of blocks. */
   public static long fine(long cents, long ratePpm, long blocks, long blockMs) {
+    long perBlock = cents * (ratePpm * blockMs);
+    if (perBlock >= 0 && Math.multiplyHigh(cents, ratePpm * blockMs) == 0 && blocks >>> 28 == 0) {
+      // The same result with no allocation. The remainder is under 2^35, so nothing overflows.
+      return perBlock / YEAR_MS * blocks + perBlock % YEAR_MS * blocks / YEAR_MS;
+    }
     return BigInteger.valueOf(cents)
         .multiply(BigInteger.valueOf(ratePpm * blockMs))
         .multiply(BigInteger.valueOf(blocks))

@@ -2,6 +2,8 @@ package org.keelrow.protocol.doc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -24,6 +26,20 @@ class InterestTest {
     assertThat(term.earnedBy(86_400, 120_000_00, BLOCK_MS)).containsExactly(52_60L);
     assertThat(term.earnedBy(999_999, 120_000_00, BLOCK_MS)).containsExactly(52_60L);
     assertThat(term.earnedBy(0, 120_000_00, BLOCK_MS)).containsExactly(0L);
+  }
+
+  @Property
+  void interestIsExactOnBothSidesOfWhatFitsALong(
+      @ForAll @LongRange(min = 0, max = LeaseTerms.MAX_TOTAL) long total,
+      @ForAll @LongRange(min = 0, max = Interest.MAX_RATE_PPM) long rate,
+      @ForAll @LongRange(min = 0, max = 1L << 29) long blocks) {
+    BigInteger exact =
+        LongStream.of(total, rate, blocks, BLOCK_MS)
+            .mapToObj(BigInteger::valueOf)
+            .reduce(BigInteger.ONE, BigInteger::multiply)
+            .divide(BigInteger.valueOf(Duration.ofDays(365).toMillis()));
+    assertThat(Interest.fine(total, rate, blocks, BLOCK_MS))
+        .isEqualTo(exact.min(BigInteger.valueOf(Interest.MAX_FINE)).longValue());
   }
 
   @Property
