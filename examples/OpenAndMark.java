@@ -1,20 +1,23 @@
 import java.net.URI;
 import java.time.Duration;
+import java.time.YearMonth;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.*;
 
 /** Buys a forward and marks it. Arguments: the node's URL, the buyer, the seller, the publisher. */
 void main(String[] args) {
   var node = new KeelrowClient(URI.create(args[0]), System.getenv("KEELROW_TOKEN"));
-  long height = node.calls().getNode(NodeQuery.getDefaultInstance()).getHeight();
+  LedgerStatus ledger = node.calls().getLedger(LedgerQuery.getDefaultInstance());
+  // The cut-off must come after the month, or the later dates would be left out.
+  long cutOff = ledger.getHeight() + Duration.ofDays(35).toMillis() / ledger.getParams().getBlockMs();
 
   var forward =
       Forward.newBuilder()
           .setBuyer(End.FIRST)
           .setIndex("CAPE-DEMO")
           .setPublisher(args[3])
-          .setMonth("2027-03")
-          .setCutOff(height + 1_296_000)
+          .setMonth(YearMonth.now().toString())
+          .setCutOff(cutOff)
           .setLots(100)
           .setPrice(200_000) // Money is in cents.
           .setBuyerCollateral(6_000_000)

@@ -2,7 +2,7 @@
 
 import { call } from './api.js';
 import { html, show } from './dom.js';
-import { count, dollars, price, size, unitOf } from './format.js';
+import { count, dollars, price, readSpan, size, unitOf } from './format.js';
 import { action, complain, dialog, notice } from './forms.js';
 import { panel } from './panels.js';
 import { suggestions } from './trade.js';
@@ -63,6 +63,7 @@ async function importFile(party) {
       csv: await base64(read('file')),
       publisher: read('publisher'),
       skip_bad_rows: read('skip'),
+      lifetime_ms: read('lifetime') ? read('lifetime', readSpan) : 0,
       dry_run,
     });
     const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
@@ -79,6 +80,7 @@ async function importFile(party) {
     fields: [
       { name: 'file', label: 'CSV file', type: 'file' },
       { name: 'publisher', label: 'Publisher', hint: 'for rows that name none', optional: true, choices: (await suggestions()).publishers },
+      { name: 'lifetime', label: 'Rows expire in', hint: '24h; give it to renew earlier rows', optional: true },
       { name: 'skip', label: 'Skip bad rows', type: 'checkbox' },
     ],
     steps: { 'Dry run': send(true), Import: send(false) },

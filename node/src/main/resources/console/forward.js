@@ -83,7 +83,7 @@ export function effectOf(contract, { kind, operation, effect }) {
   const { first, second } = effect.stakes;
   const [own, theirs] = contract.end === 'FIRST' ? [first, second] : [second, first];
   const against = contract.terms.forward
-    ? "at the latest published price, or with none at the forward's own" : 'against the contract as it stands';
+    ? "if the index stays at its latest value, or with none at the forward's price" : 'against the contract as it stands';
   return [
     operation?.unwind && ['Your gain on those lots', change(effect.gain)],
     kind !== 'SETTLE' && ['You could then lose', `up to ${dollars(own)}`],

@@ -48,18 +48,24 @@ export async function newTrade(party) {
     LIFETIME,
     { name: 'confirm', label: 'Open even if the publisher does not post this index in this unit', type: 'checkbox' },
   ];
+  let quoted = {};
   const quote = async (read, output) => {
     const trade = readTrade(read);
-    show(output, drawQuote(party, trade, await call('GetQuote', { party, ...trade })));
+    const answer = await call('GetQuote', { party, ...trade });
+    quoted = { path: pathOf(read), accept_rate_ppm: answer.path.reduce((sum, hub) => sum + Number(hub.rate_ppm), 0) };
+    show(output, drawQuote(party, trade, answer));
     return true;
   };
   const open = (read) =>
     execute(party, `The trade with ${read('peer')}`, {
-      open: { ...readTrade(read), reference: read('reference'), confirm: read('confirm') },
+      open: { ...readTrade(read), reference: read('reference'), confirm: read('confirm'), ...(quoted.path === pathOf(read) && { accept_rate_ppm: quoted.accept_rate_ppm }) },
       ...lifetimeIn(read),
     });
   dialog({ title: 'New trade', fields, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
 }
+
+/** A quote's price binds the open for as long as these fields stay as they were. */
+const pathOf = (read) => JSON.stringify([read('peer'), read('via')]);
 
 function untilUsualMaturity(text) {
   const match = /^(\d{4})-(0[1-9]|1[0-2])$/.exec(text);
@@ -108,6 +114,6 @@ function drawQuote(party, { peer, terms: { forward } }, quote) {
       '>A term': (row) => dollars(row.interest_per_term),
       '>Whole life': (row) => dollars(row.interest_for_life),
     }, 'No hub lends for it.'),
-    note("At today's rates. Hubs may reprice at each renewal, and nothing is reserved."),
+    note("Nothing is reserved. The trade opens at no more than these rates, and a later rise needs your consent."),
   ];
 }

@@ -54,7 +54,7 @@ final class AskText {
         "  Worth to you",
         Dollars.change(effect.getAgainstPublished())
             + (contract.getTerms().hasForward()
-                ? " at the latest published price, or with none at the forward's own"
+                ? " if the index stays at its latest value, or with none at the forward's price"
                 : " against the contract as it stands"));
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -58,6 +59,12 @@ public final class BlotterCommands {
       @Option(names = "--skip-bad-rows", description = "Enter the good rows even if some are bad")
           boolean skipBadRows,
       @Option(
+              names = "--expires-in",
+              paramLabel = "TIME",
+              description =
+                  "How long the rows may wait to be matched, also those entered before. Default: 24h for new rows")
+          Optional<Duration> lifetime,
+      @Option(
               names = "--wait",
               paramLabel = "TIME",
               defaultValue = "30s",
@@ -69,6 +76,7 @@ public final class BlotterCommands {
             .setParty(session.party())
             .setCsv(read(file))
             .setPublisher(publisher)
+            .setLifetimeMs(lifetime.map(time -> Math.max(1, time.toMillis())).orElse(0L))
             .setDryRun(dryRun)
             .setSkipBadRows(skipBadRows);
     BlotterReceipt receipt = session.calls().importBlotter(upload.build());

@@ -161,7 +161,10 @@ final class Blotter {
         break;
       }
       List<ContractView> related = contracts.getOrDefault(note.id(), List.of());
-      TradeMatching.Move move = matching.next(note, related);
+      // A row that 0.4.0 saved stands for the usual time from now.
+      TradeNote row = note.until() == 0 ? note.until(matching.until(0)) : note;
+      next = matching.hasLapsed(row) ? next : Math.min(next, row.until() + 1);
+      TradeMatching.Move move = matching.next(row, related);
       move.decisions().forEach(decision -> decide(decision, height));
       commands += move.decisions().size();
       TradeNote after = move.note();
@@ -238,6 +241,7 @@ final class Blotter {
 
   private void watchIfExpired(TradeNote note) {
     if (note.state() == State.EXPIRED
+        && !matching().hasLapsed(note)
         && (lastExpired == null || note.trade().month().isAfter(lastExpired.month()))) {
       lastExpired = note.trade();
     }

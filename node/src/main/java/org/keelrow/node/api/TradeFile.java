@@ -73,7 +73,8 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           trade(row, period, month),
           kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
           Hash.ZERO,
-          "");
+          "",
+          0);
     } catch (ApiError | Refused refused) {
       throw problem(row, ApiError.of(refused).detail());
     }

@@ -22,6 +22,7 @@ final class TradeImport {
   private final TradeFile file;
   private final TradeMatching matching;
   private final Function<String, @Nullable TradeNote> saved;
+  private final long lifetimeMs;
   private final Map<String, Long> lines = new HashMap<>();
   private final List<TradeNote> changes = new ArrayList<>();
   private final BlotterReceipt.Builder receipt = BlotterReceipt.newBuilder();
@@ -31,6 +32,7 @@ final class TradeImport {
     this.file = file;
     this.matching = matching;
     this.saved = saved;
+    lifetimeMs = Inputs.cents("lifetime_ms", file.upload().getLifetimeMs());
     List<Row> rows = file.rows();
     TradeKind kind = new TradeKind(rows.isEmpty() ? List.of() : rows.getFirst().columns());
     for (Row row : rows) {
@@ -56,7 +58,7 @@ final class TradeImport {
     return changes;
   }
 
-  /** This desk's collateral in the trades that are new or have new terms. */
+  /** This desk's collateral in the trades that are new, have new terms or had expired. */
   long collateral() {
     return collateral;
   }
@@ -109,7 +111,10 @@ final class TradeImport {
   }
 
   private void take(@Nullable TradeNote known, TradeNote entered, TradeNote next) {
-    if (next.state() == State.ENTERED && (known == null || !known.trade().equals(next.trade()))) {
+    if (next.state() == State.ENTERED
+        && (known == null
+            || known.state() == State.EXPIRED
+            || !known.trade().equals(next.trade()))) {
       collateral += next.trade().ownCollateral();
     }
     if (next.equals(known)) {
@@ -134,8 +139,15 @@ final class TradeImport {
     if (entered.state() == State.CANCELLED) {
       return cancel(row, known, entered);
     }
+    long until = matching.until(lifetimeMs);
     if (known != null && known.trade().equals(entered.trade())) {
-      return entered.with(known.state(), known.contract(), known.detail());
+      // Nor does a daily file prolong a row, unless the import says for how long.
+      boolean renews = lifetimeMs > 0 && !known.isBinding() && known.state() != State.CANCELLED;
+      TradeNote same =
+          renews && known.state() == State.EXPIRED && !matching.isOver(known.trade())
+              ? entered
+              : entered.with(known.state(), known.contract(), known.detail());
+      return same.until(renews ? until : known.until());
     }
     if (known != null && known.isBinding()) {
       List<String> changed = known.trade().differences(entered.trade(), matching.nameOf());
@@ -147,7 +159,9 @@ final class TradeImport {
     if (matching.isOver(entered.trade())) {
       throw TradeFile.problem(row, "the month " + entered.trade().month() + " is over");
     }
-    return entered.with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), "");
+    return entered
+        .with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), "")
+        .until(until);
   }
 
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
@@ -156,6 +170,8 @@ final class TradeImport {
           row,
           Inputs.quoted(known.id()) + " is cancelled here but already agreed; settle its contract");
     }
-    return known == null ? entered : entered.with(State.CANCELLED, known.contract(), "");
+    return known == null
+        ? entered
+        : entered.with(State.CANCELLED, known.contract(), "").until(known.until());
   }
 }

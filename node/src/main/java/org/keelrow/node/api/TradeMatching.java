@@ -30,6 +30,9 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   /** Each side works out the cut-off from its own clock, and perhaps a day apart. */
   static final Duration CUT_OFF_TOLERANCE = Duration.ofHours(12);
 
+  /** While a row stands, the other side can wait to see whether the trade would pay. */
+  private static final Duration USUAL_LIFETIME = Duration.ofDays(1);
+
   /** Starts the reason for a rejection, by which the other blotter knows it. */
   private static final String DIFFERS = "its blotter has ";
 
@@ -58,6 +61,11 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     if (isOver(note.trade())) {
       return Move.to(note.with(State.EXPIRED, Hash.ZERO, "its month ended before it opened"));
     }
+    if (hasLapsed(note)) {
+      String detail =
+          "it was not matched in time; to renew it, import it with a lifetime (--expires-in)";
+      return Move.to(note.with(State.EXPIRED, Hash.ZERO, detail));
+    }
     return answer(idle(note, contracts), contracts, true);
   }
 
@@ -70,10 +78,20 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   boolean isFinished(TradeNote note) {
     return switch (note.state()) {
       case OPENED, OPENED_DIFFERENTLY -> true;
-      case EXPIRED -> isOver(note.trade());
+      case EXPIRED -> isOver(note.trade()) || hasLapsed(note);
       case CANCELLED -> note.contract().isZero();
       default -> false;
     };
+  }
+
+  /** The end of a row that is entered now, with this lifetime or, for 0, the usual one. */
+  long until(long lifetimeMs) {
+    long ms = lifetimeMs == 0 ? USUAL_LIFETIME.toMillis() : lifetimeMs;
+    return clock.height() + Math.ceilDiv(ms, clock.blockMs());
+  }
+
+  boolean hasLapsed(TradeNote note) {
+    return note.until() > 0 && clock.height() > note.until();
   }
 
   boolean isOver(Trade trade) {
@@ -106,6 +124,9 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     if (contract.side() == Side.SECOND
         || contract.asks().stream().allMatch(ask -> ask.stage() == Ask.Stage.GRANTED)) {
       return Move.to(note.with(State.OPENING, address, ""));
+    }
+    if (hasLapsed(note)) {
+      return withdraw(waiting(note, address), contract);
     }
     if (!differences(note.trade(), contract).isEmpty()) {
       String detail = "the offer from before it was amended is being withdrawn";

@@ -16,13 +16,21 @@ import org.keelrow.protocol.crypto.Hash;
  *
  * @param date the day of the trade, or empty
  * @param contract the one that it opened or that is under way; otherwise zero
+ * @param until the last height at which it may be matched; 0 until that is set
  */
 record TradeNote(
-    String id, String date, String book, Trade trade, State state, Hash contract, String detail)
+    String id,
+    String date,
+    String book,
+    Trade trade,
+    State state,
+    Hash contract,
+    String detail,
+    long until)
     implements Writable {
   static final int MAX_LABEL = 64;
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int MAX_DETAIL = 4096;
 
   static Blob keyOf(String id) {
@@ -30,17 +38,20 @@ record TradeNote(
   }
 
   static TradeNote of(Blob note) {
-    return In.decode(
-        note.bytes(),
-        in ->
-            new TradeNote(
-                in.format(FORMAT).text(MAX_LABEL),
-                in.text(MAX_LABEL),
-                in.text(MAX_LABEL),
-                Trade.read(in),
-                readState(in),
-                Hash.read(in),
-                in.text(MAX_DETAIL)));
+    return In.decode(note.bytes(), TradeNote::read);
+  }
+
+  private static TradeNote read(In in) {
+    int format = in.formatUpTo(FORMAT);
+    return new TradeNote(
+        in.text(MAX_LABEL),
+        in.text(MAX_LABEL),
+        in.text(MAX_LABEL),
+        Trade.read(in),
+        readState(in),
+        Hash.read(in),
+        in.text(MAX_DETAIL),
+        format == 1 ? 0 : in.count());
   }
 
   private static State readState(In in) {
@@ -52,7 +63,11 @@ record TradeNote(
   }
 
   TradeNote with(State next, Hash nextContract, String nextDetail) {
-    return new TradeNote(id, date, book, trade, next, nextContract, nextDetail);
+    return new TradeNote(id, date, book, trade, next, nextContract, nextDetail, until);
+  }
+
+  TradeNote until(long height) {
+    return new TradeNote(id, date, book, trade, state, contract, detail, height);
   }
 
   /** Whether both sides have agreed, so that the row can no longer be changed. */
@@ -91,6 +106,6 @@ record TradeNote(
   @Override
   public void write(Out out) {
     out.u8(FORMAT).text(id).text(date).text(book).put(trade);
-    out.u8(state.getNumber()).put(contract).text(detail);
+    out.u8(state.getNumber()).put(contract).text(detail).count(until);
   }
 }

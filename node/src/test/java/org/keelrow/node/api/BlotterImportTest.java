@@ -1,12 +1,15 @@
 package org.keelrow.node.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -218,6 +221,39 @@ class BlotterImportTest extends ScriptedApiTestBase {
         .contains("no publisher");
     assertRefused(ErrorCode.NOT_FOUND, () -> send(upload(HEADER + GOOD).setPublisher("nobody")));
     assertRefused(ErrorCode.INVALID, () -> send(upload("trade_id,price\n")));
+  }
+
+  @Test
+  void anUnmatchedRowIsNoOptionForMoreThanADay() {
+    TradeNote row = imported(upload(HEADER + GOOD), null, 0);
+    assertThat(after(24).next(row, List.of()).offer()).isTrue();
+    row = imported(upload(HEADER + GOOD), row, 23);
+    TradeMatching.Move late = after(25).next(row, List.of());
+    assertThat(late.offer()).isFalse();
+    assertThat(late.note().state()).isEqualTo(BlotterRow.State.EXPIRED);
+    assertThat(after(25).isFinished(late.note())).isTrue();
+  }
+
+  @Test
+  void aLapsedRowGoesOnOnlyIfItIsImportedWithALifetime() {
+    TradeNote row = imported(upload(HEADER + GOOD), null, 0);
+    TradeNote lapsed = after(25).next(row, List.of()).note();
+    assertThat(imported(upload(HEADER + GOOD), lapsed, 26)).isEqualTo(lapsed);
+    TradeNote renewed = imported(upload(HEADER + GOOD).setLifetimeMs(3 * 3_600_000), lapsed, 26);
+    assertThat(after(29).next(renewed, List.of()).offer()).isTrue();
+    assertThat(after(30).next(renewed, List.of()).offer()).isFalse();
+  }
+
+  private TradeNote imported(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
+    TradeFile file = new TradeFile(0, new Names(host.directory()), upload.build());
+    List<TradeNote> changes =
+        new TradeImport(file, after(hours), id -> id.equals("T1") ? known : null).changes();
+    return changes.isEmpty() ? requireNonNull(known) : changes.getFirst();
+  }
+
+  private static TradeMatching after(int hours) {
+    Instant now = Instant.parse("2030-01-01T00:00:00Z").plusSeconds(3600L * hours);
+    return new TradeMatching(new BlockClock(1 + 1800L * hours, now, 2000), 86_400, String::valueOf);
   }
 
   @Test

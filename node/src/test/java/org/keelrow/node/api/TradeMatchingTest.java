@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
@@ -148,8 +149,23 @@ class TradeMatchingTest {
 
   @Test
   void aRowIsReadBackAsItWasSaved() {
-    TradeNote note = sell.with(State.DIFFERS, Hash.of(new byte[1]), "détail");
+    TradeNote note = sell.with(State.DIFFERS, Hash.of(new byte[1]), "détail").until(77);
     assertThat(TradeNote.of(new Blob(note.encode()))).isEqualTo(note);
+  }
+
+  @Test
+  void aRowThatAnEarlierReleaseSavedHasNoEndYet() {
+    Out old = new Out().u8(1).text("T1").text("").text("dry").put(sell.trade());
+    old.u8(State.ENTERED.getNumber()).put(Hash.ZERO).text("");
+    assertThat(TradeNote.of(new Blob(old.toBytes()))).isEqualTo(sell);
+  }
+
+  @Test
+  void aLapsedRowApprovesNothingAndWithdrawsItsOffer() {
+    assertThat(matching.next(sell.until(49), List.of(invitation(agreed))).decisions()).isEmpty();
+    ContractView offer = contract(Side.FIRST, Phase.OPENING, agreed);
+    assertThat(matching.next(buy.until(49), List.of(offer)).decisions())
+        .containsExactly(new Command.WithdrawAsk(offer.address(), ASK));
   }
 
   private void assertRejected(ContractView offer, String difference) {
@@ -171,7 +187,7 @@ class TradeMatchingTest {
     int peer = buying ? SELLER : BUYER;
     long own = buying ? 30 : 40;
     var trade = new Trade(peer, buying, "C5", 2, MONTH, 5, LotUnit.DAY, price, own, 70 - own);
-    return new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "");
+    return new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "", 0);
   }
 
   private static ForwardTerms usual(Trade trade, long cutOff) {
