@@ -245,7 +245,8 @@ try {
     await see(hub, 'Every lease could be handed off in time');
     await act(hub, 'Rate and sizes', { rate: '8.25%' }, 'Publish');
     await see(hub, '8.25% a year');
-    await act(hub, 'Limits', { budget: '60,000,000', caps: 'miller=15,000,000' }, 'Save');
+    await act(hub, 'Limits', { budget: '60,000,000', caps: 'miller=15,000,000', silence: '3h' }, 'Save');
+    await see(hub, 'after 3h');
     await see(hub, 'Cap for miller');
     await act(hub, 'Deposit', { amount: '1,000' });
     await look(hub, 'hub');

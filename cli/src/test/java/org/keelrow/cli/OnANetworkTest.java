@@ -272,6 +272,12 @@ class OnANetworkTest {
   }
 
   @Test
+  void aHubSetsHowLongItBearsASilentHub() {
+    assertThat(as("london", "policy --silent-hub 0s").done()).containsPattern("silent hub +never");
+    assertThat(as("london", "policy --silent-hub 3h").done()).contains("after 3 h");
+  }
+
+  @Test
   void aDrainedHubIsNoLongerQuoted() {
     assertThat(as("dubai", "hub drain").done()).contains("7.5% a year is withdrawn");
     await("quote --as charterer" + FORWARD, "athens");

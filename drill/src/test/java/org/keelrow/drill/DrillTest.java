@@ -58,6 +58,36 @@ class DrillTest {
   }
 
   @Test
+  void aSilentHubIsLeftAndItsPotsAreAuditedUntilTheLastIsJudged() throws IOException {
+    Path scenario =
+        Files.writeString(
+            folder.resolve("exit.toml"),
+            """
+            until_judged = true
+            ledger = { block_ms = 250, window_blocks = 20, lease_blocks = 4000 }
+            network = { hubs = 3, traders = 2, hubs_per_path = [2], silent_hub_s = 4 }
+            book = { contracts = 300, through_hub = { hub = 0, contracts = 300 } }
+            phase = [{ seconds = 16, updates_per_s = 20 }]
+            fault = [{ at_s = 3, do = "kill", target = "hub:0" }]
+            """);
+    Path file = folder.resolve("report.json");
+
+    int code = drill(scenario.toString(), "--cores", "2", "--report", file.toString());
+
+    assertThat(code).as("%s", output).isZero();
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    assertThat(report.at("/pots/fast").asInt()).as("%s", output).isPositive();
+    assertThat(report.at("/pots/unjudged").asInt(-1)).isZero();
+    JsonNode exit = report.path("exit");
+    assertThat(exit.path("contracts").asInt()).as("%s", output).isEqualTo(300);
+    assertThat(exit.path("repaid_s").asDouble()).isGreaterThanOrEqualTo(4);
+    assertThat(exit.path("verdicts_s").asDouble()).isGreaterThan(exit.path("funded_s").asDouble());
+    assertThat(exit.path("ledger_bytes").asLong())
+        .isGreaterThan(exit.path("ledger_bytes_to_fund").asLong());
+    assertThat(exit.path("bonds_locked_cents").asLong()).isPositive();
+  }
+
+  @Test
   void aBadFileIsRefusedBeforeAnythingStarts() throws IOException {
     Path file = Files.writeString(folder.resolve("bad.toml"), "[book]\ncontracts = -1\n");
 

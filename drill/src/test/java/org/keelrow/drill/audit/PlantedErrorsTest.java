@@ -1,5 +1,6 @@
 package org.keelrow.drill.audit;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -275,6 +276,38 @@ class PlantedErrorsTest {
             .filter(found -> writtenOff.contains(found.subject()) && found.party() == party)
             .map(Finding::cents)
             .toList();
+  }
+
+  @Test
+  void anUnjudgedPotThatCameAfterTheDeadlineFundsNothing() {
+    assertThat(findingsOnAPot(0, 500)).isEmpty();
+    assertThat(findingsOnAPot(1, 500)).singleElement().asString().contains("no version upholds");
+    assertThat(findingsOnAPot(0, 499)).singleElement().asString().contains("500 cents in bonds");
+  }
+
+  /** A live lease gets a pot so many blocks after its deadline, and its sender has a bond held. */
+  private static List<String> findingsOnAPot(int late, long bonded) {
+    LedgerRecord ledger = new LedgerRecord(run.market().roster());
+    Exports exports = new Exports(party -> run.client(party).calls(), run.patience());
+    LeaseBook book = new LeaseBook(run.genesis(), ledger, exports);
+    int sender = marked.deal().first();
+    book.read(sender);
+    LeasePapers lease = book.all().stream().filter(l -> l.closed() == null).findAny().orElseThrow();
+    List<Status> statuses = new ArrayList<>();
+    for (int party = 0; party < run.market().roster().parties(); party++) {
+      statuses.add(new Status.Balance(party, 0, party == sender ? bonded : 0, 0, 0, 0));
+    }
+    Status.Pot pot = new Status.Pot(0, Objects.requireNonNull(lease.term()).deadline() + late);
+    Status.Unjudged bond = new Status.Unjudged(sender, 0, lease.total());
+    List<Integer> path = lease.terms().parties();
+    statuses.add(new Status.Lease(lease.address(), path, null, null, pot, null, null, 0, bond, false));
+    ledger.onBlock(new Block(pot.height(), true, List.of(), statuses), 0);
+    Evidence planted =
+        new Evidence(
+            run.market(), run.genesis(), evidence.network(), ledger, evidence.requests(), new Misconduct());
+    List<String> found = new ArrayList<>();
+    new PotCheck(planted, book, finding -> found.add(finding.text())).check(Occasion.AFTER_PHASES);
+    return found;
   }
 
   private static int channelOf(int one, int other) {
