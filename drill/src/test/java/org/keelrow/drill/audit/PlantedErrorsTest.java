@@ -1,6 +1,5 @@
 package org.keelrow.drill.audit;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -300,11 +300,17 @@ class PlantedErrorsTest {
     Status.Pot pot = new Status.Pot(0, Objects.requireNonNull(lease.term()).deadline() + late);
     Status.Unjudged bond = new Status.Unjudged(sender, 0, lease.total());
     List<Integer> path = lease.terms().parties();
-    statuses.add(new Status.Lease(lease.address(), path, null, null, pot, null, null, 0, bond, false));
+    statuses.add(
+        new Status.Lease(lease.address(), path, null, null, pot, null, null, 0, bond, false));
     ledger.onBlock(new Block(pot.height(), true, List.of(), statuses), 0);
     Evidence planted =
         new Evidence(
-            run.market(), run.genesis(), evidence.network(), ledger, evidence.requests(), new Misconduct());
+            run.market(),
+            run.genesis(),
+            evidence.network(),
+            ledger,
+            evidence.requests(),
+            new Misconduct());
     List<String> found = new ArrayList<>();
     new PotCheck(planted, book, finding -> found.add(finding.text())).check(Occasion.AFTER_PHASES);
     return found;
