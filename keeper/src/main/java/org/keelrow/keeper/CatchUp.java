@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
@@ -36,7 +37,9 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
           switch (peer.fetch(after)) {
             case Message.Entries claimed -> take(claimed, after, proofs);
             case Message.Copy first ->
-                copy(first) ? loop.call(() -> replica().fetchAfter(null)) : List.of();
+                copy(first) || goBackTo(first, proofs)
+                    ? loop.call(() -> replica().fetchAfter(null))
+                    : List.of();
             default -> throw new IOException("the keeper sent something else than was asked");
           };
     }
@@ -50,6 +53,29 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
     if (first.position().isSealed()) {
       requireSameLog(proofs().sealOf(first));
     }
+    return download(first, List.of());
+  }
+
+  /** Takes an earlier copy, if the entries after it prove that our records were never saved. */
+  private boolean goBackTo(Message.Copy offered, Proofs proofs)
+      throws IOException, InterruptedException {
+    Position head = loop.call(() -> replica().head());
+    if (!head.isSealed() || !loop.call(() -> replica().committed()).isAfter(offered.position())) {
+      return false;
+    }
+    List<Entry> claimed = peer.entriesAfter(offered, new Position(head.epoch(), head.seq() + 1));
+    List<Entry> after = proofs.proven(new Message.Entries(head, 0, claimed)).entries();
+    if (!loop.call(() -> replica().isPassedBy(offered.position(), after))) {
+      return false;
+    }
+    requireSameLog(proofs.sealOf(after.getLast()));
+    return peer.fetch(List.of()) instanceof Message.Copy first
+        && first.position().equals(offered.position())
+        && download(first, after);
+  }
+
+  private boolean download(Message.Copy first, List<Entry> after)
+      throws IOException, InterruptedException {
     LOG.info("Copying all records of node {}", node.brief());
     try (IncomingCopy copy = vault.beginCopy()) {
       if (!first.position().isSealed() && loop.call(() -> replica().takesUnsealed())) {
@@ -58,7 +84,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
         proofs().readCopy(peer, first, records -> add(copy, Writes.encode(records)));
       }
       copy.finish();
-      return loop.call(() -> vault.install(node, copy, first.position()));
+      return loop.call(() -> vault.install(node, copy, first.position(), after));
     }
   }
 
@@ -79,7 +105,9 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
     return loop.call(
         () -> {
           boolean wasInStep = replica().isInStep();
-          return !replica().onEntries(fetched) || wasInStep
+          return !vault.hasRoomFor(node, fetched.entries())
+                  || !replica().onEntries(fetched)
+                  || wasInStep
               ? List.of()
               : replica().fetchAfter(fetched.entries().getLast().position());
         });

@@ -3,7 +3,6 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
@@ -12,7 +11,6 @@ import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ConfigWatch;
 import org.keelrow.net.Monitor;
-import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Service;
@@ -52,7 +50,7 @@ public final class KeeperMain implements AutoCloseable {
         Monitor.start(
             config,
             new Problems()
-                .watch(this::behind)
+                .watch(server::peersProblem)
                 .watch(watch::problem)
                 .watch(server::quotaProblem)
                 .watch(damage::problem),
@@ -93,13 +91,5 @@ public final class KeeperMain implements AutoCloseable {
     watch.close();
     ledger.close();
     server.close();
-  }
-
-  private @Nullable Problem behind() {
-    long behind = server.nodesBehind();
-    return behind == 0
-        ? null
-        : Problem.waitingFor(
-            "keepers", "the other keepers of " + behind + " of its nodes, and does not count yet");
   }
 }

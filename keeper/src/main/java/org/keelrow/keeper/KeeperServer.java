@@ -3,6 +3,7 @@ package org.keelrow.keeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
@@ -78,13 +79,10 @@ public final class KeeperServer implements AutoCloseable {
     vault.close();
   }
 
-  /** How many of its nodes it cannot save for yet. */
-  long nodesBehind() {
-    return loop.call(
-        () ->
-            peers.roster().peersByNode().keySet().stream()
-                .filter(node -> !vault.replica(node).counts())
-                .count());
+  /** Null unless it cannot save for one of its nodes. */
+  @Nullable Problem peersProblem() {
+    return loop.call(() -> Optional.ofNullable(Holdups.problem(vault, peers.roster())))
+        .orElse(null);
   }
 
   void report(Scrape scrape) {

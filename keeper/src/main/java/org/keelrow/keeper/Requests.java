@@ -68,7 +68,12 @@ final class Requests implements FrameHandler {
       case Message.Append append
           when isNode && mayPromise(node, Promise.unproven(append.epoch())) -> {
         peers.onWriterHeard(node);
-        reply(from, vault.replica(node).onAppend(append));
+        if (vault.hasRoomFor(node, append.entries())) {
+          reply(from, vault.replica(node).onAppend(append));
+        } else {
+          WARNINGS.warn("No room for more unsaved entries of node {}", node.brief());
+          from.close(); // On a new connection the node sends again what is missing.
+        }
       }
       case Message.Sent sent when isNode -> vault.replica(node).onSent(sent);
       case Message.Probe probe when isPeer -> {

@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,8 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Transport;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -79,6 +83,21 @@ class UnsealedLogTest {
     }
     assertThatThrownBy(() -> node(diskAfter(ENTRIES)).close())
         .hasMessageContaining("may be another");
+  }
+
+  @Test
+  void oneKeeperCannotGiveANewNodeAPast() throws Exception {
+    hold(0, log);
+    KeeperServer honest = keepers.get(1);
+    Fingerprint node = keepers.node.fingerprint();
+    Keepers.await(
+        "an honest keeper has heard of it",
+        () -> honest.loop().call(() -> honest.vault().replica(node).promise().epoch() == EPOCH));
+    try (Transport transport = new Transport(keepers.node, null, 1);
+        Download liar = new Download(transport, keepers.endpoints().get(0), node)) {
+      var _ = catchThrowable(new CatchUp(honest.vault(), honest.loop(), node, liar)::run);
+    }
+    assertThat(restored().records).isEmpty();
   }
 
   /** Each entry adds a record and rewrites another. */

@@ -9,19 +9,30 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.client.Restore;
+import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.quorum.Writer;
+import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -195,6 +206,76 @@ class UntrustedKeepersTest {
     try (TestNode wiped = new TestNode(keepers.otherNode, keepers.endpoints(), new MapCache())) {
       assertThat(wiped.cache.records).isNotEmpty().isEqualTo(disk.records);
     }
+  }
+
+  @Test
+  void aRestartedKeeperAndTheNodeNameTheKeeperThatHoldsThemUp() throws Exception {
+    Endpoint liar = keepers.endpoints().get(LIAR);
+    try (TestNode node = node(disk)) {
+      node.save(1);
+      keepers.stop(1, 2);
+      long epoch = at(LIAR, Replica::promise).epoch();
+      at(LIAR, lying -> lying.onAppend(new Append(1, epoch + 1, Position.START, 1, 0, List.of())));
+      keepers.start(1, 2);
+      Keepers.await("the node names it", () -> node.log.keepersOutOfStep().contains(liar));
+      Keepers.await(
+          "a keeper names it alone",
+          () ->
+              Optional.ofNullable(keepers.get(1).peersProblem())
+                  .map(Problem::detail)
+                  .orElse("")
+                  .endsWith("nodes; the keeper at " + liar.address() + " gives no valid answer"));
+    }
+  }
+
+  /** The node is down, and its last start reached keeper 2 alone, and passed by an earlier one. */
+  @Test
+  void aKeeperThatCopiedAStateThatWasNeverSavedFindsItsWayBack() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(10);
+      Keepers.await(
+          "all have committed it",
+          () ->
+              IntStream.range(0, 3)
+                  .allMatch(
+                      each ->
+                          at(each, Replica::committed).seq() > 1
+                              && at(each, Replica::committed).equals(head(each))
+                              && head(each).equals(head(0))));
+    }
+    keepers.stop(LIAR);
+    Restore onDisk = new Restore(keepers.node, disk);
+    Notary notary = new Notary(keepers.node);
+    Position saved = onDisk.reached();
+    Position unsaved = new Position(saved.epoch() + 1, saved.seq() + 1);
+    KeeperServer misled = keepers.get(1);
+    IncomingCopy copy = misled.vault().beginCopy();
+    copy.add(Writes.encode(List.of(notary.copy(unsaved, onDisk.originOr(0), new StateDigest()))));
+    copy.finish();
+    Promise later = notary.promise(saved.epoch() + 2);
+    Writer writer =
+        new Writer((_, _) -> {}, _ -> later, new Proofs(keepers.node.fingerprint()), 1, saved);
+    Entry adopting =
+        new Entry(
+            saved,
+            later.epoch(),
+            notary.entry(writer, onDisk.originOr(0), new byte[0], onDisk.digest()));
+    misled.loop().call(() -> misled.vault().install(keepers.node.fingerprint(), copy, unsaved));
+    at(
+        2,
+        honest -> {
+          honest.promise(later);
+          honest.replay(adopting, saved.seq());
+          return honest.head();
+        });
+
+    Keepers.await("it has the later log", () -> head(1).equals(adopting.position()));
+    keepers.stop(1);
+    keepers.start(1);
+    assertThat(head(1)).isEqualTo(adopting.position());
+    keepers.wipe(LIAR);
+    keepers.start(LIAR);
+    assertRestores(disk);
   }
 
   private static boolean refuses(CatchUp catchUp) {

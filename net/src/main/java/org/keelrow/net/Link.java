@@ -75,18 +75,21 @@ public final class Link implements AutoCloseable {
       return open.send(frame);
     }
     Connection.checkLength(frame);
-    if (closed || waitingBytes >= MAX_WAITING_BYTES) {
+    startDialing(); // Even if this frame finds no room, the next may find a connection.
+    long room = standing ? MAX_WAITING_BYTES : transport.dialRoom.get();
+    if (closed || waitingBytes >= Math.min(room, MAX_WAITING_BYTES)) {
       return false;
     }
     waiting.add(frame);
     waitingBytes += Integer.BYTES + frame.length;
-    startDialing();
+    transport.dialRoom.addAndGet(-Integer.BYTES - frame.length);
     return true;
   }
 
   @Override
   public synchronized void close() {
     closed = true;
+    dropWaiting();
     Transport.execute(
         loop,
         () -> {
@@ -144,6 +147,7 @@ public final class Link implements AutoCloseable {
 
   private void dropWaiting() {
     waiting.clear();
+    transport.dialRoom.addAndGet(waitingBytes);
     waitingBytes = 0;
   }
 

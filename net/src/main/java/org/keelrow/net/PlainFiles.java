@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** Small files that are read and written whole. {@link PrivateFiles} is for those with secrets. */
 public final class PlainFiles {
@@ -69,6 +71,17 @@ public final class PlainFiles {
       createFolder(parent);
       Files.createDirectories(folder);
       syncFolder(parent);
+    }
+  }
+
+  /** Deletes a folder and all in it. */
+  public static void deleteTree(Path folder) {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete " + folder, e);
     }
   }
 }

@@ -29,6 +29,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transport implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(1500);
+
+  /** What is left for frames that wait for a dial. A link may hold as much as stays free. */
+  final AtomicLong dialRoom = new AtomicLong(Runtime.getRuntime().maxMemory() / 16);
 
   private final Identity identity;
   private final @Nullable InetSocketAddress proxy;

@@ -1,9 +1,12 @@
 package org.keelrow.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -49,6 +52,40 @@ class LinkTest {
         held.close();
       }
       System.exit(frames.tryAcquire(20, SECONDS) ? 0 : 1);
+    }
+  }
+
+  @Test
+  void framesThatWaitForDialsCannotFillTheHeap() throws Exception {
+    ChildJvm.assertSucceeds(ChildJvm.start(Unanswered.class, 64, 1024));
+  }
+
+  /** Sends to a hundred ends that never shake hands, and then to one that does. */
+  static final class Unanswered {
+    private Unanswered() {}
+
+    public static void main(String[] args) throws Exception {
+      Semaphore frames = new Semaphore(0);
+      Transport transport = new Transport(Identity.generate(), null, 1);
+      Endpoint honest =
+          transport.listen(Address.loopback(0), _ -> true, (_, _) -> frames.release()).endpoint();
+      try (var mute = new ServerSocket(0, 200, InetAddress.getLoopbackAddress())) {
+        var silent = new Endpoint(Address.loopback(mute.getLocalPort()), honest.fingerprint());
+        for (int end = 0; end < 100; end++) {
+          Link link = transport.connectOnDemand(silent, (_, _) -> {});
+          for (int frame = 0; frame < 100; frame++) {
+            link.send(new byte[64 << 10]);
+          }
+        }
+        Link link = transport.connectOnDemand(honest, (_, _) -> {});
+        for (int tries = 0; tries < 400; tries++) {
+          link.send(new byte[1]);
+          if (frames.tryAcquire(50, MILLISECONDS)) {
+            System.exit(0);
+          }
+        }
+        System.exit(1);
+      }
     }
   }
 }

@@ -1,12 +1,20 @@
 package org.keelrow.net;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +68,40 @@ class MonitorTest {
       assertThat(get(http, monitor, "/other")).startsWith("404");
     }
     assertThat(Monitor.ask(config)).isEmpty();
+  }
+
+  @Test
+  void aConnectionPastTheLimitIsClosedAndThePortRecovers(@TempDir Path folder) throws Exception {
+    ProcessConfig config = keeper("one", folder);
+    try (Monitor monitor = Monitor.start(config, problems, _ -> {})) {
+      List<Socket> held = new ArrayList<>();
+      assertThat(isAnswered(monitor, "x".repeat(9000))).as("a long header").isFalse();
+      while (isAnswered(monitor, "")) {
+        assertThat(held.size()).isLessThan(4 * Monitor.MAX_CONNECTIONS);
+        for (int i = 0; i < 32; i++) {
+          held.add(new Socket(InetAddress.getLoopbackAddress(), monitor.port()));
+        }
+      }
+      assertThat(held.size()).isGreaterThanOrEqualTo(Monitor.MAX_CONNECTIONS);
+      for (Socket socket : held) {
+        socket.close();
+      }
+      for (int tries = 0; tries < 200 && Monitor.ask(config).isEmpty(); tries++) {
+        Thread.sleep(100);
+      }
+      assertThat(Monitor.ask(config)).isPresent();
+    }
+  }
+
+  private static boolean isAnswered(Monitor monitor, String padding) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), monitor.port())) {
+      String request = "GET /health HTTP/1.1\r\nX-Padding: " + padding + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      var reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      return reply.lines().anyMatch("up"::equals);
+    } catch (IOException | UncheckedIOException closed) {
+      return false;
+    }
   }
 
   private static String get(HttpClient http, Monitor monitor, String path) throws Exception {

@@ -1,6 +1,7 @@
 package org.keelrow.node;
 
 import java.time.Duration;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
@@ -55,8 +56,12 @@ final class Checkup implements AutoCloseable {
   }
 
   private @Nullable Problem keeperAway() {
-    return saver.keepersInStep() == 2
-        ? Problem.warning("keeper_away", "has only two of its three keepers in step")
-        : null;
+    String away =
+        saver.keepersOutOfStep().stream()
+            .map(keeper -> keeper.address().toString())
+            .collect(Collectors.joining(", "));
+    return away.isEmpty()
+        ? null
+        : Problem.warning("keeper_away", "has a keeper that is not in step, at " + away);
   }
 }

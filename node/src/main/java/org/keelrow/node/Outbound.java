@@ -90,10 +90,19 @@ final class Outbound {
     }
     Route route = routes.get(account);
     if (route == null || route.revision != listing.revision()) {
-      route = new Route(listing.revision(), peerOf(listing.profile()));
-      routes.put(account, route);
+      route = reroute(listing);
     }
     return route.peer;
+  }
+
+  /** An address is forgotten with its last route, so moving often makes the node keep nothing. */
+  private Route reroute(Status.Listing listing) {
+    Route route = new Route(listing.revision(), peerOf(listing.profile()));
+    Route before = routes.put(listing.account(), route);
+    if (before != null && before.peer != null) {
+      peers.release(before.peer);
+    }
+    return route;
   }
 
   private @Nullable Peer peerOf(Profile profile) {

@@ -1,6 +1,7 @@
 package org.keelrow.node;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.keelrow.net.Connection;
@@ -26,7 +27,7 @@ final class Peers {
   private final Transport transport;
   private final boolean direct;
   private final FrameHandler inbound;
-  private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Endpoint, Peer> peers = new HashMap<>();
   private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
 
   /**
@@ -44,6 +45,8 @@ final class Peers {
 
     /** If both have dialled, whether its connection is the one to keep using. */
     private final boolean leads;
+
+    private int users;
 
     private Peer(Endpoint endpoint) {
       this.link = transport.connectOnDemand(endpoint, new Side(true));
@@ -63,8 +66,18 @@ final class Peers {
     }
   }
 
-  Peer at(Endpoint endpoint) {
-    return peers.computeIfAbsent(endpoint, Peer::new);
+  /** The peer at an endpoint, which is kept until each caller has {@link #release}d it. */
+  synchronized Peer at(Endpoint endpoint) {
+    Peer peer = peers.computeIfAbsent(endpoint, Peer::new);
+    peer.users++;
+    return peer;
+  }
+
+  synchronized void release(Peer peer) {
+    if (--peer.users == 0) {
+      peers.remove(peer.link.endpoint());
+      peer.link.close();
+    }
   }
 
   /** For the connections that other nodes dial. */

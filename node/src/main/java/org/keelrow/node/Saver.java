@@ -144,6 +144,11 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open != null && open.isOverQuota();
   }
 
+  List<Endpoint> keepersOutOfStep() {
+    KeeperLog open = log;
+    return open == null ? List.of() : open.keepersOutOfStep();
+  }
+
   int keepersInStep() {
     KeeperLog open = log;
     return open == null ? 0 : open.keepersInStep();

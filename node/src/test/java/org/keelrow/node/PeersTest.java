@@ -82,4 +82,17 @@ class PeersTest {
       assertThat(first.heardOn.poll(20, SECONDS)).isNotNull();
     }
   }
+
+  @Test
+  void anAddressIsForgottenWhenItsLastUserLetsGo() {
+    try (End first = new End(true);
+        End second = new End(true)) {
+      Peers.Peer peer = first.peers.at(second.endpoint);
+      first.peers.release(first.peers.at(second.endpoint));
+      assertThat(peer.send(MAIL)).isTrue();
+
+      first.peers.release(peer);
+      assertThat(first.peers.at(second.endpoint)).isNotSameAs(peer);
+    }
+  }
 }

@@ -92,6 +92,9 @@ public interface KeeperLog extends AutoCloseable {
   /** How many of the three keepers count for saves now. With fewer than two nothing is saved. */
   int keepersInStep();
 
+  /** The keepers that are away, behind, or say what cannot be true. */
+  List<Endpoint> keepersOutOfStep();
+
   /**
    * Changes to these keepers, of which at most one may be new. The keeper that is dropped counts as
    * a lost disk until the new one is in step.

@@ -142,6 +142,14 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
+  public synchronized List<Endpoint> keepersOutOfStep() {
+    return keepers.stream()
+        .filter(keeper -> !writer.isInStep(keeper.index))
+        .map(keeper -> keeper.link.endpoint())
+        .toList();
+  }
+
+  @Override
   public synchronized void useKeepers(List<Endpoint> endpoints) {
     List<Endpoint> added = new ArrayList<>(checked(endpoints));
     keepers.forEach(keeper -> added.remove(keeper.link.endpoint()));
@@ -347,6 +355,11 @@ final class ReplicatedLog implements KeeperLog {
           writer.onDisconnected(index);
         }
       }
+    }
+
+    @Override
+    public int maxFrameBytes(Fingerprint peer) {
+      return Packet.MAX_BRIEF_BYTES;
     }
 
     private boolean isInUse() {

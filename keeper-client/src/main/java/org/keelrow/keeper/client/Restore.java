@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
 
-  /** A keeper that is asked for a copy makes a fresh one, so a second try needs few entries. */
-  private static final long MOST_AFTER_COPY = 32 << 20;
-
   private final Identity node;
   private final Cache cache;
   private final RecordCipher cipher;
@@ -132,40 +129,13 @@ public final class Restore {
     at = next;
   }
 
-  /** The entries that follow a copy, until they reach a position. They are not checked. */
-  static List<Entry> entriesAfter(Source keeper, Copy first, Position goal)
-      throws IOException, InterruptedException {
-    List<Entry> entries = new ArrayList<>();
-    long bytes = 0;
-    for (Position last = first.position(); goal.isAfter(last); ) {
-      if (bytes > MOST_AFTER_COPY
-          || !(keeper.fetch(List.of(last)) instanceof Entries next)
-          || next.entries().isEmpty()) {
-        throw new IOException("the keeper's copy is too old");
-      }
-      for (Entry entry : next.entries()) {
-        requireNext(last, entry);
-        last = entry.position();
-        bytes += entry.writes().length + Long.SIZE;
-        entries.add(entry);
-      }
-    }
-    return entries;
-  }
-
-  static void requireNext(Position last, Entry entry) throws IOException {
-    if (!entry.previous().equals(last)) {
-      throw new IOException("the keeper's entries are out of order");
-    }
-  }
-
   /** Returns false, and changes nothing, if the cache is not what its watermark says. */
   private boolean apply(List<Entry> entries) throws IOException {
     Sealer sealer = new Sealer(node, cache);
     Watermark next = at.movedTo(reached(), at.origin(), digest());
     List<Write> writes = new ArrayList<>();
     for (Entry entry : entries) {
-      requireNext(next.position(), entry);
+      Source.requireNext(next.position(), entry);
       Seal seal = sealOf(entry);
       List<Write> opened = open(Writes.decode(entry.writes()));
       next.digest().add(sealer.seal(opened).change());
@@ -197,7 +167,7 @@ public final class Restore {
     try (Spool spool = new Spool(cache)) {
       StateDigest digest = proofs.readCopy(keeper, first, part -> spool.add(open(part)));
       Position beyondOurs = new Position(reached().epoch(), reached().seq() + 1);
-      List<Entry> entries = entriesAfter(keeper, first, beyondOurs);
+      List<Entry> entries = keeper.entriesAfter(first, beyondOurs);
       for (Entry entry : entries) {
         origin = sealOf(entry).origin();
       }

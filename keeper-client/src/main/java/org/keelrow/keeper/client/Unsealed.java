@@ -75,7 +75,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     Position last = restore.reached();
     for (int i = 0; i < Math.min(these.size(), those.size()); i++) {
       Entry entry = these.get(i);
-      Restore.requireNext(last, entry);
+      Source.requireNext(last, entry);
       last = entry.position();
       requireAlike(
           last.equals(those.get(i).position())
@@ -107,7 +107,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     keeper.readCopy(first, run -> spool.add(Writes.decode(run)));
     Map<Blob, Write> later = new HashMap<>();
     Position last = first.position();
-    for (Entry entry : Restore.entriesAfter(keeper, first, head)) {
+    for (Entry entry : keeper.entriesAfter(first, head)) {
       Writes.decode(entry.writes()).forEach(write -> later.put(new Blob(write.key()), write));
       last = entry.position();
     }

@@ -7,6 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Problem;
@@ -17,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What is known of damage in a data folder. A process that finds any leaves a note and stops. Its
- * next start sets the files aside, and goes on as one with an empty disk. Nothing is deleted, since
- * those files may yet be the best copy.
+ * next start sets the files aside, and goes on as one with an empty disk. Those files may yet be
+ * the best copy, so the largest earlier set is kept beside the latest.
  */
 public record Damage(Path data) {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
@@ -68,6 +71,7 @@ public record Damage(Path data) {
       PlainFiles.syncFolder(data);
       Files.move(note, aside.resolve(NOTE));
       PlainFiles.syncFolder(data);
+      deleteAllButLargestBefore(aside);
       LOG.warn("Moved damaged files to {}. Their contents will be copied from keepers", aside);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot set aside the damaged files in " + data, e);
@@ -83,6 +87,21 @@ public record Damage(Path data) {
         ? Problem.warning(
             "disk_damaged", "set damaged files aside: once it is ready, delete data/damaged")
         : null;
+  }
+
+  private void deleteAllButLargestBefore(Path latest) throws IOException {
+    Map<Path, Long> sizes = new HashMap<>();
+    try (Stream<Path> sets = Files.list(aside())) {
+      for (Path set : sets.filter(each -> !each.equals(latest)).toList()) {
+        try (Stream<Path> files = Files.walk(set)) {
+          sizes.put(set, files.mapToLong(file -> file.toFile().length()).sum());
+        }
+      }
+    }
+    sizes.entrySet().stream()
+        .sorted(Map.Entry.<Path, Long>comparingByValue().reversed())
+        .skip(1)
+        .forEach(set -> PlainFiles.deleteTree(set.getKey()));
   }
 
   private Path aside() {

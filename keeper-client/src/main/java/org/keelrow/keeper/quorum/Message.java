@@ -54,7 +54,7 @@ public sealed interface Message {
   /**
    * Keeper to keeper: how far its copy has come.
    *
-   * @param confirmed the head in the probe, if this keeper holds it and has promised no later
+   * @param confirmed the head in the probe, if this keeper held it before it promised a later
    *     epoch; else the start
    * @param holdsPledge whether this keeper holds a pledge that the one that asked gave, in this
    *     life or the one before

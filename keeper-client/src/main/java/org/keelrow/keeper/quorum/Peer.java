@@ -29,6 +29,9 @@ final class Peer {
   /** Its head, if it has answered the latest probe. */
   @Nullable Position head;
 
+  /** Its head when it last answered. */
+  @Nullable Position lastHead;
+
   @Nullable Position lowestHead;
 
   /** Whether we hold a pledge of its. */
@@ -70,6 +73,7 @@ final class Peer {
     unanswered = 0;
     promised = summary.promise().epoch();
     head = summary.head();
+    lastHead = head;
     vouches = summary.holdsPledge();
     holdsOurPledge = vouches && mayHoldOurPledge();
     covers = summary.covers();
@@ -115,6 +119,36 @@ final class Peer {
       return Pledge.GIVE;
     }
     return nodeIsSilent && ourHead.equals(head) && !isCovering() ? Pledge.IDLE : Pledge.KEEP;
+  }
+
+  void onRestarted(long newIncarnation) {
+    incarnation = newIncarnation;
+    hadPledged = hasPledged;
+    hasPledged = false;
+    wasIdle = isIdle;
+    isIdle = false;
+  }
+
+  void onPledge(boolean taken, boolean idle) {
+    hasPledged |= taken;
+    isIdle |= taken && idle;
+    wasIdle = false;
+  }
+
+  void onPledgeTakenBack() {
+    hasPledged = false;
+    hadPledged = false;
+    isIdle = false;
+    wasIdle = false;
+  }
+
+  /** Whether a log that ends here has come as far as this peer's was. */
+  boolean isMergedInto(Position ourHead) {
+    return lowestHead != null && !lowestHead.isAfter(ourHead);
+  }
+
+  boolean isAway() {
+    return unanswered == AWAY_PROBES;
   }
 
   boolean keepsUsIdle() {

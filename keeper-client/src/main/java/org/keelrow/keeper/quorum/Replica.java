@@ -46,8 +46,12 @@ public final class Replica {
   }
 
   /** All that a replica has to find again after a restart. */
-  public record Stored(Promise promise, Position committed, List<Entry> tail) {
+  public record Stored(Promise promise, Position committed, List<Entry> tail, Position fencedAt) {
     public static final Stored EMPTY = new Stored(Promise.NONE, Position.START, List.of());
+
+    public Stored(Promise promise, Position committed, List<Entry> tail) {
+      this(promise, committed, tail, Position.START);
+    }
   }
 
   private final Storage storage;
@@ -57,7 +61,9 @@ public final class Replica {
   /** Fetched entries that would replace some of the tail, but do not yet reach beyond it. */
   private Tail detour = new Tail(Position.START, List.of());
 
-  private int lastSource;
+  /** How far its log had come in an epoch when it first promised a later one. */
+  private Position fencedAt;
+
   private int silentTicks;
   private Position sharedUpTo = Position.START;
   private Position sent = Position.START;
@@ -66,7 +72,7 @@ public final class Replica {
   private boolean refusing;
   private boolean inStep;
   private final long incarnation;
-  private List<Peer> peers = List.of(new Peer(), new Peer());
+  private final OtherKeepers peers = new OtherKeepers();
 
   /** Starts a replica; {@code incarnation} is a random number that is new at each start. */
   public Replica(long incarnation, Stored stored, Storage storage) {
@@ -74,11 +80,12 @@ public final class Replica {
     this.view = incarnation;
     this.storage = storage;
     this.promise = stored.promise();
+    this.fencedAt = stored.fencedAt();
     this.tail = new Tail(stored.committed(), stored.tail());
   }
 
   public Stored stored() {
-    return new Stored(promise, committed(), tail.all());
+    return new Stored(promise, committed(), tail.all(), fencedAt);
   }
 
   public Promise promise() {
@@ -112,14 +119,14 @@ public final class Replica {
 
   /** Whether a peer holds its pledge, so that it can restart without the third keeper. */
   public boolean isVouchedFor() {
-    return peers.get(0).holdsOurPledge() || peers.get(1).holdsOurPledge();
+    return peers.holdOurPledge();
   }
 
   /**
    * Whether a peer holds all that it does and knows so, so that it can restart without its node.
    */
   public boolean isCovered() {
-    return peers.get(0).isCovering() || peers.get(1).isCovering();
+    return peers.cover();
   }
 
   /** Whether this is the committed position or one in the tail. */
@@ -129,8 +136,19 @@ public final class Replica {
 
   /** Whether no keeper of the node has a sealed log yet, so that an unsigned one may be fetched. */
   public boolean takesUnsealed() {
-    return !head().isSealed()
-        && peers.stream().allMatch(peer -> peer.lowestHead != null && !peer.lowestHead.isSealed());
+    return !head().isSealed() && peers.haveUnsealedLog(head().equals(Position.START));
+  }
+
+  /** The peers that keep it from saving for its node; none if it can. */
+  public List<Holdup> holdups() {
+    return counts
+        ? peers.holdingUpSaves(promise.epoch(), silentTicks == SILENT_TICKS)
+        : peers.holdingUpMerge(head());
+  }
+
+  /** What it holds on the heap of entries that are not known to be saved. */
+  public long unsavedBytes() {
+    return tail.bytes() + detour.bytes();
   }
 
   public State onFence(Fence fence) {
@@ -172,7 +190,7 @@ public final class Replica {
   /** To be called about ten times a second. */
   public void tick() {
     silentTicks = Math.min(silentTicks + 1, SILENT_TICKS);
-    peers.forEach(peer -> peer.allowance.tick());
+    peers.tick();
   }
 
   /** Returns null if the probe is to go unanswered. */
@@ -185,26 +203,17 @@ public final class Replica {
     // The peer may have forgotten an answer that it gave the node. If ours completed that quorum
     // only after this summary, the peer would never get it back, so the node has to ask again.
     if (restarted) {
-      sender.incarnation = probe.incarnation();
-      sender.hadPledged = sender.hasPledged;
-      sender.hasPledged = false;
-      sender.wasIdle = sender.isIdle;
-      sender.isIdle = false;
+      sender.onRestarted(probe.incarnation());
       view++;
     }
     switch (probe.pledge()) {
       case KEEP -> {}
-      case GIVE, IDLE -> {
-        boolean taken = counts && probe.view() == view;
-        sender.hasPledged |= taken;
-        sender.isIdle |= taken && probe.pledge() == Pledge.IDLE && holdsAllUpTo(probe.head());
-        sender.wasIdle = false;
-      }
+      case GIVE, IDLE ->
+          sender.onPledge(
+              counts && probe.view() == view,
+              probe.pledge() == Pledge.IDLE && !probe.head().isAfter(head()));
       case TAKE_BACK -> {
-        sender.hasPledged = false;
-        sender.hadPledged = false;
-        sender.isIdle = false;
-        sender.wasIdle = false;
+        sender.onPledgeTakenBack();
         view++; // So that a pledge which this overtook is void.
       }
     }
@@ -253,9 +262,7 @@ public final class Replica {
    * @param formerly the number that each peer had until now, or a negative one if it is new
    */
   public void onPeersChanged(List<Integer> formerly) {
-    peers = formerly.stream().map(peer -> peer < 0 ? new Peer() : peers.get(peer)).toList();
-    // What one said before the change does not add up to a merge with what another says after it.
-    peers.forEach(peer -> peer.lowestHead = null);
+    peers.change(formerly);
   }
 
   /** The node has not been heard for a while, so only peers can bring this replica further. */
@@ -263,16 +270,9 @@ public final class Replica {
     inStep = false;
   }
 
-  /** The next peer to fetch from. Those that are ahead take turns, since one may only say so. */
+  /** The next peer to fetch from. */
   public OptionalInt nextSource() {
-    for (int turn = 0; turn < PEERS && takesEntries(); turn++) {
-      lastSource = (lastSource + 1) % PEERS;
-      Position theirs = peers.get(lastSource).head;
-      if (theirs != null && theirs.isAfter(head())) {
-        return OptionalInt.of(lastSource);
-      }
-    }
-    return OptionalInt.empty();
+    return takesEntries() ? peers.nextAhead(head()) : OptionalInt.empty();
   }
 
   /**
@@ -309,7 +309,7 @@ public final class Replica {
   /** Whether it would take a full copy as of this position. */
   public boolean wantsCopy(Position position) {
     return !refusing
-        && !isIdle()
+        && !peers.keepUsIdle()
         && position.isAfter(head())
         && position.epoch() <= promise.epoch();
   }
@@ -320,12 +320,32 @@ public final class Replica {
    * @return whether it replaces this replica's records; if not it is to be thrown away
    */
   public boolean onCopy(Position position) {
-    if (!position.isAfter(head()) || isIdle()) {
+    if (!position.isAfter(head()) || peers.keepUsIdle()) {
       return false;
     }
-    tail = new Tail(position, List.of());
-    checkMerged();
+    restartFrom(position);
     return true;
+  }
+
+  /**
+   * Whether an earlier copy and the proven entries after it make a later log without this replica's
+   * committed position. That was then never saved, but copied from a liar.
+   */
+  public boolean isPassedBy(Position copy, List<Entry> after) {
+    Position last = copy;
+    for (Entry entry : after) {
+      if (!entry.previous().equals(last) || entry.position().equals(committed())) {
+        return false;
+      }
+      last = entry.position();
+    }
+    return takesEntries() && committed().isAfter(copy) && wantsCopy(last);
+  }
+
+  /** Its records are now those of a copy. If it {@link #isPassedBy} that, the entries come next. */
+  public void restartFrom(Position copy) {
+    tail = new Tail(copy, List.of());
+    checkMerged();
   }
 
   /** Repeats a {@link Storage#append} after a restart. */
@@ -338,6 +358,7 @@ public final class Replica {
   /** Raises the promise, and ignores an epoch that would not. */
   public void promise(Promise next) {
     if (next.epoch() > promise.epoch()) {
+      fencedAt = confirmable();
       promise = next;
       inStep = false;
       storage.promise(next);
@@ -377,11 +398,17 @@ public final class Replica {
     return true;
   }
 
-  /**
-   * Whether it holds the position, and has promised no later epoch that could have passed it by.
-   */
+  /** Whether it held the position before it promised a later epoch that could pass it by. */
   private boolean confirms(Position position) {
-    return promise.epoch() == position.epoch() && !position.isAfter(head());
+    Position last = confirmable();
+    return last.epoch() == position.epoch() && !position.isAfter(last);
+  }
+
+  private Position confirmable() {
+    if (promise.epoch() == head().epoch()) {
+      return head();
+    }
+    return holds(fencedAt) ? fencedAt : Position.START;
   }
 
   private long matched(Append append) {
@@ -397,24 +424,8 @@ public final class Replica {
     }
   }
 
-  /** It also waits for pledges to be taken back, so that once it counts any other may go. */
   private void checkMerged() {
-    counts |=
-        peers.stream()
-            .allMatch(
-                peer ->
-                    !peer.pledgedToThird
-                        && peer.lowestHead != null
-                        && !peer.lowestHead.isAfter(head()));
-    counts |=
-        peers.stream()
-            .anyMatch(
-                peer -> peer.covers && peer.lowestHead != null && holdsAllUpTo(peer.lowestHead));
-  }
-
-  /** Whether it has every save that is in a log which ends here. */
-  private boolean holdsAllUpTo(Position end) {
-    return !end.isAfter(head());
+    counts |= peers.areMergedInto(head());
   }
 
   private void onNodeHeard(long epoch) {
@@ -423,24 +434,16 @@ public final class Replica {
     }
   }
 
-  private boolean isIdle() {
-    return peers.get(0).keepsUsIdle() || peers.get(1).keepsUsIdle();
-  }
-
   /**
    * It takes no entry until it has found again every promise that it may have lost. Otherwise it
    * could confirm one that a later epoch has passed by.
    */
   private boolean takesEntries() {
-    return !refusing
-        && !isIdle()
-        && (counts
-            || peers.stream().anyMatch(peer -> peer.vouches)
-            || peers.stream().allMatch(peer -> peer.lowestHead != null));
+    return !refusing && !peers.keepUsIdle() && (counts || peers.haveToldAllPromises());
   }
 
   private boolean votes() {
-    return counts && peers.get(0).allows(promise.epoch()) && peers.get(1).allows(promise.epoch());
+    return counts && peers.allow(promise.epoch());
   }
 
   private Pledge pledgeDue(int peer) {

@@ -44,6 +44,10 @@ final class Tail {
         : index < entries.size() && entries.get((int) index).epoch() == position.epoch();
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   boolean hasRoomFor(Entry entry) {
     return bytes + size(entry) <= MOST_BYTES;
   }

@@ -28,9 +28,6 @@ public final class Writer {
   /** How often a keeper is asked for its state when there is nothing to tell it. */
   private static final int IDLE_TICKS = 5;
 
-  /** After this many ticks without an answer a keeper is taken to be away. */
-  private static final int SILENT_TICKS = 20;
-
   /** How many windows of saved entries are held for a keeper that lags. */
   private static final int HELD_WINDOWS = 8;
 
@@ -53,19 +50,6 @@ public final class Writer {
   /** Delivers in order on the keeper's current connection. */
   public interface Network {
     void send(int keeper, Message message);
-  }
-
-  /** What is known of a keeper on its current connection. */
-  private static final class Keeper {
-    boolean connected;
-    State state = new State(0, 0, false, Promise.NONE, Position.START, State.NO_MATCH);
-    long sent = State.NO_MATCH;
-    long toldSaved;
-    int silentTicks;
-    int ticks;
-
-    /** Its view has changed since this round began. */
-    boolean needsRound;
   }
 
   private final Keeper[] keepers = {new Keeper(), new Keeper(), new Keeper()};
@@ -166,7 +150,7 @@ public final class Writer {
   public boolean needsRefill(int index) {
     Keeper keeper = keepers[index];
     return phase == Phase.ADOPTING
-        && keeper.silentTicks < SILENT_TICKS
+        && keeper.answers()
         && keeper.state.promise().epoch() == epoch()
         && adopted.isAfter(keeper.state.head())
         && (adoptingTicks >= HELP_TICKS
@@ -188,12 +172,12 @@ public final class Writer {
 
   /** Whether the keeper answers, counts, and can be sent all that it lacks. */
   public boolean isInStep(int index) {
-    return keepers[index].state.counts() && canFollow(keepers[index]);
+    return keepers[index].isInStep(backlog.oldest());
   }
 
   /** Whether the keeper answers and holds all that is saved. */
   private boolean holdsSaved(int index) {
-    return keepers[index].silentTicks < SILENT_TICKS && keepers[index].state.matched() >= saved;
+    return keepers[index].answers() && keepers[index].state.matched() >= saved;
   }
 
   /** The number that the next entry will get. */
@@ -245,7 +229,6 @@ public final class Writer {
       return;
     }
     Keeper keeper = keepers[index];
-    boolean sameView = state.view() == keeper.state.view();
     if (isImpossible(index, state)) {
       return; // It is as if the keeper had said nothing.
     }
@@ -261,11 +244,7 @@ public final class Writer {
     if (state.promise().epoch() < epoch()) {
       return; // It answers an earlier attempt to fence.
     }
-    keeper.state = state;
-    // A keeper can lose its match, by fetching from a peer before this epoch has an entry there.
-    keeper.sent =
-        state.matched() == State.NO_MATCH ? State.NO_MATCH : Math.max(keeper.sent, state.matched());
-    keeper.needsRound |= !sameView;
+    keeper.onState(state);
     if (phase == Phase.FENCING) {
       hearing.onHead(index, state.head());
     }
@@ -352,10 +331,6 @@ public final class Writer {
 
   private boolean counts(Keeper keeper) {
     return keeper.state.counts() && keeper.state.promise().epoch() == epoch();
-  }
-
-  private boolean canFollow(Keeper keeper) {
-    return keeper.silentTicks < SILENT_TICKS && keeper.sent + 1 >= backlog.oldest();
   }
 
   private void streamToAll() {

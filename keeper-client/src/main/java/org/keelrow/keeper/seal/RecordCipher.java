@@ -36,6 +36,7 @@ public final class RecordCipher {
 
   private static final int SALT = 16;
   private static final int TAG = 16;
+  private static final int LEAST_WRAPPED = 16;
   private static final int TRAILER = SALT + Integer.BYTES;
   private static final GCMParameterSpec ONLY_NONCE = new GCMParameterSpec(8 * TAG, new byte[12]);
 
@@ -89,6 +90,8 @@ public final class RecordCipher {
     try {
       byte[] key = sealed.key();
       if (key[KIND_AT] == HIDDEN) {
+        // The JDK answers some other lengths with unchecked exceptions.
+        Malformed.unless(key.length - KIND_AT - 1 >= LEAST_WRAPPED, "a hidden key is cut short");
         key = unwrap.doFinal(key, KIND_AT + 1, key.length - KIND_AT - 1);
       }
       byte[] value = sealed.value();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.seal.StateDigest.Member;
 import org.keelrow.keeper.wire.Writes;
@@ -49,9 +50,16 @@ public final class Sealer {
     }
   }
 
+  /** About 6 MB when all are taken. */
+  private static final int RECENT_SLOTS = 1 << 15;
+
   private final ThreadLocal<RecordCipher> ciphers;
   private final Store store;
   private final Map<Blob, Latest> unstored = new ConcurrentHashMap<>();
+
+  /** Records that were rewritten lately, by hash. It saves sealing their old values again. */
+  private final AtomicReferenceArray<@Nullable Latest> recent =
+      new AtomicReferenceArray<>(RECENT_SLOTS);
 
   /**
    * @param store the node's records in clear, as of the batches passed to {@link #onStored}
@@ -71,8 +79,7 @@ public final class Sealer {
       byte[] key = batch.get(i).key();
       Write write = sealed.get(i);
       Latest latest = new Latest(new Blob(key), write.value() == null ? null : Member.of(write));
-      Latest before = unstored.put(latest.key, latest);
-      Member replaced = before == null ? stored(cipher, key) : before.member;
+      Member replaced = replace(latest, cipher, key);
       if (replaced != null) {
         change.remove(replaced);
       }
@@ -87,6 +94,22 @@ public final class Sealer {
   /** The store now shows this batch, and all that were sealed before it with any of its keys. */
   public void onStored(Batch batch) {
     batch.written.forEach(latest -> unstored.remove(latest.key, latest));
+  }
+
+  /** Notes a write, and returns the record that it replaces. */
+  private @Nullable Member replace(Latest latest, RecordCipher cipher, byte[] key) {
+    int slot = latest.key.hashCode() & (RECENT_SLOTS - 1);
+    Latest before = unstored.put(latest.key, latest);
+    Latest remembered = recent.get(slot);
+    if (remembered != null && remembered.key.equals(latest.key)) {
+      recent.set(slot, latest);
+      return remembered.member;
+    }
+    Member replaced = before == null ? stored(cipher, key) : before.member;
+    if (replaced != null && latest.member != null) {
+      recent.set(slot, latest);
+    }
+    return replaced;
   }
 
   private @Nullable Member stored(RecordCipher cipher, byte[] key) {

@@ -66,7 +66,11 @@ public final class Download implements Source, AutoCloseable {
 
   @Override
   public Message fetch(List<Position> after) throws IOException, InterruptedException {
-    send(new Fetch(after));
+    return ask(new Fetch(after));
+  }
+
+  public Message ask(Message request) throws IOException, InterruptedException {
+    send(request);
     return receive();
   }
 

@@ -26,8 +26,15 @@ import org.keelrow.protocol.codec.Writable;
 
 /** One frame: a message about one node's log. */
 public record Packet(Fingerprint node, Message message) implements Writable {
+  /** Room for any message but those with entries or records. */
+  public static final int MAX_BRIEF_BYTES = 8 << 10;
+
   private static final int FORMAT = 1;
   private static final int MAX_RUN_BYTES = 16 << 20;
+
+  /** More than fit in a keeper's reply. A small entry takes far more heap than it has bytes. */
+  private static final int MAX_ENTRIES = 1 << 16;
+
   private static final int MAX_FETCH_POSITIONS = 2;
   private static final int MAX_REASON = 400;
   private static final int MAX_PROOF = 4096;
@@ -74,8 +81,8 @@ public record Packet(Fingerprint node, Message message) implements Writable {
     return put(out, entry.previous()).count(entry.epoch()).bytes(entry.writes());
   }
 
-  public static List<Entry> readEntries(In in) {
-    return in.list(Integer.MAX_VALUE, Packet::readEntry);
+  private static List<Entry> readEntries(In in) {
+    return in.list(MAX_ENTRIES, Packet::readEntry);
   }
 
   public static Out put(Out out, List<Entry> entries) {

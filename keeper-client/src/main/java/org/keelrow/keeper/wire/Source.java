@@ -1,13 +1,19 @@
 package org.keelrow.keeper.wire;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
 
 /** A keeper that a log is read from. Nothing that it sends has been checked. */
 public interface Source {
+  /** A keeper that is asked for a copy makes a fresh one, so a second try needs few entries. */
+  long MOST_AFTER_COPY = 32 << 20;
+
   /** Takes each part of a full copy. */
   interface PartSink {
     void accept(byte[] writes) throws IOException, InterruptedException;
@@ -18,4 +24,31 @@ public interface Source {
 
   /** Passes on this first part of a copy, and all the others. */
   void readCopy(Copy first, PartSink sink) throws IOException, InterruptedException;
+
+  /** The entries that follow a copy, until they reach a position. They are not checked. */
+  default List<Entry> entriesAfter(Copy first, Position goal)
+      throws IOException, InterruptedException {
+    List<Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    for (Position last = first.position(); goal.isAfter(last); ) {
+      if (bytes > MOST_AFTER_COPY
+          || !(fetch(List.of(last)) instanceof Entries next)
+          || next.entries().isEmpty()) {
+        throw new IOException("the keeper's copy is too old");
+      }
+      for (Entry entry : next.entries()) {
+        requireNext(last, entry);
+        last = entry.position();
+        bytes += entry.writes().length + Long.SIZE;
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
+  static void requireNext(Position last, Entry entry) throws IOException {
+    if (!entry.previous().equals(last)) {
+      throw new IOException("the keeper's entries are out of order");
+    }
+  }
 }

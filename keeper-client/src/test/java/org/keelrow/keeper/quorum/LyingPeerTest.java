@@ -1,11 +1,14 @@
 package org.keelrow.keeper.quorum;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Entries;
+import org.keelrow.keeper.quorum.Message.Fence;
 import org.keelrow.keeper.quorum.Message.Sent;
 import org.keelrow.keeper.quorum.Message.Summary;
 
@@ -58,6 +61,36 @@ class LyingPeerTest implements Replica.Storage {
       replica.onAppend(new Append(1, EPOCH, FIRST.position(), 2, 0, List.of(next)));
     }
     assertThat(replica.stored().tail()).hasSize(36);
+  }
+
+  /** The liar is silent, so the node has fenced both honest keepers and cannot go on. */
+  @Test
+  void theLastSaveIsStillShownAfterARestartWhileTheNodeIsStalled() {
+    var saved = new Replica.Stored(Promise.unproven(3), Position.START, List.of(FIRST));
+    List<Replica> honest = new ArrayList<>();
+    for (int keeper = 0; keeper < 2; keeper++) {
+      Replica fenced = new Replica(1, saved, this);
+      fenced.onFence(new Fence(1, Promise.unproven(EPOCH)));
+      honest.add(new Replica(2, fenced.stored(), this));
+    }
+    compare(honest.get(0), honest.get(1));
+    assertThat(honest.get(0).shared()).containsExactly(FIRST);
+  }
+
+  @Test
+  void anEntryThatCameAfterALaterPromiseIsNotShown() {
+    var saved = new Replica.Stored(Promise.unproven(3), Position.START, List.of(FIRST));
+    Replica early = new Replica(2, saved, this);
+    compare(early, replica);
+    compare(replica, early);
+    assertThat(early.shared()).isEmpty();
+    assertThat(replica.shared()).isEmpty();
+  }
+
+  private static void compare(Replica asking, Replica asked) {
+    SavedLog witness = new SavedLog();
+    witness.promise(EPOCH);
+    asking.onSummary(0, requireNonNull(asked.onProbe(0, asking.probes().getFirst())), witness);
   }
 
   private void hear(Position... heads) {

@@ -22,6 +22,8 @@ class SimKeeper implements Replica.Storage {
   private final List<Replica.Stored> disks = new ArrayList<>(List.of(Replica.Stored.EMPTY));
   private final List<Runnable> afterSync = new ArrayList<>();
   private final @Nullable Position[] fetched = new Position[Replica.PEERS];
+  private final @Nullable Position[] offered = new Position[Replica.PEERS];
+  private final List<List<Entry>> afterOffered = List.of(new ArrayList<>(), new ArrayList<>());
   final List<Pipe> toPeers = new ArrayList<>();
   Replica replica;
 
@@ -41,6 +43,10 @@ class SimKeeper implements Replica.Storage {
     }
     afterSync.clear();
     replica = restarted();
+  }
+
+  void emptyDisk() {
+    disks.add(Replica.Stored.EMPTY);
   }
 
   void sync() {
@@ -92,8 +98,12 @@ class SimKeeper implements Replica.Storage {
       }
       case Summary summary -> replica.onSummary(peer, summary, referee);
       case Fetch fetch -> sendAfterSync(peer, upload(fetch));
-      case Copy copy -> onCopy(copy);
+      case Copy copy -> {
+        onCopy(copy);
+        askWhatFollows(peer, copy.position());
+      }
       case Entries entries -> {
+        goBackIfPassedBy(peer, referee.proven(entries).entries());
         if (replica.onEntries(referee.proven(entries))) {
           fetched[peer] = entries.entries().getLast().position();
         }
@@ -135,6 +145,33 @@ class SimKeeper implements Replica.Storage {
   private void onCopy(Copy copy) {
     if (referee.wasWritten(copy.position()) && replica.wantsCopy(copy.position())) {
       replica.onCopy(copy.position());
+    }
+  }
+
+  private void askWhatFollows(int peer, Position copy) {
+    if (replica.committed().isAfter(copy)) {
+      offered[peer] = copy;
+      afterOffered.get(peer).clear();
+      toPeers.get(peer).send(new Fetch(List.of(copy)));
+    }
+  }
+
+  private void goBackIfPassedBy(int peer, List<Entry> next) {
+    Position copy = offered[peer];
+    List<Entry> after = afterOffered.get(peer);
+    if (copy == null
+        || next.isEmpty()
+        || !next.getFirst()
+            .previous()
+            .equals(after.isEmpty() ? copy : after.getLast().position())) {
+      return;
+    }
+    after.addAll(next);
+    if (replica.isPassedBy(copy, after)) {
+      replica.restartFrom(copy);
+      replica.onEntries(new Entries(copy, 0, List.copyOf(after)));
+    } else if (!after.getLast().position().isAfter(replica.head())) {
+      toPeers.get(peer).send(new Fetch(List.of(after.getLast().position())));
     }
   }
 

@@ -54,6 +54,12 @@ final class SimLiar extends SimKeeper {
         || lies.contains(Lie.UNSAVED_ENTRIES);
   }
 
+  /** Its next start is that of a new and honest keeper. */
+  void replace() {
+    lies.clear();
+    emptyDisk();
+  }
+
   @Override
   boolean shows(Position claim) {
     return super.shows(claim) && !tells(Lie.FORGED_ENTRIES);

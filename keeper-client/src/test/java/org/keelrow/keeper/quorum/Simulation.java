@@ -3,8 +3,10 @@ package org.keelrow.keeper.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * log must take a new entry and reach all three keepers.
  *
  * <p>In a run with a {@link SimLiar}, that is the one keeper at fault: the others keep their disks,
- * and are never out of reach for as long as a starting node waits. It lies to the end.
+ * and are never out of reach for as long as a starting node waits. It lies to the end, unless it
+ * stalls a keeper that has restarted. Then it must be named, and the log must go on once it is
+ * replaced.
  */
 final class Simulation {
   private static final int STEPS = 1500;
@@ -35,6 +39,9 @@ final class Simulation {
   private final int faultPercent;
   private final @Nullable SimLiar liar;
   private int started;
+
+  /** Whether an honest keeper has restarted beside a liar that it may have to wait for. */
+  private boolean mayStall;
 
   Simulation(long seed, boolean withLiar) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -146,6 +153,31 @@ final class Simulation {
       node.reconnect(index);
     }
     long before = referee.end().seq();
+    settle(before);
+    if (liar != null && mayStall && !isSettledAfter(before)) {
+      requireNamed(liar);
+      liar.replace();
+      restart(keepers.indexOf(liar), false);
+      settle(before);
+    }
+    assertThat(isSettledAfter(before)).as("progress once the faults stop, with %s", liar).isTrue();
+  }
+
+  /** An honest keeper's status names the liar, and blames the other only for a pledge. */
+  private void requireNamed(SimLiar guilty) {
+    Set<SimKeeper> named = new HashSet<>();
+    for (int index = 0; index < Writer.KEEPERS; index++) {
+      for (Holdup holdup : keepers.get(index).replica.holdups()) {
+        if (!keepers.get(index).equals(guilty)
+            && holdup.reason() != Holdup.Reason.PLEDGED_TO_THIRD) {
+          named.add(keepers.get((index + holdup.peer() + 1) % Writer.KEEPERS));
+        }
+      }
+    }
+    assertThat(named).as("named for the stall").containsExactly(guilty);
+  }
+
+  private void settle(long before) {
     for (int step = 0; step < QUIET_STEPS && !isSettledAfter(before); step++) {
       if (!nodes.getLast().alive) {
         startNode();
@@ -154,7 +186,6 @@ final class Simulation {
       }
       work(false);
     }
-    assertThat(isSettledAfter(before)).as("progress once the faults stop, with %s", liar).isTrue();
   }
 
   private boolean isSettledAfter(long before) {
@@ -214,12 +245,14 @@ final class Simulation {
 
   private void crash(int index) {
     SimKeeper keeper = keepers.get(index);
-    if (liar != null && !keeper.equals(liar) && liar.canHoldUpAMerge()) {
-      return;
-    }
+    mayStall |= liar != null && !keeper.equals(liar) && liar.canHoldUpAMerge();
     boolean othersWhole =
         keepers.stream().noneMatch(other -> other.damaged && !other.equals(keeper));
-    keeper.crash((liar == null || keeper.equals(liar)) && othersWhole && random.nextInt(3) > 0);
+    restart(index, (liar == null || keeper.equals(liar)) && othersWhole && random.nextInt(3) > 0);
+  }
+
+  private void restart(int index, boolean loseDisk) {
+    keepers.get(index).crash(loseDisk);
     nodes.forEach(node -> node.connections.get(index).broken = true);
     for (int peer = 0; peer < Replica.PEERS; peer++) {
       int other = (index + peer + 1) % Writer.KEEPERS;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +77,19 @@ class RecordCipherTest {
   void anotherIdentityOpensNothing() {
     assertThatThrownBy(() -> new RecordCipher(Identity.generate()).open(cipher.seal(CHANNEL)))
         .isInstanceOf(Malformed.class);
+  }
+
+  @Test
+  void aMadeUpHiddenKeyIsRefusedAndLeavesTheCipherWhole() {
+    Write plain = new Write(Records.key(1, Records.Kind.NOTE, 7), null);
+    Write sealed = cipher.seal(plain);
+    for (int length = 5; length <= Writes.MAX_KEY; length++) {
+      Write forged = new Write(Arrays.copyOf(sealed.key(), length), null);
+      if (length != sealed.key().length) {
+        assertThatThrownBy(() -> cipher.open(forged)).isInstanceOf(Malformed.class);
+      }
+      assertThat(cipher.open(sealed).key()).isEqualTo(plain.key());
+    }
   }
 
   private static byte[] bytes(Write write) {

@@ -1,8 +1,10 @@
 package org.keelrow.keeper.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -68,5 +70,14 @@ class PacketTest {
       }
     }
     assertThat(refused).isPositive();
+  }
+
+  /** Each takes twenty times its bytes on the heap. */
+  @Test
+  void aFrameOfCountlessEmptyEntriesIsRefused() {
+    List<Entry> entries = Collections.nCopies(100_000, new Entry(Position.START, 0, new byte[0]));
+    Fingerprint node = Fingerprint.of(new byte[Fingerprint.BYTES]);
+    byte[] frame = new Packet(node, new Message.Entries(Position.START, 0, entries)).encode();
+    assertThatThrownBy(() -> Packet.decode(frame)).isInstanceOf(Malformed.class);
   }
 }

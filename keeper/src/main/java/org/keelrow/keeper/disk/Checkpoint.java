@@ -3,6 +3,7 @@ package org.keelrow.keeper.disk;
 import java.util.List;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Fingerprint;
@@ -31,8 +32,10 @@ record Checkpoint(Fingerprint node, long address, int space, Replica.Stored repl
   private static Replica.Stored readReplica(In in) {
     long epoch = in.count();
     Position committed = Packet.readPosition(in);
-    List<Entry> tail = Packet.readEntries(in);
-    return new Replica.Stored(Packet.readProof(in, epoch), committed, tail);
+    List<Entry> tail = in.list(Integer.MAX_VALUE, Packet::readEntry);
+    Promise promise = Packet.readProof(in, epoch);
+    Position fencedAt = in.isDone() ? Position.START : Packet.readPosition(in);
+    return new Replica.Stored(promise, committed, tail, fencedAt);
   }
 
   @Override
@@ -40,5 +43,8 @@ record Checkpoint(Fingerprint node, long address, int space, Replica.Stored repl
     out.u8(FORMAT).raw(node.bytes()).count(address).count(space).count(replica.promise().epoch());
     Packet.put(Packet.put(out, replica.committed()), replica.tail());
     Packet.putProof(out, replica.promise());
+    if (replica.promise().proof().size() > 0 && !replica.fencedAt().equals(Position.START)) {
+      Packet.put(out, replica.fencedAt());
+    }
   }
 }

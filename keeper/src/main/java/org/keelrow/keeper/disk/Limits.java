@@ -12,4 +12,9 @@ package org.keelrow.keeper.disk;
 public record Limits(int segmentBytes, int segments, long stageBytes) {
   public static final Limits DEFAULT =
       new Limits(16 << 20, 64, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12));
+
+  /** The heap for all nodes' entries that are not known to be saved. The largest always fits. */
+  long unsavedBytes() {
+    return Math.max(72 << 20, 3 * stageBytes);
+  }
 }

@@ -104,7 +104,7 @@ final class Shelf implements Replica.Storage {
         case Change.Promised promised -> replica.promise(promised.promise());
         case Change.Appended appended -> replica.replay(appended.entry(), appended.committed());
         case Change.Installed installed -> {
-          replica.onCopy(installed.position());
+          replica.restartFrom(installed.position());
           install(installed.space(), installed.position());
         }
       }

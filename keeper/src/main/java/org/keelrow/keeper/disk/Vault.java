@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Seal;
@@ -124,6 +125,22 @@ public final class Vault implements AutoCloseable {
     log.release(writeBehind.durableBelow());
   }
 
+  /**
+   * Whether a node may add these to its entries that are not known to be saved. It may hold as much
+   * of the room for them as stays free, so a few nodes cannot shut out the rest.
+   */
+  public boolean hasRoomFor(Fingerprint node, List<Entry> entries) {
+    long more = 0;
+    for (Entry entry : entries) {
+      more += entry.writes().length;
+    }
+    long free = limits.unsavedBytes() - more;
+    for (Shelf shelf : shelves.values()) {
+      free -= shelf.replica.unsavedBytes();
+    }
+    return entries.isEmpty() || replica(node).unsavedBytes() + more <= free;
+  }
+
   /** Starts to take in a full copy of some node's records. Any thread may call it. */
   public IncomingCopy beginCopy() {
     return new IncomingCopy(database, newSpace(), limits);
@@ -131,15 +148,23 @@ public final class Vault implements AutoCloseable {
 
   /** Makes a finished copy the node's records, unless its replica has meanwhile come further. */
   public boolean install(Fingerprint node, IncomingCopy copy, Position position) {
+    return install(node, copy, position, List.of());
+  }
+
+  /** The same, or with entries that follow it if the replica {@link Replica#isPassedBy} them. */
+  public boolean install(Fingerprint node, IncomingCopy copy, Position at, List<Entry> after) {
     Shelf shelf = shelf(node);
-    boolean accepted = shelf.replica.onCopy(position);
-    if (accepted) {
-      shelf.install(copy.keep(), position);
-      copy.accounts().forEach(account -> accounts.note(shelf, account));
-      observers.forEach(Observer::onCopy);
-      checkpointWanted = true;
+    if (shelf.replica.isPassedBy(at, after)) {
+      shelf.replica.restartFrom(at);
+    } else if (!shelf.replica.onCopy(at)) {
+      return false;
     }
-    return accepted;
+    shelf.install(copy.keep(), at);
+    shelf.replica.onEntries(new Message.Entries(at, 0, after));
+    copy.accounts().forEach(account -> accounts.note(shelf, account));
+    observers.forEach(Observer::onCopy);
+    checkpointWanted = true;
+    return true;
   }
 
   /** The accounts that it has held records of: a live view that only grows, for any thread. */

@@ -208,6 +208,20 @@ class VaultTest {
     vault.sync();
   }
 
+  @Test
+  void whatItHeldBeforeItWasFencedOutlastsRestarts() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 0, "saved, and not known to be");
+      vault.replica(NODE).promise(new Promise(2, PROOF));
+      vault.sync();
+    }
+    for (int restart = 0; restart < 2; restart++) {
+      try (Vault vault = new Vault(folder, TINY)) {
+        assertThat(vault.replica(NODE).stored().fencedAt()).isEqualTo(new Position(1, 1));
+      }
+    }
+  }
+
   /** A replica takes no entry before it has heard from its peers. */
   private static Replica merged(Vault vault) {
     Replica replica = vault.replica(NODE);

@@ -17,7 +17,10 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 
 /** Hands other replicas' calls to Ratis, as far as this replica's {@link Standing} allows. */
@@ -131,7 +134,23 @@ final class PeerService {
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       new ReceivedSnapshots(division.getRaftStorage().getStorageDir()).deleteEarlier();
     }
+    dropEntriesOverruledBy(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
     return server.installSnapshot(request);
+  }
+
+  /**
+   * Ratis keeps a log that reaches past a snapshot even if it differs there, and as a leader would
+   * hand on its entries as committed. One that ends before the snapshot it purges whole.
+   */
+  private void dropEntriesOverruledBy(TermIndex committed) throws IOException {
+    RaftLog log = division.getRaftLog();
+    TermIndex ours = log.getTermIndex(committed.getIndex());
+    if (ours != null && !ours.equals(committed)) {
+      if (division.getInfo().isLeader()) {
+        throw new IOException("has yet to give up the lead");
+      }
+      IOUtils.getFromFuture(log.truncate(committed.getIndex()), () -> "truncating the log");
+    }
   }
 
   private byte[] propose(byte[] entry) throws IOException {

@@ -2,12 +2,14 @@ package org.keelrow.ledger.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -17,6 +19,7 @@ import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.Await;
+import org.keelrow.protocol.crypto.Hash;
 
 /** One real follower, to which a test speaks in the place of the two other replicas. */
 final class PlayedLeaders implements Peers, AutoCloseable {
@@ -28,11 +31,13 @@ final class PlayedLeaders implements Peers, AutoCloseable {
 
   private final UUID network = UUID.randomUUID();
   private final ByteString group = RaftGroupId.valueOf(network).toByteString();
-  private final ReplicatedLog<?> follower;
+  private final Path folder;
+  private ReplicatedLog<?> follower;
   private CompletableFuture<Boolean> stall = new CompletableFuture<>();
 
   PlayedLeaders(Path folder) throws Exception {
     SlowDisk.install();
+    this.folder = folder;
     this.follower = new ReplicatedLog<>(network, folder, 1_000_000, this, new Words());
     Await.until("it follows", () -> append(FIRST.getTerm(), null, 1).join());
   }
@@ -65,6 +70,39 @@ final class PlayedLeaders implements Peers, AutoCloseable {
     return follower
         .serve(Call.APPEND.with(request.build().toByteArray()))
         .handle((reply, _) -> reply != null && resultOf(reply) == AppendResult.SUCCESS);
+  }
+
+  /** Sends the snapshot of a machine with no words. */
+  void sendSnapshot(TermIndex at) throws IOException {
+    Path file = Files.createTempFile(folder, "sent", "");
+    var written = SnapshotFile.write(file, at.getIndex(), Hash.ZERO, new Words().freeze());
+    var request =
+        InstallSnapshotRequestProto.newBuilder()
+            .setServerRequest(from(at.getTerm()))
+            .setLeaderTerm(at.getTerm());
+    request
+        .getSnapshotChunkBuilder()
+        .setRequestId(UUID.randomUUID().toString())
+        .setTermIndex(at.toProto())
+        .setDone(true)
+        .addFileChunksBuilder()
+        .setFilename("sm/snapshot." + at.getTerm() + "_" + at.getIndex())
+        .setFileDigest(ByteString.copyFrom(written.file().getFileDigest().getDigest()))
+        .setData(ByteString.copyFrom(Files.readAllBytes(file)))
+        .setDone(true);
+    Files.delete(file);
+    follower.serve(Call.SNAPSHOT.with(request.build().toByteArray())).join();
+  }
+
+  void restartFollower() throws IOException {
+    follower.close();
+    follower = new ReplicatedLog<>(network, folder, 1_000_000, this, new Words());
+  }
+
+  /** Whether it holds the entry, by its answer to a heartbeat. */
+  boolean holds(long term, TermIndex entry) throws Exception {
+    Await.until("it follows", () -> append(term, null, 0).join());
+    return append(term, entry, 0).join();
   }
 
   void askForVote(long term) {

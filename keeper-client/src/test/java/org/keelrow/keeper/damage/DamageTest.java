@@ -1,0 +1,29 @@
+package org.keelrow.keeper.damage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamageTest {
+  @Test
+  void onlyTheLatestSetAndTheLargestEarlierOneAreKept(@TempDir Path data) throws IOException {
+    Damage damage = new Damage(data);
+    long now = 0;
+    for (int bytes : new int[] {2000, 9000, 1000, 3000, 10}) {
+      Files.write(Files.createDirectory(data.resolve("log")).resolve("file"), new byte[bytes]);
+      damage.note(new Damage.Found("a flipped bit"));
+      Files.setLastModifiedTime(data.resolve("damage.txt"), FileTime.fromMillis(now += 1000));
+      damage.setAside("log");
+    }
+    try (Stream<Path> files = Files.walk(data)) {
+      assertThat(files.filter(file -> file.endsWith("file")).map(file -> file.toFile().length()))
+          .containsExactlyInAnyOrder(9000L, 10L);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package org.keelrow.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Replica;
+import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.StateDigest;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+/** Nodes that ask keeper 0 to hold too much, beside an honest one. */
+@Timeout(120)
+class BoundsTest {
+  private static final long EPOCH = Position.FIRST_SEALED_EPOCH;
+  private static final int QUOTA_MB = 4;
+  private static final Write MEGABYTE =
+      new Write(Records.key(1, Records.Kind.NOTE, 1), new byte[1 << 20]);
+
+  @TempDir Path folder;
+  private Keepers keepers;
+  private final List<Transport> greedy = new ArrayList<>();
+
+  @BeforeEach
+  void start() throws Exception {
+    keepers = new Keepers(folder);
+    for (int node = 0; node < 3; node++) {
+      greedy.add(new Transport(Identity.generate(), null, 1));
+    }
+    List<Served> served =
+        Stream.concat(Stream.of(keepers.node), greedy.stream().map(Transport::identity))
+            .map(node -> new Served(node.fingerprint(), keepers.endpoints(), QUOTA_MB))
+            .toList();
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.get(keeper).serve(served);
+    }
+    for (Transport node : greedy) {
+      Keepers.await("it counts", () -> keepers.get(0).counts(node.identity().fingerprint()));
+      var fence = new Message.Fence(1, new Notary(node.identity()).promise(EPOCH));
+      keepers.get(0).loop().call(() -> replica(node).onFence(fence));
+    }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    greedy.forEach(Transport::close);
+    keepers.close();
+  }
+
+  @Test
+  void unsavedEntriesAreBoundedInAllAndLeaveRoomForAnHonestNode() throws Exception {
+    long held = 0;
+    for (Transport node : greedy) {
+      appendUntilRefused(node);
+      held += keepers.get(0).loop().call(() -> replica(node).unsavedBytes());
+    }
+    assertThat(held).isBetween(48L << 20, 72L << 20);
+
+    try (TestNode honest = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+      keepers.stop(1);
+      honest.save(100);
+    }
+  }
+
+  @Test
+  void twoRefillsRunAtOnceAndOneForEachNode() throws Exception {
+    try (Download first = beginRefill(greedy.get(0), 1)) {
+      assertThatThrownBy(() -> beginRefill(greedy.get(0), 1)).isInstanceOf(IOException.class);
+      try (Download _ = beginRefill(greedy.get(1), 1)) {
+        assertThatThrownBy(() -> beginRefill(greedy.get(2), 1)).isInstanceOf(IOException.class);
+      }
+      first.push(part(1, true));
+    }
+    assertThat(keepers.get(0).loop().call(() -> replica(greedy.get(0)).head().seq())).isOne();
+  }
+
+  @Test
+  void aRefillMustFitTheQuotaAndItsOwnSignedSize() throws Exception {
+    assertThatThrownBy(() -> beginRefill(greedy.get(0), 3 * QUOTA_MB))
+        .isInstanceOf(IOException.class);
+    try (Download endless = beginRefill(greedy.get(1), 1)) {
+      assertThatThrownBy(
+              () -> {
+                for (int part = 1; part < 5; part++) {
+                  endless.push(part(part, false));
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  /** It never says that any of them is saved. */
+  private void appendUntilRefused(Transport node) throws InterruptedException {
+    byte[] writes = Writes.encode(List.of(MEGABYTE));
+    try (Download keeper = connect(node)) {
+      for (int seq = 0; seq < 40; seq++) {
+        Entry entry =
+            new Entry(seq == 0 ? Position.START : new Position(EPOCH, seq), EPOCH, writes);
+        keeper.ask(new Message.Append(1, EPOCH, Position.START, 1, 0, List.of(entry)));
+      }
+    } catch (IOException refused) {
+      // What the keeper holds is checked by the caller.
+    }
+  }
+
+  private Download beginRefill(Transport node, int megabytes) throws Exception {
+    StateDigest digest = new StateDigest();
+    for (int i = 0; i < megabytes; i++) {
+      digest.add(MEGABYTE);
+    }
+    Position at = new Position(EPOCH, 1);
+    Write seal = new Notary(node.identity()).copy(at, EPOCH, digest);
+    Download keeper = connect(node);
+    keeper.push(new Copy(at, 0, false, Writes.encode(List.of(seal))));
+    return keeper;
+  }
+
+  private static Copy part(int number, boolean last) {
+    return new Copy(new Position(EPOCH, 1), number, last, Writes.encode(List.of(MEGABYTE)));
+  }
+
+  private Download connect(Transport node) {
+    return new Download(node, keepers.endpoints().getFirst(), node.identity().fingerprint());
+  }
+
+  private Replica replica(Transport node) {
+    return keepers.get(0).vault().replica(node.identity().fingerprint());
+  }
+}
