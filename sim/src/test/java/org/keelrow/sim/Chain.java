@@ -127,7 +127,7 @@ final class Chain {
   private boolean beat() {
     submissions = 0;
     if (world.clock.now() >= downUntil) {
-      byte[] bytes = ledger.nextBlock().encode();
+      byte[] bytes = ledger.nextBlock(0, world.plan.ration(), true).encode();
       world.trace.mix(bytes);
       Block block = In.decode(bytes, Block::read);
       world.trace.log("ledger", "block", block.height());

@@ -115,6 +115,7 @@ final class Cheats {
       soon(forgeries::any);
     }
     soon(switchedAsks::step);
+soon(claims.fast::handOffLate);
     if (forgePercent > 0) {
       soon(earlySettlements::propose);
     }

@@ -25,7 +25,9 @@ final class Claims {
   /** Each sweep tries everything, and more would be taken for the honest parties' storm. */
   private static final int SWEEPS_COUNTED_A_BLOCK = 8;
 
-  private final World world;
+  final FastCheats fast;
+
+private final World world;
   private final Loot loot;
   private final Dice dice;
   private final List<Integer> moves;
@@ -33,7 +35,7 @@ final class Claims {
   /** Whether they keep a release until it has expired. */
   private final boolean hoards;
 
-  private final FastCheats fast;
+  
 
   private long sweptAt;
   private int sweeps;

@@ -1,5 +1,8 @@
 package org.keelrow.sim;
 
+import java.util.stream.Stream;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.chain.Block;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Answer;
@@ -39,7 +42,7 @@ final class FastCheats {
     challengePercent = dice.oneOf(0, 50, 100);
     parkPercent = dice.oneOf(0, 0, 50);
     squats = dice.percent(25);
-    world.chain.watchers.add(block -> block.statuses().forEach(this::onStatus));
+    if (world.plan.isOverworked()) { world.chain.watchers.add(this::challengeAll); } else if (!world.plan.cheats().isEmpty()) { world.chain.watchers.add(block -> block.statuses().forEach(this::onStatus)); }
   }
 
   boolean isChosen() {
@@ -60,7 +63,16 @@ final class FastCheats {
     }
   }
 
-  /** Moves most of a channel's money into the pots of invented leases, some of which never arm. */
+  /** Hands off just after a lease's last deadline, and again once it may have been forgotten. */
+void handOffLate() {
+  for (LeaseTerms terms : List.copyOf(loot.seen.leases.values())) {
+    long deadline = lastDeadline(terms);
+    long late = world.height() - deadline;
+    if (deadline > 0 && (late == 0 || late == world.window() + 2) && isChosen()) { squat(terms); }
+  }
+}
+
+/** Moves most of a channel's money into the pots of invented leases, some of which never arm. */
   void park(Status.Channel channel) {
     if (!dice.percent(parkPercent)) {
       return;
@@ -84,7 +96,7 @@ final class FastCheats {
   }
 
   private void onStatus(Status status) {
-    if (!(status instanceof Status.Lease lease) || world.plan.cheats().isEmpty()) {
+    if (!(status instanceof Status.Lease lease)) {
       return;
     }
     LeaseTerms terms = world.archive.terms(lease.address());
@@ -111,7 +123,18 @@ final class FastCheats {
     }
   }
 
-  private void challenge(LeaseTerms terms) {
+  /** In one transaction, once the first repayments have been made. */
+private void challengeAll(Block block) {
+  int cheat = world.plan.cheats().getFirst();
+  List<Item.ClaimPot> all = block.statuses().stream()
+    .flatMap(status -> status instanceof Status.Lease lease && lease.unjudged() != null && lease.window() == null ? Stream.of(new Item.ClaimPot(lease.address(), null)) : Stream.empty()).toList();
+  if (all.size() > 10) {
+    world.honest().forEach(host -> host.answers = false);
+    later(2, () -> Tx.pack(world.network, cheat, Stamps.keyOf(cheat), world.height() + 99, all).forEach(tx -> world.chain.submitNow("cheats", tx)));
+  }
+}
+
+private void challenge(LeaseTerms terms) {
     List<SignedLease> versions = loot.ofLease(terms);
     SignedLease shown =
         versions.isEmpty() || dice.percent(30)

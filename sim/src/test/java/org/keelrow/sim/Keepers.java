@@ -13,7 +13,9 @@ import org.keelrow.protocol.store.Write;
  * one holds, and a watchtower over what is saved. Beside a {@link Quorum} it only keeps count.
  */
 final class Keepers {
-  /** What is saved. */
+  final int account;
+
+/** What is saved. */
   Disk disk = new Disk();
 
   /** Whether they answer disputes. A cheat's may not. */
@@ -23,7 +25,7 @@ final class Keepers {
   boolean late;
 
   private final World world;
-  private final int account;
+  
   private final Dice dice;
   private final Lookout lookout;
   private final Deque<List<Write>> onOne = new ArrayDeque<>();

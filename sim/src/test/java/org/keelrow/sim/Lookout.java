@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
@@ -14,7 +16,9 @@ final class Lookout {
   private final Watchtower.Holdings holdings;
   private final Dice dice;
   private final Watchtower tower;
-  private long readUntil;
+  private final Set<Answer> waiting = new HashSet<>();
+private long readUntil;
+private long busyUntil;
   private boolean stopped;
 
   Lookout(World world, Keepers keepers, String name, Watchtower.Holdings holdings) {
@@ -44,6 +48,8 @@ final class Lookout {
 
   void read(Block block) {
     tower.onBlock(block);
+long statuses = block.statuses().stream().filter(status -> status.accounts().contains(keepers.account)).count();
+work(statuses * world.plan.keeperTicks() / 10);
     while (tower.isReviewDue()) {
       submit(tower.review(holdings));
     }
@@ -51,7 +57,15 @@ final class Lookout {
 
   private void submit(List<Answer> answers) {
     if (keepers.watching && !stopped) {
-      answers.forEach(answer -> world.chain.send(name, answer, false));
-    }
-  }
+      for (Answer answer : answers) {
+  if (waiting.add(answer)) { world.clock.at(work(world.plan.keeperTicks()), () -> send(answer)); }
+} } }
+
+private void send(Answer answer) {
+  waiting.remove(answer);
+  if (!stopped) { world.chain.send(name, answer, false); }
+}
+
+/** Returns when it has done this too. */
+private long work(long ticks) { busyUntil = Math.max(busyUntil, world.clock.now()) + ticks; return busyUntil; }
 }

@@ -43,7 +43,7 @@ final class Context {
   final Table<Hash, ContractState> contracts;
   final PathFailures pathFailures = new PathFailures();
   final FastHandOffs fastHandOffs = new FastHandOffs();
-  final PotClaims potClaims = new PotClaims();
+  final PotClaims potClaims;
   final Agenda leaseAgenda = new Agenda();
   final Agenda contractAgenda = new Agenda();
 
@@ -108,6 +108,7 @@ final class Context {
     outbox = new Outbox(setup);
     self = PartyState.load(setup.store(), account);
     tally = new Tally(params);
+potClaims = new PotClaims(account);
     channels = new Table<>(_ -> null, channel -> channel.status.id());
     leases = new Table<>(this::loadLease, l -> l.address);
     contracts =

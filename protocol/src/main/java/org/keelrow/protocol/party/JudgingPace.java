@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.ledger.Capacity;
 
 /**
@@ -14,57 +15,47 @@ final class JudgingPace {
 
   private static final double SHARE_OF_PLACES = 0.1;
 
-  /** A transaction holds at least so many claims, on paths of up to three hubs. */
-  private static final int CLAIMS_PER_TX = 40;
+  /** A transaction holds about so many claims, on paths of two or three hubs. */
+private static final int CLAIMS_PER_TX = 45;
+
+  /** Parties start at different points of a transaction, so that they do not all send at once. */
+  private final double phase;
 
   /** Claims for each block. It does not fall until all are sent, so that they end in time. */
   private double rate;
 
   private double credit;
+private int mostWaiting;
 
-  /** The blocks in which all of the ledger's unjudged pots can be claimed. */
-  static long span(Context c) {
-    double pots = c.directory.unjudgedPots();
-    double places =
-        c.directory.channelsWithUnjudgedPots()
-            + pots / Math.min(CLAIMS_PER_TX, c.params.itemsPerTx());
+  JudgingPace(int account) {
+    phase = (HashCommon.murmurHash3(account + 1L) >>> 11) * 0x1p-53;
+  }
+
+  /** The blocks in which so many pots, drawn from so many channels, can all be claimed. */
+  static long span(Params params, double pots, int channels) {
+    double places = channels + pots / Math.min(CLAIMS_PER_TX, params.itemsPerTx());
     return (long)
         Math.max(
-            pots / (SHARE_OF_RATION * Capacity.blankClaimsPerBlock(c.params)),
-            places / Math.max(1, SHARE_OF_PLACES * c.params.blockCap()));
+            pots / (SHARE_OF_RATION * Capacity.blankClaimsPerBlock(params)),
+            places / Math.max(1, SHARE_OF_PLACES * params.blockCap()));
   }
 
-  /** Says whether any of these pots may be claimed in this block. */
-  boolean atBlock(Context c, Agenda pots) {
-    if (!isRested(c, pots)) {
-      return false;
+  /** Once in each block in which the party has pots that it could claim. */
+  void atBlock(int waiting, long span) {
+    if (mostWaiting == 0) { rate = 0;
+      credit = -phase * Math.min(waiting, CLAIMS_PER_TX);
     }
-    if (rate == 0) {
-      // Parties start at different points of a transaction, so they do not all send in one block.
-      double phase = (HashCommon.murmurHash3(c.account + 1L) >>> 11) * 0x1p-53;
-      credit = -phase * Math.min(pots.size(), CLAIMS_PER_TX);
-    }
-    rate = Math.max(rate, pots.size() / (span(c) + 1.0));
+    if (waiting > mostWaiting) { mostWaiting = waiting; rate = Math.max(rate, waiting / (span + 1.0)); }
     credit = Math.min(credit, 0) + rate;
-    return allows(c, pots);
   }
 
-  boolean allows(Context c, Agenda pots) {
-    return credit > 0 && isRested(c, pots);
+  /** Whether it may send a transaction, which is then a full one. */
+  boolean allows() {
+    return credit > 0;
   }
 
-  void spend(int claims, Agenda left) {
+  void spend(int claims, int stillWaiting) {
     credit -= claims;
-    if (left.size() == 0) {
-      rate = 0;
-    }
-  }
-
-  /**
-   * The oldest pot has had a window for its repayments, and the rush is over or has lasted long.
-   */
-  private static boolean isRested(Context c, Agenda pots) {
-    long wait = FastHandOffs.isRush(c) ? c.margins.patience() / 2 : c.margins.window();
-    return pots.hasDue(c.height - wait);
+    if (stillWaiting == 0) { mostWaiting = 0; }
   }
 }

@@ -39,14 +39,16 @@ final class PotClaims {
   /** Unclaimed pots that draw on this party's channels for leases unknown to it. */
   private final Set<Hash> unknown = new HashSet<>();
 
-  private final JudgingPace pace = new JudgingPace();
+  private final JudgingPace pace;
 
   /** How many more claims the account and the ledger's queue have room for in this block. */
   private long room;
 
   private long leisurelyRoom;
 
-  /** Whether an end's contract is done with the lease, or has been claimed. */
+  PotClaims(int account) { pace = new JudgingPace(account); }
+
+/** Whether an end's contract is done with the lease, or has been claimed. */
   static boolean isWantedByAnEnd(LeaseState lease) {
     return !lease.isHub() && (lease.exitAt > 0 || lease.closingSince > 0);
   }
@@ -117,7 +119,7 @@ final class PotClaims {
     long most = 3L * Capacity.blankClaimsPerBlock(c.params);
     // One at least, since showing CLOSED takes no bond.
     room = Math.clamp(c.self.balance.free() / cost, 1, most) - sent.size();
-    if (pace.atBlock(c, leisurely)) {
+    if (isRested(c)) { pace.atBlock(leisurely.size(), span(c));
       // Each judged pot frees a bond, so a single claim is enough to get going.
       leisurelyRoom = Math.max(1, c.tally.reserve.spare(c) / cost) - sent.size();
     }
@@ -152,14 +154,23 @@ final class PotClaims {
     room -= claims.size();
     leisurelyRoom -= claims.size();
     if (atLeisure) {
-      pace.spend(claims.size(), leisurely);
+      pace.spend(claims.size(), leisurely.size());
     }
     c.outbox.submitAll(claims, c.margins.expiry(c.height));
   }
 
   private boolean isLeisurelyDue(Context c) {
-    return leisurelyRoom > 0 && pace.allows(c, leisurely);
-  }
+    return leisurelyRoom > 0 && pace.allows() && isRested(c); }
+
+/** The oldest pot has had a window for its repayments, and the rush is over or has lasted long. */
+private boolean isRested(Context c) {
+  long wait = FastHandOffs.isRush(c) ? c.margins.patience() / 2 : c.margins.window();
+  return leisurely.hasDue(c.height - wait);
+}
+
+private static long span(Context c) {
+  return JudgingPace.span(c.params, c.directory.unjudgedPots(), c.directory.channelsWithUnjudgedPots());
+}
 
   private Item.@Nullable ClaimPot claimOf(Context c, Hash address) {
     LeaseState lease = c.lease(address);
@@ -195,7 +206,7 @@ final class PotClaims {
   /** If the sender has gone: first its neighbour, then the ends, then a hub that still waits. */
   private void fallBack(Context c, LeaseState lease) {
     int turn = lease.isDrawnOn() ? 1 : lease.isHub() ? 3 : 2;
-    long due = lease.since + turn * c.margins.patience() + 4 * JudgingPace.span(c);
+    long due = lease.since + turn * c.margins.patience() + 4 * span(c);
     if (c.height < due) {
       lease.wakeBy(due);
     } else if (turn < 3 || !Leases.areProxiesGone(c, lease)) {
