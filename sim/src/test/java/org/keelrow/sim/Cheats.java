@@ -115,7 +115,7 @@ final class Cheats {
       soon(forgeries::any);
     }
     soon(switchedAsks::step);
-soon(claims.fast::handOffLate);
+    soon(claims.fast::handOffLate);
     if (forgePercent > 0) {
       soon(earlySettlements::propose);
     }
@@ -175,7 +175,10 @@ soon(claims.fast::handOffLate);
       return harassment.passes(letter);
     }
     replays.onLetter(letter);
-    if (!harassment.passes(letter) || !underpayments.passes(letter) || !plots.passes(letter)) {
+    if (!harassment.passes(letter)
+        || !underpayments.passes(letter)
+        || !plots.passes(letter)
+        || !claims.fast.passes(letter)) {
       return false;
     }
     if (letter.message() instanceof LeaseMessage.Offer offer && dice.percent(forgePercent / 5)) {

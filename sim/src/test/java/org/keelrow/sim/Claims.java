@@ -27,15 +27,13 @@ final class Claims {
 
   final FastCheats fast;
 
-private final World world;
+  private final World world;
   private final Loot loot;
   private final Dice dice;
   private final List<Integer> moves;
 
   /** Whether they keep a release until it has expired. */
   private final boolean hoards;
-
-  
 
   private long sweptAt;
   private int sweeps;

@@ -1,18 +1,19 @@
 package org.keelrow.sim;
 
-import java.util.stream.Stream;
-import org.keelrow.protocol.chain.Tx;
-import org.keelrow.protocol.chain.Block;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.message.LeaseMessage;
 
 /**
  * The cheats' fast hand-offs, which need no signature and so can come in any state of a lease, and
@@ -42,7 +43,11 @@ final class FastCheats {
     challengePercent = dice.oneOf(0, 50, 100);
     parkPercent = dice.oneOf(0, 0, 50);
     squats = dice.percent(25);
-    if (world.plan.isOverworked()) { world.chain.watchers.add(this::challengeAll); } else if (!world.plan.cheats().isEmpty()) { world.chain.watchers.add(block -> block.statuses().forEach(this::onStatus)); }
+    if (world.plan.isOverworked()) {
+      world.chain.watchers.add(this::challengeAll);
+    } else if (!world.plan.cheats().isEmpty()) {
+      world.chain.watchers.add(block -> block.statuses().forEach(this::onStatus));
+    }
   }
 
   boolean isChosen() {
@@ -63,16 +68,31 @@ final class FastCheats {
     }
   }
 
-  /** Hands off just after a lease's last deadline, and again once it may have been forgotten. */
-void handOffLate() {
-  for (LeaseTerms terms : List.copyOf(loot.seen.leases.values())) {
-    long deadline = lastDeadline(terms);
-    long late = world.height() - deadline;
-    if (deadline > 0 && (late == 0 || late == world.window() + 2) && isChosen()) { squat(terms); }
+  /** Keeps an honest party's signature on a renewal, and hands off. Says if the letter goes on. */
+  boolean passes(Wires.Letter letter) {
+    if (world.plan.isHonest(letter.from())
+        && letter.message() instanceof LeaseMessage.Signatures(var terms, var signed)
+        && signed.version() instanceof LeaseVersion.Active term
+        && term.number() > 1
+        && dice.percent(fastPercent / 4)) {
+      squat(terms);
+      return false;
+    }
+    return true;
   }
-}
 
-/** Moves most of a channel's money into the pots of invented leases, some of which never arm. */
+  /** Hands off just after a lease's last deadline, and again once it may have been forgotten. */
+  void handOffLate() {
+    for (LeaseTerms terms : List.copyOf(loot.seen.leases.values())) {
+      long deadline = lastDeadline(terms);
+      long late = world.height() - deadline;
+      if (deadline > 0 && (late == 0 || late == world.window() + 2) && isChosen()) {
+        squat(terms);
+      }
+    }
+  }
+
+  /** Moves most of a channel's money into the pots of invented leases, some of which never arm. */
   void park(Status.Channel channel) {
     if (!dice.percent(parkPercent)) {
       return;
@@ -124,17 +144,29 @@ void handOffLate() {
   }
 
   /** In one transaction, once the first repayments have been made. */
-private void challengeAll(Block block) {
-  int cheat = world.plan.cheats().getFirst();
-  List<Item.ClaimPot> all = block.statuses().stream()
-    .flatMap(status -> status instanceof Status.Lease lease && lease.unjudged() != null && lease.window() == null ? Stream.of(new Item.ClaimPot(lease.address(), null)) : Stream.empty()).toList();
-  if (all.size() > 10) {
-    world.honest().forEach(host -> host.answers = false);
-    later(2, () -> Tx.pack(world.network, cheat, Stamps.keyOf(cheat), world.height() + 99, all).forEach(tx -> world.chain.submitNow("cheats", tx)));
+  private void challengeAll(Block block) {
+    int cheat = world.plan.cheats().getFirst();
+    List<Item.ClaimPot> all =
+        block.statuses().stream()
+            .flatMap(
+                status ->
+                    status instanceof Status.Lease lease
+                            && lease.unjudged() != null
+                            && lease.window() == null
+                        ? Stream.of(new Item.ClaimPot(lease.address(), null))
+                        : Stream.empty())
+            .toList();
+    if (all.size() > 10) {
+      world.honest().forEach(host -> host.answers = false);
+      later(
+          2,
+          () ->
+              Tx.pack(world.network, cheat, Stamps.keyOf(cheat), world.height() + 99, all)
+                  .forEach(tx -> world.chain.submitNow("cheats", tx)));
+    }
   }
-}
 
-private void challenge(LeaseTerms terms) {
+  private void challenge(LeaseTerms terms) {
     List<SignedLease> versions = loot.ofLease(terms);
     SignedLease shown =
         versions.isEmpty() || dice.percent(30)

@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -56,7 +55,7 @@ class FastExitTest {
     scene.world.run(4L * WINDOW);
 
     assertThat(items(Item.FastHandOff.class)).hasSize(fast ? leases : 0);
-assertThat(items(Item.HandOff.class)).hasSize(fast ? 0 : leases);
+    assertThat(items(Item.HandOff.class)).hasSize(fast ? 0 : leases);
     assertThat(items(Item.HandOff.class)).map(item -> item.due(0)).isSorted();
     assertThat(statuses()).hasSize(leases).allMatch(FastExitTest::stands);
     PARTIES.stream().filter(party -> party != sender).map(scene.world::host).forEach(Host::start);
@@ -192,7 +191,8 @@ assertThat(items(Item.HandOff.class)).hasSize(fast ? 0 : leases);
   }
 
   private Scene scene(int itemsPerTx) {
-    Scene made = new Scene(1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, itemsPerTx, 1, BOND));
+    Scene made =
+        new Scene(1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, itemsPerTx, 1, BOND));
     made.world.chain.readers.add(
         submission -> {
           if (submission instanceof Tx tx) {

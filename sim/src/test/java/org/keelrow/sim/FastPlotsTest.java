@@ -32,7 +32,8 @@ import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Attacks with fast hand-offs that random cheats seldom time right. Everyone cheats but the first
- * hub, unless a test says otherwise. {@code sim/mutate} runs each with the rule that stops it broken.
+ * hub, unless a test says otherwise. {@code sim/mutate} runs each with the rule that stops it
+ * broken.
  */
 class FastPlotsTest {
   private static final int HUB = PATH.getFirst();
@@ -161,7 +162,7 @@ class FastPlotsTest {
     Stream.generate(this::askToOpen).limit(60).toList().forEach(scene::done);
     world.run(WINDOW + 1L);
     for (LeaseView lease : world.host(HUB).leases()) {
-      world.host(HUB).command(-1, "" + lease.address(), new Command.HandOff(lease.address()));
+      scene.clients.ask(HUB, new Command.HandOff(lease.address()));
     }
     world.run(4);
     assertThat(world.chain.fastPots).isNotEmpty();
@@ -331,7 +332,8 @@ class FastPlotsTest {
   }
 
   private static Block withoutLeases(Block block) {
-    List<Status> rest = block.statuses().stream().filter(s -> !(s instanceof Status.Lease)).toList();
+    List<Status> rest =
+        block.statuses().stream().filter(s -> !(s instanceof Status.Lease)).toList();
     return new Block(block.height(), block.snapshot(), block.byLane(), rest);
   }
 }

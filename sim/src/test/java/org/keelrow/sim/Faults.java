@@ -52,9 +52,7 @@ final class Faults {
       host.answers = dice.percent(70);
     }
     Params params = world.plan.params();
-    if (params.blockCap() == 3
-        && params.itemsPerTx() == Params.AS_MANY_AS_FIT
-        && dice.percent(50)) {
+    if (params.blockCap() == 3 && dice.percent(50)) {
       world.chain.readers.add(this::crowdOut);
     }
     for (int i = dice.oneOf(1, 3, 8); i > 0; i--) {
@@ -182,7 +180,8 @@ final class Faults {
         && tx.items().getFirst() instanceof Item.HandOff) {
       crowdedAt = world.height();
       int outsider = world.plan.outsider();
-      List<Item> claims = Stream.generate(this::madeUpClaim).limit(250).toList();
+      int many = Math.min(250, 6 * world.plan.params().itemsPerTx());
+      List<Item> claims = Stream.generate(this::madeUpClaim).limit(many).toList();
       Tx.pack(world.network, outsider, Stamps.keyOf(outsider), world.height() + 1, claims)
           .forEach(packed -> world.chain.send("flood", packed, false));
     }

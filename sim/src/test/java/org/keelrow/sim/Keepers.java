@@ -15,7 +15,7 @@ import org.keelrow.protocol.store.Write;
 final class Keepers {
   final int account;
 
-/** What is saved. */
+  /** What is saved. */
   Disk disk = new Disk();
 
   /** Whether they answer disputes. A cheat's may not. */
@@ -25,7 +25,7 @@ final class Keepers {
   boolean late;
 
   private final World world;
-  
+
   private final Dice dice;
   private final Lookout lookout;
   private final Deque<List<Write>> onOne = new ArrayDeque<>();

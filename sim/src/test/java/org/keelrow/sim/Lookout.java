@@ -1,8 +1,8 @@
 package org.keelrow.sim;
 
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.store.Write;
@@ -17,8 +17,8 @@ final class Lookout {
   private final Dice dice;
   private final Watchtower tower;
   private final Set<Answer> waiting = new HashSet<>();
-private long readUntil;
-private long busyUntil;
+  private long readUntil;
+  private long busyUntil;
   private boolean stopped;
 
   Lookout(World world, Keepers keepers, String name, Watchtower.Holdings holdings) {
@@ -48,8 +48,11 @@ private long busyUntil;
 
   void read(Block block) {
     tower.onBlock(block);
-long statuses = block.statuses().stream().filter(status -> status.accounts().contains(keepers.account)).count();
-work(statuses * world.plan.keeperTicks() / 10);
+    long statuses =
+        block.statuses().stream()
+            .filter(status -> status.accounts().contains(keepers.account))
+            .count();
+    work(statuses * world.plan.keeperTicks() / 10);
     while (tower.isReviewDue()) {
       submit(tower.review(holdings));
     }
@@ -58,14 +61,23 @@ work(statuses * world.plan.keeperTicks() / 10);
   private void submit(List<Answer> answers) {
     if (keepers.watching && !stopped) {
       for (Answer answer : answers) {
-  if (waiting.add(answer)) { world.clock.at(work(world.plan.keeperTicks()), () -> send(answer)); }
-} } }
+        if (waiting.add(answer)) {
+          world.clock.at(work(world.plan.keeperTicks()), () -> send(answer));
+        }
+      }
+    }
+  }
 
-private void send(Answer answer) {
-  waiting.remove(answer);
-  if (!stopped) { world.chain.send(name, answer, false); }
-}
+  private void send(Answer answer) {
+    waiting.remove(answer);
+    if (!stopped) {
+      world.chain.send(name, answer, false);
+    }
+  }
 
-/** Returns when it has done this too. */
-private long work(long ticks) { busyUntil = Math.max(busyUntil, world.clock.now()) + ticks; return busyUntil; }
+  /** Returns when it has done this too. */
+  private long work(long ticks) {
+    busyUntil = Math.max(busyUntil, world.clock.now()) + ticks;
+    return busyUntil;
+  }
 }

@@ -44,7 +44,7 @@ final class OptionAudit {
   private final Map<Spare, Long> spareSince = new HashMap<>();
   private final Map<Spare, Long> idleSince = new HashMap<>();
   private final Set<Long> unapprovedMoves = new HashSet<>();
-private final Set<Long> routedMoves = new HashSet<>();
+  private final Set<Long> routedMoves = new HashSet<>();
   private final Set<Hash> onceNamed = new HashSet<>();
   private final Set<Hash> offered = new HashSet<>();
 
@@ -78,8 +78,10 @@ private final Set<Long> routedMoves = new HashSet<>();
       }
     }
     if (letter.message() instanceof ContractMessage.Request request) {
-// A cheat can use the id of a refused move again, for one that needs approval.
-(request.ask().route().equals(Route.ANY) ? unapprovedMoves : routedMoves).add(request.ask().step().id()); }
+      // A cheat can use the id of a refused move again, for one that needs approval.
+      (request.ask().route().equals(Route.ANY) ? unapprovedMoves : routedMoves)
+          .add(request.ask().step().id());
+    }
     return true;
   }
 
@@ -95,7 +97,10 @@ private final Set<Long> routedMoves = new HashSet<>();
       if (isWorthSomething(contract, step) && signed.put(key, version) == null) {
         checkAt(due(world.height(), 4), () -> checkDecided(key));
       }
-      if (step.isPathOnly() && step.by() == Side.SECOND && unapprovedMoves.contains(step.id()) && !routedMoves.contains(step.id())) {
+      if (step.isPathOnly()
+          && step.by() == Side.SECOND
+          && unapprovedMoves.contains(step.id())
+          && !routedMoves.contains(step.id())) {
         List<Hash> left =
             spares(world.host(account), contract).stream()
                 .map(LeaseView::address)

@@ -46,8 +46,8 @@ final class PartyProcess {
   private boolean fenced;
   private boolean flushDue;
   private long height;
-  
-private long lastBlockAt;
+
+  private long lastBlockAt;
   private long lastReceivedAt;
   private long lastSavedAt;
 
@@ -164,22 +164,33 @@ private long lastBlockAt;
     // As a node does, it takes turns with flushes that leave the backlog alone.
     inputOnly = !inputOnly && party.hasInput();
     int statuses = party.statusesWaiting();
-Effects effects = inputOnly ? party.flushInput(fresh) : party.flush(fresh);
-int work = statuses - party.statusesWaiting() + effects.writes().size();
-long ticks = work * world.plan.partyTicks(); if (ticks == 0) { finish(effects, fresh); } else {
-  flushDue = true;
-  world.clock.after(ticks, () -> guarded(() -> { flushDue = false; finish(effects, true); }));
-}
-}
+    Effects effects = inputOnly ? party.flushInput(fresh) : party.flush(fresh);
+    int work = statuses - party.statusesWaiting() + effects.writes().size();
+    long ticks = work * world.plan.partyTicks();
+    if (ticks == 0) {
+      finish(effects, fresh);
+    } else {
+      flushDue = true;
+      world.clock.after(
+          ticks,
+          () ->
+              guarded(
+                  () -> {
+                    flushDue = false;
+                    finish(effects, true);
+                  }));
+    }
+  }
 
-/** Nothing of a flush leaves before its work is done. */
-private void finish(Effects effects, boolean goesOn) {
+  /** Nothing of a flush leaves before its work is done. */
+  private void finish(Effects effects, boolean goesOn) {
     effects.confirmations().forEach(this::reply);
     if (!effects.writes().isEmpty()) {
       effect(() -> save(effects));
     }
     held.add(effects);
-    release(); if (goesOn) {
+    release();
+    if (goesOn) {
       give(_ -> {});
     }
   }

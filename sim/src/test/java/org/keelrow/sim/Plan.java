@@ -1,6 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.ledger.Capacity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,6 +9,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.ledger.Capacity;
 import org.keelrow.rules.StandardRules;
 
 /**
@@ -97,20 +97,33 @@ record Plan(
   }
 
   /**
- * Whether a crowd's pots are all challenged at once, and only slow keepers answer. The ledger's ration is then as near their speed as it is to real keepers'.
- */
-boolean isOverworked() { return commands > 0 && seed % 10 == 5 && seed / 10 % 6 == 1 && params.itemsPerTx() > 3; }
+   * Whether a crowd's pots are all challenged at once, and only slow keepers answer. The ledger's
+   * ration is then as near their speed as it is to real keepers'.
+   */
+  boolean isOverworked() {
+    return commands > 0 && seed % 10 == 5 && seed / 10 % 6 == 1 && params.itemsPerTx() > 3;
+  }
 
-/** The ticks that a party takes for each status that it takes in, and each record that it writes. */
-long partyTicks() { return commands == 0 ? 0 : List.of(0, 1, 2, weather == Weather.STORMY ? 12 : 3).get(Math.floorMod(seed / 20, 4)); }
+  /**
+   * The ticks that a party takes for each status that it takes in, and each record that it writes.
+   */
+  long partyTicks() {
+    return commands == 0
+        ? 0
+        : List.of(0, 1, 2, weather == Weather.STORMY ? 12 : 3).get(Math.floorMod(seed / 20, 4));
+  }
 
-/** The ticks that a keeper takes for each answer. A status takes a tenth of that. */
-long keeperTicks() { return isOverworked() ? 150 : 5 * partyTicks(); }
+  /** The ticks that a keeper takes for each answer. A status takes a tenth of that. */
+  long keeperTicks() {
+    return isOverworked() ? 150 : 5 * partyTicks();
+  }
 
-/** How many rationed claims a block opens. */
-int ration() { return isOverworked() ? 3 : Capacity.blankClaimsPerBlock(params); }
+  /** How many rationed claims a block opens. */
+  int ration() {
+    return isOverworked() ? 3 : Capacity.blankClaimsPerBlock(params);
+  }
 
-int parties() {
+  int parties() {
     return traders + hubs;
   }
 

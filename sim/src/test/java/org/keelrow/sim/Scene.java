@@ -54,14 +54,20 @@ final class Scene {
         new Params(Plan.BLOCK_MS, blockCap, WINDOW, lease, Params.AS_MANY_AS_FIT, 1, 500));
   }
 
-  Scene(long seed, boolean tight, Params params) { this(seed, tight, params, List.of()); }
+  Scene(long seed, boolean tight, Params params) {
+    this(seed, tight, params, List.of());
+  }
 
-/** These parties are owed nothing by the audit. They do only what the test does for them. */
-static Scene withCheats(List<Integer> cheats) {
-  return new Scene(1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500), cheats);
-}
+  /** These parties are owed nothing by the audit. They do only what the test does for them. */
+  static Scene withCheats(List<Integer> cheats) {
+    return new Scene(
+        1,
+        false,
+        new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500),
+        cheats);
+  }
 
-private Scene(long seed, boolean tight, Params params, List<Integer> cheats) {
+  private Scene(long seed, boolean tight, Params params, List<Integer> cheats) {
     int blocks = 3 * params.lease();
     schedule =
         new Schedule(

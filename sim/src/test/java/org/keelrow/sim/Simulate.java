@@ -17,9 +17,9 @@ final class Simulate implements Callable<Integer> {
   private @Nullable Long traced;
 
   @Option(names = "--test", description = "Run this one scripted test, given as CLASS#METHOD.")
-private @Nullable String test;
+  private @Nullable String test;
 
-@Option(names = "--from", description = "The first seed.")
+  @Option(names = "--from", description = "The first seed.")
   private long from;
 
   @Option(names = "--count", description = "How many seeds; default ${DEFAULT-VALUE}.")
@@ -51,12 +51,14 @@ private @Nullable String test;
 
   @Override
   public Integer call() throws InterruptedException, ReflectiveOperationException {
-if (test != null) {
-  int at = test.indexOf('#');
-  Class<?> tests = Class.forName(Simulate.class.getPackageName() + "." + test.substring(0, at));
-  tests.getDeclaredMethod(test.substring(at + 1)).invoke(tests.getDeclaredConstructor().newInstance());
-  return 0;
-}
+    if (test != null) {
+      int at = test.indexOf('#');
+      Class<?> tests = Class.forName(Simulate.class.getPackageName() + "." + test.substring(0, at));
+      tests
+          .getDeclaredMethod(test.substring(at + 1))
+          .invoke(tests.getDeclaredConstructor().newInstance());
+      return 0;
+    }
     if (traced != null) {
       System.out.println("fingerprint " + new Schedule(Plan.of(traced), System.out::println).run());
       return 0;

@@ -70,7 +70,10 @@ final class Workload {
     }
     publisher.schedule();
     boolean large = world.plan.seed() / 10 % 3 == 1;
-    if (world.plan.isOverworked()) { crowd(56); } else if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT && dice.percent(large ? 30 : 8)) {
+    if (world.plan.isOverworked()) {
+      crowd(56);
+    } else if (world.plan.params().itemsPerTx() == Params.AS_MANY_AS_FIT
+        && dice.percent(large ? 30 : 8)) {
       world.clock.at(dice.between(0, end / 4), () -> crowd(large ? 56 : 34));
     }
     for (int hub : world.plan.hubAccounts()) {
@@ -198,7 +201,10 @@ final class Workload {
             .findFirst()
             .orElseThrow();
     world.clock.after(
-        dice.between(world.plan.isOverworked() ? world.window() + 2 : 1, 2L * world.window()) * Clock.BLOCK, () -> clients.ask(dice.pick(channel.accounts()), new Command.CloseChannel(channel.id(), "")));
+        dice.between(world.plan.isOverworked() ? world.window() + 2 : 1, 2L * world.window())
+            * Clock.BLOCK,
+        () ->
+            clients.ask(dice.pick(channel.accounts()), new Command.CloseChannel(channel.id(), "")));
   }
 
   private void rebalance(Host hub) {

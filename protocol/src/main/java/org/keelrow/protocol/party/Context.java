@@ -108,7 +108,7 @@ final class Context {
     outbox = new Outbox(setup);
     self = PartyState.load(setup.store(), account);
     tally = new Tally(params);
-potClaims = new PotClaims(account);
+    potClaims = new PotClaims(account);
     channels = new Table<>(_ -> null, channel -> channel.status.id());
     leases = new Table<>(this::loadLease, l -> l.address);
     contracts =

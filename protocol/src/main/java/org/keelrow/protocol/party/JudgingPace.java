@@ -16,7 +16,7 @@ final class JudgingPace {
   private static final double SHARE_OF_PLACES = 0.1;
 
   /** A transaction holds about so many claims, on paths of two or three hubs. */
-private static final int CLAIMS_PER_TX = 45;
+  private static final int CLAIMS_PER_TX = 45;
 
   /** Parties start at different points of a transaction, so that they do not all send at once. */
   private final double phase;
@@ -25,7 +25,7 @@ private static final int CLAIMS_PER_TX = 45;
   private double rate;
 
   private double credit;
-private int mostWaiting;
+  private int mostWaiting;
 
   JudgingPace(int account) {
     phase = (HashCommon.murmurHash3(account + 1L) >>> 11) * 0x1p-53;
@@ -42,10 +42,14 @@ private int mostWaiting;
 
   /** Once in each block in which the party has pots that it could claim. */
   void atBlock(int waiting, long span) {
-    if (mostWaiting == 0) { rate = 0;
+    if (mostWaiting == 0) {
+      rate = 0;
       credit = -phase * Math.min(waiting, CLAIMS_PER_TX);
     }
-    if (waiting > mostWaiting) { mostWaiting = waiting; rate = Math.max(rate, waiting / (span + 1.0)); }
+    if (waiting > mostWaiting) {
+      mostWaiting = waiting;
+      rate = Math.max(rate, waiting / (span + 1.0));
+    }
     credit = Math.min(credit, 0) + rate;
   }
 
@@ -56,6 +60,8 @@ private int mostWaiting;
 
   void spend(int claims, int stillWaiting) {
     credit -= claims;
-    if (stillWaiting == 0) { mostWaiting = 0; }
+    if (stillWaiting == 0) {
+      mostWaiting = 0;
+    }
   }
 }

@@ -46,9 +46,11 @@ final class PotClaims {
 
   private long leisurelyRoom;
 
-  PotClaims(int account) { pace = new JudgingPace(account); }
+  PotClaims(int account) {
+    pace = new JudgingPace(account);
+  }
 
-/** Whether an end's contract is done with the lease, or has been claimed. */
+  /** Whether an end's contract is done with the lease, or has been claimed. */
   static boolean isWantedByAnEnd(LeaseState lease) {
     return !lease.isHub() && (lease.exitAt > 0 || lease.closingSince > 0);
   }
@@ -119,7 +121,8 @@ final class PotClaims {
     long most = 3L * Capacity.blankClaimsPerBlock(c.params);
     // One at least, since showing CLOSED takes no bond.
     room = Math.clamp(c.self.balance.free() / cost, 1, most) - sent.size();
-    if (isRested(c)) { pace.atBlock(leisurely.size(), span(c));
+    if (isRested(c)) {
+      pace.atBlock(leisurely.size(), span(c));
       // Each judged pot frees a bond, so a single claim is enough to get going.
       leisurelyRoom = Math.max(1, c.tally.reserve.spare(c) / cost) - sent.size();
     }
@@ -160,17 +163,21 @@ final class PotClaims {
   }
 
   private boolean isLeisurelyDue(Context c) {
-    return leisurelyRoom > 0 && pace.allows() && isRested(c); }
+    return leisurelyRoom > 0 && pace.allows() && isRested(c);
+  }
 
-/** The oldest pot has had a window for its repayments, and the rush is over or has lasted long. */
-private boolean isRested(Context c) {
-  long wait = FastHandOffs.isRush(c) ? c.margins.patience() / 2 : c.margins.window();
-  return leisurely.hasDue(c.height - wait);
-}
+  /**
+   * The oldest pot has had a window for its repayments, and the rush is over or has lasted long.
+   */
+  private boolean isRested(Context c) {
+    long wait = FastHandOffs.isRush(c) ? c.margins.patience() / 2 : c.margins.window();
+    return leisurely.hasDue(c.height - wait);
+  }
 
-private static long span(Context c) {
-  return JudgingPace.span(c.params, c.directory.unjudgedPots(), c.directory.channelsWithUnjudgedPots());
-}
+  private static long span(Context c) {
+    return JudgingPace.span(
+        c.params, c.directory.unjudgedPots(), c.directory.channelsWithUnjudgedPots());
+  }
 
   private Item.@Nullable ClaimPot claimOf(Context c, Hash address) {
     LeaseState lease = c.lease(address);

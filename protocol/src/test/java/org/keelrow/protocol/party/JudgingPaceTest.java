@@ -50,8 +50,9 @@ class JudgingPaceTest {
       queued = Math.max(0, queued + sent - RATION);
       mostQueued = Math.max(mostQueued, queued);
     }
-    assertThat(mostQueued).as("no claim waits until it is repeated").isLessThan(PARAMS.window() / 3 * RATION);
-    
+    assertThat(mostQueued)
+        .as("no claim waits until it is repeated")
+        .isLessThan(PARAMS.window() / 3 * RATION);
   }
 
   private static int sum(List<Integer> counts) {
