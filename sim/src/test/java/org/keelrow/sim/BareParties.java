@@ -27,7 +27,7 @@ import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.rules.StandardRules;
 
-/** Two trusting traders and some hubs with no clock or fault, for counting their work. */
+/** Trusting traders and some hubs with no clock or fault, for counting their work. */
 final class BareParties {
   private static final Policy TRUSTING =
       new Policy(
@@ -50,15 +50,34 @@ final class BareParties {
   private final Set<Integer> stopped = new HashSet<>();
   private final List<Submission> submitted = new ArrayList<>();
   private final Ledger ledger;
+  private final IntFunction<Signer> signers;
+  private final IntFunction<Scheme> schemes;
 
   BareParties(int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {
+    this(2, hubs, signers, schemes);
+  }
+
+  /** The traders have the first accounts. */
+  BareParties(int traders, int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {
+    this.signers = signers;
+    this.schemes = schemes;
     Genesis genesis =
-        new Plan(1, Plan.Weather.CALM, Params.DEFAULT, 2, hubs, false, 0, 0, List.of(), List.of())
+        new Plan(
+                1,
+                Plan.Weather.CALM,
+                Params.DEFAULT,
+                traders,
+                hubs,
+                false,
+                0,
+                0,
+                List.of(),
+                List.of())
             .genesis();
     network = genesis.network();
     ledger = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK);
-    for (int account = 0; account < 2 + hubs; account++) {
-      add(account, signers.apply(account), schemes.apply(account));
+    for (int account = 0; account < traders + hubs; account++) {
+      members.add(start(account, new Disk()));
     }
     settle();
   }
@@ -76,6 +95,16 @@ final class BareParties {
 
   void stop(int account) {
     stopped.add(account);
+  }
+
+  void resume(int account) {
+    stopped.remove(account);
+  }
+
+  /** Starts a party anew from its disk. */
+  void restart(int account) {
+    resume(account);
+    members.set(account, start(account, get(account).disk));
   }
 
   /** Makes a block of what has been submitted, and gives it to the parties. */
@@ -120,16 +149,15 @@ final class BareParties {
     return effects;
   }
 
-  private void add(int account, Signer signer, Scheme scheme) {
+  private Member start(int account, Disk disk) {
     Block snapshot = ledger.snapshot(List.of(account));
-    Directory directory = new Directory(scheme);
+    Directory directory = new Directory(schemes.apply(account));
     directory.apply(snapshot);
-    Disk disk = new Disk();
     Party party =
         new Party(
             new Setup(
                 account,
-                signer,
+                signers.apply(account),
                 network,
                 directory,
                 StandardRules.BOOK,
@@ -139,6 +167,6 @@ final class BareParties {
                 new RoundPace(),
                 new OpenPace()));
     show(party, account, snapshot);
-    members.add(new Member(party, disk, directory));
+    return new Member(party, disk, directory);
   }
 }

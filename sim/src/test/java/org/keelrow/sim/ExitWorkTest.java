@@ -3,16 +3,20 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.Effects;
@@ -22,50 +26,116 @@ import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
-/** Counts what the four live parties do for each lease when the middle one of three hubs dies. */
+/** What the four live parties do for each lease when the middle one of three hubs dies. */
 class ExitWorkTest {
-  private static final int LEASES = 1000;
-  private static final int LEFT_HUB = 2;
-  private static final int DEAD_HUB = 3;
-  private static final int RIGHT_HUB = 4;
-  private static final List<Integer> LIVE = List.of(0, LEFT_HUB, RIGHT_HUB, 1);
+  private static final int PAIRS = 20;
+  private static final int TRADERS = 2 * PAIRS;
+  private static final int LEFT_HUB = TRADERS;
+  private static final int DEAD_HUB = TRADERS + 1;
+  private static final int RIGHT_HUB = TRADERS + 2;
+  private static final int LEASES = 20 * PAIRS;
+  private static final List<Integer> LIVE =
+      IntStream.rangeClosed(0, RIGHT_HUB).filter(party -> party != DEAD_HUB).boxed().toList();
 
-  private final BareParties parties = new BareParties(3, Stamps::keyOf, _ -> Stamps.SCHEME);
+  private final BareParties parties =
+      new BareParties(TRADERS, 3, Stamps::keyOf, _ -> Stamps.SCHEME);
   private final Map<String, Double> work = new TreeMap<>();
+  private final List<Hash> contracts = new ArrayList<>();
 
-  @Test
-  void aRepaidLeaseIsWrittenOnceByEachParty() {
-    open();
-    long reads = reads();
-    parties.watcher = this::count;
-    closeChannelsOfTheDeadHub();
-    for (int block = 0; block < 8; block++) {
-      parties.nextBlock();
-      parties.settle();
-    }
-    add("reads", reads() - reads);
-
-    assertThat(work.get("LEASE writes")).isEqualTo(4.0 * LEASES);
-    assertThat(work.get("reads"))
-        .as("and once by each hub to see who hands off")
-        .isLessThan(6.1 * LEASES);
-    assertThat(work.get("bytes")).isLessThan(3300.0 * LEASES);
-    assertThat(work.get("versions")).isLessThan(0.04 * LEASES);
-    assertThat(channel(LEFT_HUB, 0).proxies()).isZero();
-    assertThat(channel(RIGHT_HUB, 1).proxies()).isZero();
-    LIVE.forEach(party -> assertThat(events(party, Event.Kind.HANDED_OFF)).isEqualTo(LEASES));
-  }
-
-  private void open() {
+  @BeforeEach
+  void openFromEachEvenTraderToTheNext() {
     Blob terms = new BalanceTerms(new Amounts(100_00, 100_00), 1_000_000).toBlob();
     Route route = Route.via(List.of(LEFT_HUB, DEAD_HUB, RIGHT_HUB));
     for (int i = 0; i < LEASES; i++) {
-      Command open = new Command.Open(1, BalanceRules.NAME, terms, "", route);
-      parties.get(0).party().onCommand(i, "open-" + i, open);
+      int first = 2 * (i % PAIRS);
+      Command.Open open = new Command.Open(first + 1, BalanceRules.NAME, terms, "", route);
+      parties.get(first).party().onCommand(i, "open-" + i, open);
+      contracts.add(open.terms(first, "open-" + i).address());
     }
     parties.settle();
     assertThat(parties.done).isEqualTo(LEASES);
-    for (int block = 0; block < 2 * parties.network.params().window(); block++) {
+    run(2 * parties.network.params().window());
+  }
+
+  @Test
+  void eachPartyWritesItOnceAndEachChannelTakesAVersionOrTwo() {
+    long reads = reads();
+    parties.watcher = this::count;
+    closeChannelsOfTheDeadHub();
+    run(8);
+    add("reads", reads() - reads);
+
+    assertThat(work.get("LEASE writes")).isEqualTo(4.0 * LEASES);
+    assertThat(work.get("reads")).as("once each, and at a claim").isLessThan(6.1 * LEASES);
+    assertThat(work.get("bytes")).isLessThan(3700.0 * LEASES);
+    assertThat(work.get("versions")).isLessThanOrEqualTo(1.5 * TRADERS);
+    assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void aHubThatRestartsBetweenTheStatusAndTheRemovalNotesEachHandOffOnce() {
+    closeChannelsOfTheDeadHub();
+    parties.nextBlock();
+    for (int hub : List.of(LEFT_HUB, RIGHT_HUB)) {
+      while (parties.get(hub).party().hasWork()) {
+        parties.flush(hub);
+      }
+      assertThat(events(hub, Event.Kind.HANDED_OFF)).as("not saved yet").isZero();
+      parties.restart(hub);
+    }
+    run(8);
+    assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void aHandOffIsSavedWithinThreeBlocksIfTheNeighbourIsAway() {
+    IntStream.range(0, TRADERS).forEach(parties::stop);
+    closeChannelsOfTheDeadHub();
+    run(1 + 3);
+    for (int hub : List.of(LEFT_HUB, RIGHT_HUB)) {
+      assertThat(leases(hub))
+          .hasSize(LEASES)
+          .allMatch(lease -> lease.stage() == LeaseView.Stage.RECOVERING);
+    }
+    IntStream.range(0, TRADERS).forEach(parties::restart);
+    run(8);
+    assertRepaidWithOneEventEach();
+  }
+
+  /** If the close completed and the hand-off then landed, the hub would lose its bond. */
+  @Test
+  void aHubSignsNoCloseWhileAHandOffThatOnlyItsChannelRecordsCouldLand() {
+    parties.stop(DEAD_HUB);
+    parties.get(0).party().onCommand(0, "settle", new Command.Settle(contracts.getFirst(), 5L));
+    parties.settle();
+    run(1);
+    closeChannel(LEFT_HUB);
+    parties.settle();
+    parties.restart(LEFT_HUB);
+    parties.settle();
+    parties.resume(DEAD_HUB);
+    parties.settle();
+
+    assertThat(leases(DEAD_HUB))
+        .filteredOn(lease -> lease.halfSigned() != null || lease.closed() != null)
+        .hasSize(1);
+    assertThat(leases(LEFT_HUB))
+        .allMatch(lease -> lease.halfSigned() == null && lease.closed() == null);
+  }
+
+  private void assertRepaidWithOneEventEach() {
+    for (int trader = 0; trader < TRADERS; trader++) {
+      assertThat(channel(trader % 2 == 0 ? LEFT_HUB : RIGHT_HUB, trader).proxies()).isZero();
+    }
+    for (int party : LIVE) {
+      long leases = party < TRADERS ? LEASES / PAIRS : LEASES;
+      assertThat(events(party, Event.Kind.HANDED_OFF)).isEqualTo(leases);
+      assertThat(events(party, Event.Kind.UNLOCKED)).isEqualTo(leases);
+    }
+  }
+
+  private void run(int blocks) {
+    for (int block = 0; block < blocks; block++) {
       parties.nextBlock();
       parties.settle();
     }
@@ -73,11 +143,20 @@ class ExitWorkTest {
 
   private void closeChannelsOfTheDeadHub() {
     parties.stop(DEAD_HUB);
-    for (int hub : List.of(LEFT_HUB, RIGHT_HUB)) {
-      int channel = channel(hub, DEAD_HUB).status().id();
-      parties.get(hub).party().onCommand(0, "close", new Command.CloseChannel(channel, ""));
-    }
+    closeChannel(LEFT_HUB);
+    closeChannel(RIGHT_HUB);
     parties.settle();
+  }
+
+  private void closeChannel(int hub) {
+    int channel = channel(hub, DEAD_HUB).status().id();
+    parties.get(hub).party().onCommand(0, "close", new Command.CloseChannel(channel, ""));
+  }
+
+  private List<LeaseView> leases(int party) {
+    List<LeaseView> leases = new ArrayList<>();
+    views(party).leases(Hash.ZERO, leases::add);
+    return leases;
   }
 
   private void count(Effects effects) {
@@ -104,15 +183,9 @@ class ExitWorkTest {
   }
 
   private long events(int party, Event.Kind kind) {
-    IntStream.Builder found = IntStream.builder();
-    views(party)
-        .events(
-            0,
-            event -> {
-              found.add(event.kind() == kind ? 1 : 0);
-              return true;
-            });
-    return found.build().sum();
+    List<Event> events = new ArrayList<>();
+    views(party).events(0, events::add);
+    return events.stream().filter(event -> event.kind() == kind).count();
   }
 
   private ChannelView channel(int party, int neighbour) {
