@@ -100,13 +100,20 @@ const trade = (peer, reference) => ({
   lots: '30', unit: 'tonne', price: '24.55', own: '100,000', reference,
 });
 
-async function openContract(page, reference) {
+async function openContract(page, reference, typed = reference) {
   await follow(page, 'Desk');
-  await page.getByRole('searchbox').fill(reference);
+  await page.getByRole('searchbox').fill(typed);
   await page.keyboard.press('Enter');
-  await page.waitForURL(/reference=/);
+  await page.waitForURL(/search=/);
   await follow(card(page, 'Contracts'), reference);
 }
+
+async function showsNoLiveFigures(page) {
+  assert.doesNotMatch(await page.locator('main').innerText(), /Mark|Matures|runs out/);
+  assert.equal(await page.locator('main button').count(), 0);
+}
+
+const handedOff = {};
 
 try {
   const desk = await signIn('charterer');
@@ -130,7 +137,7 @@ try {
     await see(desk, 'yours at $21.21666, theirs at $27.88334');
     await look(desk, 'quote', false);
     await submit(desk, 'Open');
-    await openContract(desk, `FFA-${run}`);
+    await openContract(desk, `FFA-${run}`, `fa-${run.toUpperCase()}`);
   });
 
   await step('mark, unwind, top up, hand off, re-route and settle', async () => {
@@ -144,11 +151,29 @@ try {
     await act(desk, 'Hand off');
     await see(desk, 'Ledger: a pot of');
     await look(desk, 'handed-off');
+    [handedOff.lease, handedOff.contract] = await card(desk, 'Path').locator('dd code').allInnerTexts();
     await act(desk, 'Re-route', { via: 'london athens singapore' });
     await see(desk.locator('svg.path .name'), 'athens');
     await act(desk, 'Settle', { price: '26' });
     await see(desk, '+$34,500.00');
     await see(desk, 'as settled');
+    await see(desk.locator('.tiles'), '$26.00');
+    await showsNoLiveFigures(desk);
+  });
+
+  await step('a hub finds a lease by the start of either id, and sees who repaid it and when', async () => {
+    for (const id of [handedOff.lease, handedOff.contract]) {
+      await follow(hub, 'Hub');
+      await card(hub, 'Leases').getByRole('searchbox').fill(id.slice(0, 6).toUpperCase());
+      await hub.keyboard.press('Enter');
+      await see(hub.locator('h1'), 'Ids that start with');
+      await follow(hub, handedOff.lease.slice(0, 8));
+      await see(hub.locator('h1'), 'Lease');
+      await card(hub, 'Repayments').getByRole('row', { name: /\d\d:\d\d:\d\d.* (charterer|dubai|athens) \$[1-9]/ }).waitFor();
+      await look(hub, 'repaid');
+      assert.equal(await hub.locator('main button').count(), 0);
+    }
+    await follow(hub, 'Hub');
   });
 
   await step('an open waits for approval, and markup in its reference stays text', async () => {
@@ -156,17 +181,32 @@ try {
     await follow(desk, 'Desk');
     await act(desk, 'New trade', trade('miller', reference), 'Open');
     await see(miller, 'Open: you sell 30 IRON-ORE-DEMO');
+    await miller.setViewportSize({ width: 360, height: 740 });
+    const { x, width } = await miller.getByRole('button', { name: 'Approve' }).first().boundingBox();
+    assert.ok(x >= 0 && x + width <= 360, 'Approve is on the screen of a phone');
+    await look(miller, 'phone', false);
     await press(miller, 'Approve');
     for (const shown of ['up to $100,000.00', 'as published by publisher', 'weekdays of', 'long-stop']) {
       await see(miller.locator('dialog'), shown);
     }
     await look(miller, 'approve', false);
+    await see(desk.locator('.notice.warn'), 'is pending');
     await submit(miller, 'Approve');
+    await see(desk, 'The trade with miller: done.');
+    assert.equal(await desk.locator('.notice.warn').count(), 0);
+    await miller.setViewportSize({ width: 1400, height: 900 });
     await openContract(desk, reference);
     await see(desk.locator('h1'), 'live');
     assert.equal(await desk.locator('h1 b').count(), 0);
-    await press(desk.locator('.notice.warn'), 'Check');
-    await see(desk, 'The trade with miller: done.');
+  });
+
+  await step('a rejected settlement leaves a trace at both ends', async () => {
+    await act(desk, 'Settle', { price: '26' });
+    await act(miller, 'Reject', { reason: `too high ${run}` });
+    await see(desk.locator('.notice.bad'), `too high ${run}`);
+    await press(desk.locator('.notice.bad'), 'Close');
+    await follow(desk, 'Desk');
+    for (const page of [desk, miller]) await see(card(page, 'Latest events'), 'ask rejected');
   });
 
   await step('settling alone pays by the index at maturity, and not by the mark', async () => {
@@ -188,6 +228,9 @@ try {
     await look(desk, 'settled-alone');
     await see(desk.locator('.tiles'), '+$30,000.00');
     await see(desk, '$130,000.00');
+    await see(desk.locator('.tiles'), '$25.55');
+    await see(desk.locator('.tiles'), /from 2\d fixings/);
+    await showsNoLiveFigures(desk);
   });
 
   await step('an open is rejected with a reason, and another is withdrawn', async () => {
@@ -198,10 +241,37 @@ try {
     }
     await act(miller.getByRole('row', { name: `no-${run}` }), 'Reject', { reason: 'not our price' });
     await openContract(desk, `no-${run}`);
-    await see(desk, 'not our price');
+    await see(desk.locator('main'), 'not our price');
+    await see(desk, 'It never opened.');
+    await showsNoLiveFigures(desk);
     await openContract(desk, `back-${run}`);
     await act(desk, 'Withdraw');
     await see(desk.locator('h1'), 'failed');
+  });
+
+  await step('a notice does not outlast a sign-out', async () => {
+    const page = await signIn('charterer');
+    await act(page, 'New trade', trade('miller', `out-${run}`), 'Open');
+    await see(page.locator('.notice'), 'is pending');
+    await press(page, 'Sign out');
+    assert.equal(await page.locator('.notice').count(), 0);
+    await page.close();
+    await act(miller.getByRole('row', { name: `out-${run}` }), 'Reject');
+  });
+
+  await step('a stall dims the page within seconds, and the page recovers as soon as it ends', async () => {
+    const page = await signIn('charterer');
+    await see(page, 'Free to trade');
+    const stall = Promise.withResolvers();
+    await page.route('**/keelrow.v1.Keelrow/*', (route) => stall.promise.then(() => route.continue()).catch(() => {}));
+    await page.locator('main.stale').waitFor({ timeout: 10_000 });
+    await see(page.getByRole('alert'), 'may be out of date');
+    await page.waitForTimeout(5000);
+    stall.resolve();
+    await page.waitForFunction(() => !document.querySelector('.stale'), null, { timeout: 15_000 });
+    // Two more readings show that no long rest follows the slow one.
+    for (const _ of [1, 2]) await page.waitForResponse('**/GetPositions', { timeout: 15_000 });
+    await page.close();
   });
 
   await step('blotters: a bad row, a dry run, a match and a difference', async () => {

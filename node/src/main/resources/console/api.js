@@ -1,7 +1,6 @@
 // The node's public API, as JSON. The console uses nothing else.
 
 const TOKEN = 'keelrow.token';
-const WAIT_MS = 15_000;
 const TIME_LIMIT_MS = 45_000;
 const SHARED_FOR_MS = 500;
 
@@ -66,9 +65,12 @@ export async function list(name, field, query, most, from = '') {
   return { entries, next };
 }
 
-/** A command under a new request id. Calling the function again repeats that same request. */
+/**
+ * A command under a new request id. Calling the function again repeats that same request.
+ * With no `wait_ms`, one that needs an approval is answered at once, and holds no connection.
+ */
 export function request(party, command) {
-  const whole = { party, request_id: crypto.randomUUID(), wait_ms: WAIT_MS, ...command };
+  const whole = { party, request_id: crypto.randomUUID(), ...command };
   const first = Date.now();
   return () =>
     call('Execute', { ...whole, age_ms: Math.max(0, Date.now() - first) }).catch((error) =>

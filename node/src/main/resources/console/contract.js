@@ -2,10 +2,10 @@
 
 import { shared } from './api.js';
 import { html } from './dom.js';
-import { clock, count, dollars, percent, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
+import { clock, count, dollars, percent, plural, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import {
-  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, isBuyer, nameOf, peerOf, positionOf, runsOut, sides,
+  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, nameOf, peerOf, positionOf, runsOut, sides,
 } from './forward.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
@@ -41,7 +41,8 @@ function headline(party, contract) {
     contract.asked_rate_ppm && warning([describeRise(contract), ' ', acceptRate(party, contract)]),
     contract.dispute &&
       warning(`${contract.dispute.sender.name} has claimed it. The window ends ${clock.when(contract.dispute.end)}.`),
-    forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),
+    !hasOpened(contract) ? note(isOver(contract) ? 'It never opened.' : 'It has not opened yet.')
+    : forward ? figures(contract, forward) : tiles(['Value to you', gain(contract.value)]),
   ];
 }
 
@@ -53,13 +54,18 @@ const valuedBy = ({ state, phase }) =>
 function figures(contract, { unit }) {
   const now = positionOf(contract);
   const caps = sides(contract, contract.buyer_runs_out_at, contract.seller_runs_out_at);
-  const worth = [
-    ['Mark', price(now.mark, unit), `a ${unitOf(unit)}, in version ${count(contract.state.version)}`],
-    ['Value to you', gain(contract.value), valuedBy(contract)],
-  ];
-  if (contract.phase === 'ENDED') return tiles(...worth, ['Paid to you', dollars(contract.payout), 'your stake, with that gain or loss']);
+  const value = ['Value to you', gain(contract.value), valuedBy(contract)];
+  if (isOver(contract)) {
+    const { outcome } = contract;
+    return tiles(...[
+      outcome?.price && ['Settled at', price(outcome.price, unit), outcome.by_index ? `from ${plural(outcome.fixings.length, 'fixing')}` : 'by agreement'],
+      value,
+      contract.phase === 'ENDED' && ['Paid to you', dollars(contract.payout), 'your stake, with that gain or loss'],
+    ].filter(Boolean));
+  }
   return tiles(
-    ...worth,
+    ['Mark', price(now.mark, unit), `a ${unitOf(unit)}, in version ${count(contract.state.version)}`],
+    value,
     ['Your collateral', dollars(now.own), `runs out ${runsOut(caps.own, unit)}`],
     ['Their collateral', dollars(now.theirs), `runs out ${runsOut(caps.theirs, unit)}`],
     ['Matures', clock.relative(contract.maturity), `block ${count(contract.maturity)}`]);
@@ -77,7 +83,9 @@ function terms(_, contract) {
     forward && forward.step !== '1' && ['Rounded to', `a multiple of ${price(forward.step, forward.unit)}`],
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
-    ['Matures', clock.when(contract.maturity)],
+    !isOver(contract) && ['Matures', clock.when(contract.maturity)],
+    contract.outcome?.fixings.length > 0 &&
+      ['Fixings', contract.outcome.fixings.map((each) => html('div', {}, `${each.date}: ${price(each.value, each.unit)}`))],
     forward && ['Rules', forward.long_stop === '0'
       ? `${forward.rules}: with no published value the last mark sets the payout`
       : `${forward.rules}: a value counts after ${clock.length(forward.correction_blocks)}, and the long-stop for missing dates is ${clock.when(forward.long_stop)}`],
@@ -111,20 +119,20 @@ export function asksTable(party, asks) {
       command: (read) => ({ decide: { contract: row.contract.id, ask: row.id, approve, reason: approve ? '' : read('reason') } }),
     }), approve && 'primary');
   const withdraw = (row) =>
-    (row.by === row.contract.end || row.stage === 'GRANTED') &&
+    !isOver(row.contract) && (row.by === row.contract.end || row.stage === 'GRANTED') &&
     action('TRADING', 'Withdraw', () => ask(party, {
       title: `Withdraw ${nameOf(row.contract)}`,
       verb: 'Withdraw',
       about: `Takes back your part in this: ${describeAsk(row.contract, row)}.`,
       command: () => ({ withdraw_ask: { contract: row.contract.id, ask: row.id } }),
     }));
-  return table(asks, {
+  return html('div', { class: 'asks' }, table(asks, {
     Contract: ({ contract }) => link(nameOf(contract), 'contract', party, { id: contract.id }),
     From: (row) => (row.by === row.contract.end ? 'you' : peerOf(row.contract)),
     Ask: (row) => html('span', { class: 'wrap' }, describeAsk(row.contract, row)),
-    Expires: (row) => clock.relative(row.expiry),
+    Expires: (row) => row.stage !== 'REJECTED' && clock.relative(row.expiry),
     '>': (row) => (row.needs_decision ? [decide(row, 'Reject', false), decide(row, 'Approve', true)] : [badge(row.stage), withdraw(row)]),
-  }, 'Nothing waits.');
+  }, 'Nothing waits.'));
 }
 
 function actions(party, contract) {

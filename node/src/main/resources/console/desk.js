@@ -6,12 +6,12 @@ import { asksTable } from './contract.js';
 import { html } from './dom.js';
 import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, size, unitOf } from './format.js';
 import { action, ask, complain } from './forms.js';
-import { capUsed, describe, nameOf, peerOf, positionOf } from './forward.js';
+import { capUsed, describe, hasOpened, isOver, isRunning, nameOf, peerOf, positionOf } from './forward.js';
 import { eventsPanel, feeWarning, usable } from './money.js';
 import { panel } from './panels.js';
 import { risesPanel } from './rates.js';
 import { newTrade } from './trade.js';
-import { address, badge, gain, link, meter, paged, table, tiles } from './widgets.js';
+import { badge, gain, link, meter, paged, searchBox, table, tiles } from './widgets.js';
 
 const OPEN_PHASES = ['INVITED', 'OPENING', 'LIVE', 'SETTLED', 'DISPUTED', 'FROZEN'];
 const NEAR_CAP = 0.8;
@@ -66,8 +66,10 @@ async function positions(party) {
     Month: (row) => row.month,
     Unit: (row) => unitOf(row.unit),
     '>Bought': (row) => size(row.lots_bought, row.unit),
+    '>Bought at': (row) => row.average_bought && price(row.average_bought, row.unit),
     '>Sold': (row) => size(row.lots_sold, row.unit),
-    '>Average price': (row) => price(row.average_price, row.unit),
+    '>Sold at': (row) => row.average_sold && price(row.average_sold, row.unit),
+    '>Net': (row) => size(row.net_lots, row.unit),
     '>Average mark': (row) => price(row.average_mark, row.unit),
     '>Latest fixing': (row) => (row.latest_fixing ? price(row.latest_fixing, row.unit) : 'none'),
     '>Unrealised': (row) => gain(row.unrealised),
@@ -77,31 +79,26 @@ async function positions(party) {
   }, 'No open forwards.');
 }
 
-function contracts(party, { index = '', month = '', reference = '', ended }) {
-  const search = html('input', { type: 'search', value: reference, placeholder: 'Reference', 'aria-label': 'Reference' });
-  const onsubmit = (event) => {
-    event.preventDefault();
-    location.hash = address('desk', party, { reference: search.value.trim() });
-  };
-  const filtered = index || reference || ended;
-  const ifForward = (cell) => (row) => row.terms.forward && cell(row);
-  const query = { party, index, month, reference, phases: reference || ended ? [] : OPEN_PHASES };
+function contracts(party, { index = '', month = '', search = '', ended }) {
+  const filtered = index || search || ended;
+  const ifRunning = (cell) => (row) => row.terms.forward && isRunning(row) && cell(row);
+  const query = { party, index, month, search, phases: search || ended ? [] : OPEN_PHASES };
   return panel({
     title: index ? `Contracts on ${index} ${month}` : 'Contracts',
     tools: [
       filtered ? link('Show all that are open', 'desk', party) : link('Include ended', 'desk', party, { ended: 1 }),
-      html('form', { onsubmit }, search),
+      searchBox('Reference, party, index or id', 'desk', party, search),
     ],
     content: paged('ListContracts', 'contracts', query, (rows) =>
       table(rows, {
         Reference: (row) => link(nameOf(row), 'contract', party, { id: row.id }),
         With: peerOf,
         Trade: describe,
-        '>Mark': ifForward((row) => price(positionOf(row).mark, row.terms.forward.unit)),
-        '>Value': (row) => gain(row.value),
-        'Cap used': ifForward((row) => !['ENDED', 'FAILED'].includes(row.phase) && capMeter(capUsed(row))),
-        Matures: (row) => clock.relative(row.maturity),
-        Phase: (row) => badge(row.phase),
+        '>Mark': ifRunning((row) => price(positionOf(row).mark, row.terms.forward.unit)),
+        '>Value': (row) => hasOpened(row) && gain(row.value),
+        'Cap used': ifRunning((row) => capMeter(capUsed(row))),
+        Matures: (row) => !isOver(row) && clock.relative(row.maturity),
+        Phase: (row) => [badge(row.phase), row.phase === 'FAILED' && html('small', { class: 'wrap' }, row.reason)],
       }, 'No contracts.')),
   });
 }

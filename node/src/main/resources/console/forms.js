@@ -4,7 +4,8 @@ import { request } from './api.js';
 import { html, show } from './dom.js';
 import { button, warning } from './widgets.js';
 
-const NOTICE_MS = 5000;
+const NOTICE_MS = { good: 5000, warn: 60_000, bad: 60_000 };
+const ASK_AGAIN_MS = 2000;
 const RANKS = ['MONITOR', 'READ_ONLY', 'TRADING', 'ADMIN', 'OPERATOR'];
 
 export const caller = { role: 'MONITOR' };
@@ -13,34 +14,63 @@ export const caller = { role: 'MONITOR' };
 export const action = (role, label, onclick, kind) =>
   RANKS.indexOf(caller.role) >= RANKS.indexOf(role) && button(label, onclick, kind);
 
-/** Without buttons it goes by itself. With them it stays until one is pressed. */
-export function notice(tone, text, buttons = {}) {
-  const box = html('div', { class: `notice ${tone}` }, html('span', {}, text));
-  for (const [label, work] of Object.entries(buttons)) {
-    box.append(button(label, () => { box.remove(); work(); }));
-  }
-  if (box.children.length === 1) setTimeout(() => box.remove(), NOTICE_MS);
+/** Counts sign-outs, so that an answer which comes after one is dropped. */
+let session = 0;
+
+export function dismissAll() {
+  session++;
+  document.getElementById('notices').replaceChildren();
+  document.querySelectorAll('dialog').forEach((box) => box.close());
+}
+
+function lastingNotice(tone, text) {
+  const box = html('div', { class: `notice ${tone}` }, html('span', {}, text), button('Close', () => box.remove()));
   document.getElementById('notices').append(box);
+  return box;
 }
 
-export const complain = (error) => notice('bad', error.message, { Close() {} });
+export function notice(tone, text) {
+  const box = lastingNotice(tone, text);
+  setTimeout(() => box.remove(), NOTICE_MS[tone]);
+}
 
-/** Throws if it failed. If it is pending, it can be asked about again under the same request id. */
-async function report(title, send) {
-  const result = await send();
+export const complain = (error) => notice('bad', error.message);
+
+/** Throws if it failed. */
+function conclude(title, result) {
   if (result.outcome === 'FAILED') throw new Error(`${result.code}: ${result.detail}`);
-  if (result.outcome === 'DONE') {
-    document.querySelector('.notice.good')?.remove();
-    notice('good', `${title}: done.`);
-  } else {
-    notice('warn', `${title} is pending (${result.detail}). It may still happen, so do not enter it again.`, {
-      Check: () => report(title, send).catch(complain),
-      Close() {},
-    });
+  document.querySelector('.notice.good')?.remove();
+  notice('good', `${title}: done.`);
+}
+
+/** Repeats a pending request under its id until it ends, also if its notice has been closed. */
+async function follow(title, send, detail) {
+  const began = session;
+  const box = lastingNotice('warn', `${title} is pending (${detail}). It may still happen, so do not enter it again.`);
+  try {
+    let result;
+    do {
+      await new Promise((resume) => setTimeout(resume, ASK_AGAIN_MS));
+      if (began !== session) return;
+      result = await send();
+    } while (result.outcome === 'PENDING');
+    if (began === session) conclude(title, result);
+  } catch (error) {
+    if (began === session) notice('bad', `${title}: ${error.message}`);
+  } finally {
+    box.remove();
   }
 }
 
-export const execute = (party, title, command) => report(title, request(party, command));
+/** Throws if it fails at once. */
+export async function execute(party, title, command) {
+  const began = session;
+  const send = request(party, command);
+  const result = await send();
+  if (began !== session) return;
+  if (result.outcome === 'PENDING') follow(title, send, result.detail);
+  else conclude(title, result);
+}
 
 function input({ name, value = '', options, type, hint, optional, choices }) {
   if (options) {
@@ -85,12 +115,13 @@ export function dialog({ title, about, fields = [], steps }) {
 
   async function onsubmit(event) {
     event.preventDefault();
+    const began = session;
     controls.disabled = true;
     try {
       if (!(await steps[event.submitter.value](read, output))) box.close();
     } catch (error) {
       if (box.open) show(output, warning(error.message));
-      else complain(error);
+      else if (began === session) complain(error);
     }
     controls.disabled = false;
   }

@@ -6,6 +6,12 @@ export const nameOf = (contract) => contract.reference || shortId(contract.id);
 export const peerOf = (contract) => (contract.end === 'FIRST' ? contract.second : contract.first).name;
 export const isBuyer = (contract) => contract.terms.forward.buyer === contract.end;
 
+export const hasOpened = (contract) => Boolean(contract.state.lease);
+export const isOver = ({ phase, state }) => state.settled || ['ENDED', 'FAILED'].includes(phase);
+
+/** Whether its mark and collateral still mean something. */
+export const isRunning = (contract) => hasOpened(contract) && !isOver(contract);
+
 /** What is left of a forward. Before version 1, that is what it would open with. */
 export function positionOf(contract) {
   const terms = contract.terms.forward;

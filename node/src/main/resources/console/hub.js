@@ -3,25 +3,24 @@
 import { call, shared } from './api.js';
 import { bars } from './charts.js';
 import { html } from './dom.js';
-import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readRate, readSpan, shortId, spanText } from './format.js';
+import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readRate, readSpan, spanText } from './format.js';
 import { action, ask } from './forms.js';
+import { foundLeases, leasesPanel } from './leases.js';
 import { channelsPanel, feeWarning, usable } from './money.js';
 import { panel } from './panels.js';
-import { pathPanel } from './path.js';
-import { badge, facts, gain, link, meter, note, paged, table, tiles, warning } from './widgets.js';
+import { facts, gain, meter, note, table, tiles, warning } from './widgets.js';
 
 const MOST_BARS = 60;
 const LEAST_BARS = 8;
 const LINES_SHOWN = 8;
-const HOLDING = ['INSTALLING', 'ACTIVE', 'LEAVING', 'RECOVERING'];
 
-export const hubView = (party) => [
+export const hubView = (party, { search = '' }) => search ? foundLeases(party, search) : [
   panel({ width: 'bare', content: () => capital(party) }),
   panel({ title: 'Deadline calendar', width: 'half', content: () => calendar(party) }),
   panel({ title: 'Offer and limits', width: 'half', content: () => limits(party) }),
   panel({ title: 'Interest', width: 'half', content: () => interest(party) }),
   channelsPanel(party, 'half'),
-  leases(party),
+  leasesPanel(party),
 ];
 
 async function capital(party) {
@@ -184,32 +183,3 @@ const limitsForm = (policy, caps) => ({
     },
   }),
 });
-
-const leases = (party) =>
-  panel({
-    title: 'Leases',
-    content: paged('ListLeases', 'leases', { party, stages: HOLDING }, (rows) =>
-      table(rows, {
-        Lease: ({ id }) => link(html('code', {}, shortId(id)), 'lease', party, { id }),
-        Path: (row) => row.path.map((each) => each.name).join(' → '),
-        '>Locked': (row) => dollars(row.locked),
-        '>Rate': (row) => row.rates_ppm[row.position - 1] && percent(row.rates_ppm[row.position - 1]),
-        '>Earned': (row) => row.interest[row.position - 1] && dollars(row.interest[row.position - 1]),
-        '>Term': (row) => count(row.term),
-        Deadline: (row) => row.term > 0 && clock.relative(row.deadline),
-        Stage: (row) => badge(row.stage),
-      }, 'No lease holds money.')),
-  });
-
-export function leaseView(party, { id = '' }) {
-  const form = (role, verb, about, command) =>
-    action(role, verb, () => ask(party, { title: `${verb}: lease ${shortId(id)}`, verb, about, command: () => command }));
-  return [
-    html('div', { class: 'heading bare' },
-      html('h1', {}, `Lease ${shortId(id)}`),
-      form('ADMIN', 'Decline renewal', 'The contract must find other hubs by the deadline, or be handed off.',
-        { decline_renewal: { lease: id } }),
-      form('TRADING', 'Hand off', 'Moves the collateral to the ledger now, for a fee.', { hand_off: { id } })),
-    pathPanel(party, () => id),
-  ];
-}

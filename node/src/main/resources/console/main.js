@@ -5,14 +5,17 @@ import { contractView } from './contract.js';
 import { deskView } from './desk.js';
 import { html, show } from './dom.js';
 import { clock, count, words } from './format.js';
-import { caller } from './forms.js';
-import { hubView, leaseView } from './hub.js';
+import { caller, dismissAll } from './forms.js';
+import { hubView } from './hub.js';
+import { leaseView } from './leases.js';
 import { ledgerView } from './ledger.js';
 import { moneyView } from './money.js';
 import { repeat } from './panels.js';
 import { address, button, note, warning } from './widgets.js';
 
 const MOST_PARTIES = 1000;
+const MOST_LAG_MS = 5000;
+const MOST_LAG_BLOCKS = 3;
 const VIEWS = {
   desk: { tab: 'Desk', draw: deskView },
   hub: { tab: 'Hub', draw: hubView },
@@ -63,8 +66,16 @@ function draw(place) {
   part('view').replaceChildren(...VIEWS[view].draw(party?.name, place));
 }
 
+/** Dims the whole view for as long as there is a reason. */
+function doubt(reason) {
+  show(part('doubt'), reason && warning(`What is shown may be out of date: ${reason}.`));
+  part('view').classList.toggle('stale', Boolean(reason));
+}
+
 function clear(...content) {
   parties = null;
+  dismissAll();
+  doubt('');
   ['tabs', 'health', 'who'].forEach((id) => part(id).replaceChildren());
   part('view').replaceChildren(...content);
 }
@@ -92,9 +103,16 @@ function start() {
   const health = html('span');
   part('health').append(health);
   const say = (tone, text) => show(health, html('span', { class: `dot ${tone}` }), text);
+  const lost = (reason) => {
+    say('bad', reason);
+    if (health.isConnected) doubt(reason);
+  };
   repeat(health, async () => {
     try {
       const node = await call('GetNode');
+      if (!health.isConnected) return false;
+      const behind = node.ledger_lag_ms > Math.max(MOST_LAG_MS, MOST_LAG_BLOCKS * node.params.block_ms);
+      doubt(!node.ready ? `the node is not ready (${node.waiting_for})` : behind && 'the node is behind the ledger');
       clock.height = Number(node.height);
       clock.blockMs = node.params.block_ms;
       caller.role = node.caller.role;
@@ -103,15 +121,17 @@ function start() {
       say(tone, `${node.name} · block ${count(node.height)} · ${state}`);
       if (!parties) {
         const { entries } = await list('ListParties', 'parties', { hosted_only: true }, MOST_PARTIES);
-        if (!health.isConnected) return;
+        if (!health.isConnected) return false;
         parties = entries;
         route();
       }
+      return true;
     } catch (error) {
       if (error.code === 'UNAUTHENTICATED' && health.isConnected) signIn(error.message);
-      else say('bad', error.message);
+      else lost(error.message);
+      return false;
     }
-  });
+  }, () => lost('the node does not answer'));
 }
 
 addEventListener('hashchange', route);

@@ -108,8 +108,9 @@ export const eventsPanel = (party) =>
       return table(events.reverse(), {
         When: (event) => clock.ago(event.height),
         What: (event) => words(event.kind),
-        About: ({ kind, subject: id }) =>
-          id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL)/.test(kind) ? 'contract' : 'lease', party, { id }),
+        About: ({ kind, subject: id, trade }) =>
+          trade?.reference ? link(trade.reference, 'contract', party, { id: trade.contract })
+          : id && link(html('code', {}, shortId(id)), /^(CONTRACT|APPROVAL|ASK|RATE|MATURITY)/.test(kind) ? 'contract' : 'lease', party, { id }),
         Account: (event) => event.change !== '0' && (event.channel === undefined ? 'ledger' : `channel ${event.channel}`),
         '>Change': (event) => event.change !== '0' && gain(event.change),
         Note: (event) => wrap(event.text),

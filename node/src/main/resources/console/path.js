@@ -1,7 +1,7 @@
 // A lease, drawn: its parties, the proxy on each hop, its term, and its hand-off to the ledger.
 
 import { shared } from './api.js';
-import { svg } from './dom.js';
+import { html, svg } from './dom.js';
 import { clock, count, dollars, percent, words } from './format.js';
 import { panel } from './panels.js';
 import { badge, facts, note } from './widgets.js';
@@ -17,12 +17,12 @@ const text = (x, y, kind, content) => svg('text', { x, y, class: kind }, content
 const totalOf = (lease) => BigInt(lease.stakes.first) + BigInt(lease.stakes.second);
 
 /** `leaseId` gives the lease to draw, or nothing. */
-export const pathPanel = (party, leaseId) =>
+export const pathPanel = (party, leaseId, ifNone = 'No lease holds money for this contract.') =>
   panel({
     title: 'Path',
     async content() {
       const id = await leaseId();
-      if (!id) return note('No lease holds money for this contract.');
+      if (!id) return note(ifNone);
       const lease = await shared('GetLease', { party, id });
       return [drawPath(lease), drawFacts(lease)];
     },
@@ -31,6 +31,8 @@ export const pathPanel = (party, leaseId) =>
 function drawFacts(lease) {
   return facts(
     ['Lease', [badge(lease.stage), lease.verdict !== 'NO_VERDICT' && badge(lease.verdict), lease.reason]],
+    ['Id', html('code', {}, lease.id)],
+    ['Contract', html('code', {}, lease.contract)],
     lease.locked !== '0' &&
       ['Your money in it', `${dollars(lease.locked)}, free at the latest ${clock.when(lease.back_by)}`],
     lease.waiting_for && ['It waits for', lease.waiting_for],

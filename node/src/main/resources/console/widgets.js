@@ -64,6 +64,16 @@ export function table(rows, columns, ifEmpty) {
         rows.map((row) => html('tr', { 'data-key': row.id ?? row.trade_id }, cells('td', (_, cell) => cell(row)))))));
 }
 
+/** Goes to the view with what was typed as its `search`. */
+export function searchBox(label, view, party, value) {
+  const box = html('input', { type: 'search', value, placeholder: label, 'aria-label': label, size: 30 });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = address(view, party, { search: box.value.trim() });
+  };
+  return html('form', { onsubmit }, box);
+}
+
 /** A panel's content: one page of one of the API's lists, with buttons to move through it. */
 export function paged(name, field, query, draw) {
   const starts = [''];

@@ -1,7 +1,9 @@
 package org.keelrow.cli;
 
 import java.time.Duration;
+import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +41,7 @@ final class Converters {
         .registerConverter(Percent.class, Percent::parse)
         .registerConverter(Duration.class, Times::parseSpan)
         .registerConverter(YearMonth.class, explained(Dates::month))
+        .registerConverter(LocalDate.class, Converters::day)
         .registerConverter(Address.class, explained(Address::parse))
         .registerConverter(Endpoint.class, explained(Cards::parse))
         .registerConverter(Fingerprint.class, explained(Fingerprint::parse))
@@ -49,6 +52,14 @@ final class Converters {
         .registerConverter(Contract.Phase.class, choice(Contract.Phase.values()))
         .registerConverter(Lease.Stage.class, choice(Lease.Stage.values()))
         .registerConverter(AccessToken.Role.class, choice(AccessToken.Role.values()));
+  }
+
+  private static LocalDate day(String text) {
+    try {
+      return LocalDate.parse(text);
+    } catch (DateTimeParseException _) {
+      throw new TypeConversionException("'" + text + "' is not a date such as 2030-03-31");
+    }
   }
 
   private static <T> ITypeConverter<T> explained(Function<String, T> parser) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.keelrow.check.CheckCommand;
 import org.keelrow.cli.client.BlotterCommands;
+import org.keelrow.cli.client.BulkCommands;
 import org.keelrow.cli.client.ChannelCommands;
 import org.keelrow.cli.client.ContractCommands;
 import org.keelrow.cli.client.DeskCommands;
@@ -50,6 +51,7 @@ public final class Keelrow {
           LocalCommands.class,
           DeskCommands.class,
           ContractCommands.class,
+          BulkCommands.class,
           BlotterCommands.class,
           ChannelCommands.class,
           LeaseCommands.class,

@@ -106,6 +106,10 @@ class OnANetworkTest {
         .contains("-$7,500.00");
     assertThat(as("charterer", "contract show T1 --json").done()).contains("\"value\":\"-750000\"");
     assertThat(as("charterer", "statement").done()).contains("CLOSING_BALANCE");
+    await("profit --as charterer", "-$7,500.00");
+    assertThat(as("charterer", "profit").done()).containsPattern("T1 +shipowner +-\\$7,500.00");
+    assertThat(as("charterer", "statement --to 2020-01-31").done()).doesNotContain("T1");
+    assertThat(as("charterer", "contract show T1").done()).contains("$14,000.00, by agreement");
   }
 
   @Test
@@ -171,6 +175,52 @@ class OnANetworkTest {
     assertThat(Outcome.of(again.replace("--wait 1ms", "")).failed(1)).contains("STALE");
     as("athens", "contract settle R1 --price 15,000 --wait 1ms").failed(3);
     as("shipowner", awaitApproval("settle, with your gain at $0.00")).done();
+  }
+
+  @Test
+  void aFileMarksSettlesAndApprovesExactlyWhatWasShown() throws IOException {
+    String trade = FORWARD.replace("shipowner", "athens").replace("C5", "BULK") + " --wait 1ms";
+    as("dubai", "contract open --ref F1" + trade).failed(3);
+    as(
+            "dubai",
+            "contract open --ref F2"
+                + trade
+                    .replace(" buy", " sell")
+                    .replace("30 --unit day --price 15,000", "10 --unit day --price 16,000"))
+        .failed(3);
+    Path asks = folder.resolve("asks.csv");
+    for (String reference : List.of("F1", "F2")) {
+      await("bulk waiting " + asks + " --as athens", reference);
+    }
+    assertThat(as("athens", "bulk approve " + asks).done().lines()).hasSize(2);
+    for (String reference : List.of("F1", "F2")) {
+      await("contract list --phase live --as dubai", reference);
+    }
+    assertThat(as("dubai", "positions").done())
+        .containsPattern("30 +\\$15,000.00 +10 +\\$16,000.00 +20 ");
+
+    Path prices =
+        Files.writeString(folder.resolve("prices.csv"), "contract,price\nF1,15100\nF9,1\nF1,2\n");
+    assertThat(as("dubai", "bulk mark " + prices).failed(1))
+        .contains("Nothing was sent", "line 3", "names no contract", "line 4", "earlier row");
+    Files.writeString(prices, "Contract;Price\nF1;15100,50\nF2;15900\n");
+    assertThat(as("dubai", "bulk mark " + prices).done()).contains("F1: marked", "F2: marked");
+    assertThat(as("dubai", "contract show F1").done()).contains("marked at $15,100.50");
+
+    String settle = "bulk settle " + prices + " --request-id month-end";
+    as("dubai", settle + " --wait 1ms").failed(3);
+    for (String reference : List.of("F1", "F2")) {
+      await("bulk waiting " + asks + " --as athens", reference);
+    }
+    as("dubai", "contract withdraw F2").done();
+    as("dubai", "contract settle F2 --price 10,000 --wait 1ms").failed(3);
+    await("contract list --waiting --as athens", "-$60,000.00");
+    assertThat(as("athens", "bulk approve " + asks).out())
+        .containsOnlyOnce(": approved")
+        .containsOnlyOnce(": failed");
+    assertThat(as("dubai", settle).out()).contains("F1: settled", "F2: failed");
+    as("dubai", "contract withdraw F2").done();
+    assertThat(as("athens", "contract show F2").done()).containsPattern("Phase +live");
   }
 
   private static String awaitApproval(String shown) {

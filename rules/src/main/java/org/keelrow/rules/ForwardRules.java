@@ -133,8 +133,7 @@ public final class ForwardRules implements ContractRules {
   public long outcome(Blob params, Blob state, Fixings fixings) {
     ForwardTerms terms = terms(params);
     ForwardState now = ForwardState.of(state);
-    long unpriced = terms.waits() == null ? now.mark() : terms.price();
-    return now.gainAt(terms, terms.settlementPrice(fixings).orElse(unpriced));
+    return now.gainAt(terms, terms.settlementPrice(fixings).orElse(terms.unpriced(now)));
   }
 
   @Override

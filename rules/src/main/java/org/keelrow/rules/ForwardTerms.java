@@ -154,6 +154,11 @@ public record ForwardTerms(
     return settlement(fixings).average(step);
   }
 
+  /** The price that stands in if no value counts. */
+  public long unpriced(ForwardState state) {
+    return waits == null ? state.mark() : price;
+  }
+
   /** The publisher's value for the latest date that has one, even if it may still be corrected. */
   public OptionalLong newestFixing(Fixings fixings) {
     return new Pricing(this, fixings).newest();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -30,6 +31,28 @@ final class Bookkeeping {
     sums.merge(Event.LEDGER, -world.chain.balance(host.account).free(), Long::sum);
     Check.BOOKS_AGREE.that(
         sums.values().stream().allMatch(sum -> sum == 0), "%s is off by %s", host, sums);
+    checkStakes(host, events);
+  }
+
+  /**
+   * Once all is paid, what a lease returned to an end is its stake and the gain that was booked.
+   */
+  private static void checkStakes(Host host, List<Event> events) {
+    Map<Hash, Long> stakes = new TreeMap<>();
+    for (Event event : events) {
+      if (event.booking() instanceof Booking booking) {
+        long returned =
+            switch (event.kind()) {
+              case LOCKED -> -event.amount();
+              case UNLOCKED, PROXY_PAID, POT_PAID -> event.amount() - booking.gain();
+              default -> 0;
+            };
+        stakes.merge(event.subject(), returned, Long::sum);
+      }
+    }
+    stakes.values().removeIf(sum -> sum == 0);
+    Check.BOOKS_AGREE.that(
+        stakes.isEmpty(), "%s has booked stakes that are off by %s", host, stakes);
   }
 
   /** A payment that was reported done is in the final balance once, and a failed one is not. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -40,6 +41,19 @@ class TornRenewalsTest {
 
   TornRenewalsTest() {
     world.wires.gates.add(letter -> !lost.test(letter));
+  }
+
+  @Test
+  void theFirstEndsEventsKeepEachTermThatARenewalReplaced() {
+    assertThat(world.runUntil(LEASE, () -> term(ALICE).number() == 2)).isTrue();
+    LeaseVersion.Active second = term(ALICE);
+    assertThat(world.runUntil(LEASE, () -> term(ALICE).number() == 3)).isTrue();
+    List<Event> events = new ArrayList<>();
+    world.host(ALICE).views().events(0, events::add);
+    assertThat(events)
+        .filteredOn(event -> event.kind() == Event.Kind.LEASE_RENEWED)
+        .map(event -> requireNonNull(event.booking()).endedTerm())
+        .containsExactly(first, second);
   }
 
   @Test

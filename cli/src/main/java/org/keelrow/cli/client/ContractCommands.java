@@ -10,7 +10,6 @@ import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
-import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.FreezeContract;
@@ -25,7 +24,6 @@ import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Size;
 import org.keelrow.cli.text.Words;
-import org.keelrow.rules.ForwardState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -271,7 +269,7 @@ public final class ContractCommands {
       settle.setGain(pinnedGain.get());
     } else if (price.isPresent()) {
       // A repeat must be the same request, whatever has become of the position.
-      settle.setGain(gainAt(contract, price.get().perLot(unit(contract))));
+      settle.setGain(ContractText.firstsGainAt(contract, price.get().perLot(unit(contract))));
       order.pin("--first-gain", settle.getGain());
     } else if (contract.getTerms().hasForward()) {
       throw Failure.usage(
@@ -348,20 +346,5 @@ public final class ContractCommands {
 
   private static Forward.Unit unit(Contract contract) {
     return contract.getTerms().getForward().getUnit();
-  }
-
-  /** What the first end gains, by the forward's own rules. */
-  private static long gainAt(Contract contract, long price) {
-    Forward terms = contract.getTerms().getForward();
-    ForwardPosition now = ContractText.position(contract);
-    long buyers =
-        new ForwardState(
-                now.getLots(),
-                now.getBuyerCollateral(),
-                now.getSellerCollateral(),
-                now.getRealised(),
-                now.getMark())
-            .buyerGainAt(terms.getPrice(), price);
-    return terms.getBuyer() == End.FIRST ? buyers : -buyers;
   }
 }

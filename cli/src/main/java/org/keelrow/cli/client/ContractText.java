@@ -9,7 +9,9 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.ForwardOutcome;
 import org.keelrow.api.v1.ForwardPosition;
+import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Split;
 import org.keelrow.cli.text.Dollars;
@@ -17,6 +19,7 @@ import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Times;
 import org.keelrow.cli.text.Words;
+import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.PricingDates;
 
 /** Contracts in words, as one of their ends sees them. */
@@ -38,6 +41,21 @@ final class ContractText {
             .setBuyerCollateral(terms.getBuyerCollateral())
             .setSellerCollateral(terms.getSellerCollateral())
             .build();
+  }
+
+  /** What the first end gains, by the forward's own rules. */
+  static long firstsGainAt(Contract contract, long price) {
+    Forward terms = contract.getTerms().getForward();
+    ForwardPosition now = position(contract);
+    long buyers =
+        new ForwardState(
+                now.getLots(),
+                now.getBuyerCollateral(),
+                now.getSellerCollateral(),
+                now.getRealised(),
+                now.getMark())
+            .buyerGainAt(terms.getPrice(), price);
+    return terms.getBuyer() == End.FIRST ? buyers : -buyers;
   }
 
   static Table list(List<Contract> contracts) {
@@ -163,6 +181,10 @@ final class ContractText {
                         times.blocks(terms.getCorrectionBlocks()),
                         times.when(terms.getLongStop()))));
     facts.any("Missing dates", String.join(", ", contract.getMissingDatesList()));
+    if (contract.hasOutcome()) {
+      addOutcome(facts, contract.getOutcome(), terms.getUnit());
+      return;
+    }
     facts.row(
         "Position",
         Words.lots(now.getLots(), terms.getUnit())
@@ -180,6 +202,23 @@ final class ContractText {
             + runsOut(contract.getSellerRunsOutAt(), terms.getUnit()));
     if (now.getRealised() != 0) {
       facts.row("Gain on unwinds", Dollars.change(buyer ? now.getRealised() : -now.getRealised()));
+    }
+  }
+
+  private static void addOutcome(Table facts, ForwardOutcome outcome, Forward.Unit unit) {
+    String price =
+        outcome.hasPrice()
+            ? Dollars.price(outcome.getPrice(), unit)
+            : "a gain that no single price gives";
+    facts.row(
+        "Settled at",
+        price
+            + (outcome.getByIndex()
+                ? ", from " + Words.count(outcome.getFixingsCount(), "fixing")
+                : ", by agreement"));
+    for (IndexValue fixing : outcome.getFixingsList()) {
+      facts.row(
+          "Fixing of " + fixing.getDate(), Dollars.price(fixing.getValue(), fixing.getUnit()));
     }
   }
 

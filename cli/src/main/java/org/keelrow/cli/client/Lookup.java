@@ -18,7 +18,7 @@ final class Lookup {
   static final List<Contract.Phase> NOT_FAILED =
       List.copyOf(EnumSet.range(Contract.Phase.INVITED, Contract.Phase.ENDED));
 
-  private static final String WHOLE_ID = "[0-9a-f]{64}";
+  static final String WHOLE_ID = "[0-9a-f]{64}";
   private static final String ID_START = "[0-9a-f]{6,63}";
 
   private static final int MOST_NAMESAKES = 100;

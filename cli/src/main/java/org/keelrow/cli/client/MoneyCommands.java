@@ -16,6 +16,9 @@ import org.keelrow.api.v1.MoneyPage;
 import org.keelrow.api.v1.MoneyQuery;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Profit;
+import org.keelrow.api.v1.ProfitPage;
+import org.keelrow.api.v1.ProfitQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.StatementChunk;
 import org.keelrow.api.v1.TransferFunds;
@@ -122,14 +125,60 @@ public final class MoneyCommands {
               defaultValue = "0",
               description = "Start after this event")
           long after,
+      @Mixin Days days,
       @Mixin Session session) {
     String party = URLEncoder.encode(session.party(), StandardCharsets.UTF_8);
     Screen screen = session.screen();
     session
         .channel()
         .get(
-            "/statement.csv?party=" + party + "&after=" + after,
+            "/statement.csv?party=%s&after=%d&from=%s&to=%s"
+                .formatted(party, after, days.from(), days.to()),
             session.json() ? body -> showChunks(body, screen) : screen::copy);
+  }
+
+  @Command(description = "Show profit and loss by trade and by month")
+  static void profit(@Mixin Days days, @Mixin Pages pages, @Mixin Session session) {
+    var query =
+        ProfitQuery.newBuilder().setParty(session.party()).setFrom(days.from()).setTo(days.to());
+    ProfitPage page = pages.fetch(query.build(), session.calls()::listProfit);
+    Table trades = Table.of("id", "reference", "with", ">gain", ">interest", ">net", "ended (UTC)");
+    for (ProfitPage.Trade trade : page.getTradesList()) {
+      trades.row(
+          Words.id(trade.getContract()),
+          trade.getReference(),
+          trade.getCounterparty().getName(),
+          Dollars.change(trade.getProfit().getGain()),
+          Dollars.change(trade.getProfit().getInterest()),
+          Dollars.change(trade.getProfit().getNet()),
+          trade.getEndedAt());
+    }
+    ProfitPage.Totals totals = page.getTotals();
+    Table months = Table.of("month", ">gain", ">interest", ">fees", ">bonds lost", ">net");
+    totals.getMonthsList().forEach(month -> addProfit(months, month.getMonth(), month.getProfit()));
+    addProfit(months, "In all", totals.getProfit());
+    session.print(
+        page,
+        screen -> {
+          screen.show(trades, "No trade moved money.");
+          screen.blank();
+          screen.show(months);
+          if (totals.getContractsLeftOut() > 0) {
+            screen.say(
+                "This leaves out the gains of %s that ended under release 0.4.0 or before."
+                    .formatted(Words.count(totals.getContractsLeftOut(), "contract")));
+          }
+        });
+  }
+
+  private static void addProfit(Table table, String name, Profit profit) {
+    table.row(
+        name,
+        Dollars.change(profit.getGain()),
+        Dollars.change(profit.getInterest()),
+        Dollars.change(profit.getFees()),
+        Dollars.change(profit.getBondsLost()),
+        Dollars.change(profit.getNet()));
   }
 
   private static void showChunks(InputStream body, Screen screen) throws IOException {

@@ -5,11 +5,11 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.Request;
@@ -22,6 +22,9 @@ import picocli.CommandLine.Option;
 
 /** Sends one command, and says how it ended or how to ask again. */
 public final class Order {
+  private static final int AT_ONCE = 32;
+  private static final Duration LEAST_WAIT = Duration.ofMillis(100);
+
   @Mixin private Session session;
 
   @Option(
@@ -65,30 +68,57 @@ public final class Order {
       send(requests.firstEntry().getValue(), done);
       return;
     }
-    SequencedMap<String, CompletableFuture<Result>> sent = new LinkedHashMap<>();
-    requests.forEach(
-        (name, builder) -> {
-          Request request = identified(builder, "/" + name);
-          var client = session.client();
-          sent.put(
-              name,
-              CompletableFuture.supplyAsync(
-                  () -> client.execute(request, patience), Thread::startVirtualThread));
-        });
+    sendAll(
+        requests.entrySet().stream()
+            .map(each -> new Part(each.getKey(), each.getKey(), each.getValue()))
+            .toList(),
+        done);
+  }
+
+  /**
+   * One of a command's requests.
+   *
+   * @param id is added to the command's request id, so a repeat must give it again
+   */
+  record Part(String label, String id, Request.Builder request) {}
+
+  /** The same for any number. All are sent before any is waited for. */
+  void sendAll(List<Part> parts, Function<Result, String> done) {
+    List<Request> requests =
+        parts.stream().map(part -> identified(part.request, "/" + part.id)).toList();
+    var client = session.client();
+    long giveUp = System.nanoTime() + patience.toNanos();
+    List<Result> results =
+        requests.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    AT_ONCE, request -> Map.entry(request, client.execute(request, Duration.ZERO))))
+            .toList()
+            .stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    AT_ONCE,
+                    first ->
+                        first.getValue().getOutcome() == Result.Outcome.PENDING
+                            ? client.execute(
+                                first.getKey(),
+                                Duration.ofNanos(
+                                    Math.max(LEAST_WAIT.toNanos(), giveUp - System.nanoTime())))
+                            : first.getValue()))
+            .toList();
     List<Failure> failures = new ArrayList<>();
-    sent.forEach(
-        (name, future) -> {
-          Result result = future.join();
-          String words = Words.of(result.getOutcome()) + ", " + Words.plain(result.getDetail());
-          try {
-            words = done.apply(require(result));
-          } catch (Failure failure) {
-            failures.add(failure);
-          }
-          if (!session.json()) {
-            session.screen().say(name + ": " + words);
-          }
-        });
+    for (int i = 0; i < parts.size(); i++) {
+      Result result = results.get(i);
+      String words = Words.of(result.getOutcome()) + ", " + Words.plain(result.getDetail());
+      try {
+        words = done.apply(require(result));
+      } catch (Failure failure) {
+        failures.add(failure);
+      }
+      if (!session.json()) {
+        session.screen().say(parts.get(i).label + ": " + words);
+      }
+    }
     // What may still happen matters most, since it must not be entered again.
     failures.sort(Comparator.comparing(failure -> failure.exit() != Exit.PENDING));
     if (!failures.isEmpty()) {

@@ -3,6 +3,9 @@ package org.keelrow.deploy.whole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.node.api.ApiServer;
 
 /** A real network for each class of tests, reached through the client API alone. */
@@ -84,6 +88,21 @@ abstract class ApiOnNetworkTestBase {
   static KeelrowClient client(String party) {
     String node = SERVERS.containsKey(party) ? party : "hubs";
     return new KeelrowClient(address(node), network.home(node).operatorToken());
+  }
+
+  static List<NamedCsvRecord> statement(String party, StatementQuery.Builder query) {
+    return statement(client(party), query.setParty(party).build());
+  }
+
+  static List<NamedCsvRecord> statement(KeelrowClient client, StatementQuery query) {
+    StringBuilder csv = new StringBuilder();
+    client.calls().getStatement(query).forEachRemaining(chunk -> csv.append(chunk.getCsv()));
+    return CsvReader.builder().ofNamedCsvRecord(csv.toString()).stream().toList();
+  }
+
+  static long cents(NamedCsvRecord row, String column) {
+    String dollars = row.getField(column);
+    return dollars.isEmpty() ? 0 : new BigDecimal(dollars).movePointRight(2).longValueExact();
   }
 
   static URI address(String node) {

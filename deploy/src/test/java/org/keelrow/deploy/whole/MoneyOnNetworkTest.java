@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.lang.reflect.InvocationHandler;
-import java.math.BigDecimal;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -198,16 +196,6 @@ class MoneyOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   private static List<NamedCsvRecord> statement(KeelrowClient client, String party, long after) {
-    StringBuilder csv = new StringBuilder();
-    client
-        .calls()
-        .getStatement(StatementQuery.newBuilder().setParty(party).setAfter(after).build())
-        .forEachRemaining(chunk -> csv.append(chunk.getCsv()));
-    return CsvReader.builder().ofNamedCsvRecord(csv.toString()).stream().toList();
-  }
-
-  private static long cents(NamedCsvRecord row, String column) {
-    String dollars = row.getField(column);
-    return dollars.isEmpty() ? 0 : new BigDecimal(dollars).movePointRight(2).longValueExact();
+    return statement(client, StatementQuery.newBuilder().setParty(party).setAfter(after).build());
   }
 }

@@ -137,8 +137,9 @@ final class Commands {
     }
     long bytes = COMMAND_BYTES + 4L * accepted.request().getSerializedSize();
     share.commands.add(bytes);
-    submit(
-        accepted,
+    ApprovalWait.start(
+        answer -> submit(accepted, answer),
+        accepted.request().getWaitMs(),
         reply -> {
           share.commands.add(-bytes);
           if (accepted.key() != 0) {

@@ -2,20 +2,23 @@ package org.keelrow.node.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.node.Host;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.party.Views;
 
 /** Reads a party's events after a cursor, and waits for new ones. Its methods block. */
-record EventFeed(Host host) {
+record EventFeed(Host host, Names names) {
   private static final int MAX_WAIT_MS = 60_000;
   private static final Duration POLL = Duration.ofMillis(50);
 
   EventPage page(int account, EventQuery query, ApiCall call) {
     long waitMs = Inputs.range("wait_ms", query.getWaitMs(), 0, MAX_WAIT_MS);
     await(account, Inputs.cents("after", query.getAfter()) + 1, Duration.ofMillis(waitMs), call);
-    return call.answerInTurn(() -> read(account, query.getAfter(), query.getPageSize()));
+    return call.answerInTurn(() -> read(account, query.getAfter(), query));
   }
 
   /** Ends only by throwing, which the outlet does once the client is gone. */
@@ -25,7 +28,7 @@ record EventFeed(Host host) {
       outlet.awaitReady();
       long known = host.lastEvent(account);
       long after = cursor;
-      cursor = outlet.call().inTurn(() -> send(read(account, after, query.getPageSize()), outlet));
+      cursor = outlet.call().inTurn(() -> send(read(account, after, query), outlet));
       while (cursor == after && host.lastEvent(account) == known) {
         outlet.requireOpen();
         Uninterruptibles.sleepUninterruptibly(POLL);
@@ -54,17 +57,34 @@ record EventFeed(Host host) {
     return new ApiError(ErrorCode.EXPIRED, "event " + number + " is no longer kept");
   }
 
-  private EventPage read(int account, long after, int pageSize) {
-    int size = Page.size(pageSize);
-    EventPage.Builder page = EventPage.newBuilder().setCursor(Inputs.cents("after", after));
-    host.views(account)
-        .events(
-            after,
-            event -> {
-              page.addEvents(ViewMapping.show(event)).setCursor(event.number());
-              return page.getEventsCount() < size;
-            });
-    if (after > 0 && page.getEventsCount() > 0 && page.getEvents(0).getNumber() > after + 1) {
+  private EventPage read(int account, long cursor, EventQuery query) {
+    Views views = host.views(account);
+    long height = Inputs.cents("from_height", query.getFromHeight());
+    long after =
+        Inputs.cents("after", cursor) == 0 && height > 0
+            ? new EventRange(0, host.lastEvent(account)).from(height, views).after()
+            : cursor;
+    IdPrefix subjects = IdPrefix.of("subject_prefix", query.getSubjectPrefix());
+    EventPage.Builder page = EventPage.newBuilder().setCursor(after);
+    EventMapping mapping = new EventMapping(names, BlockClock.of(host));
+    Predicate<Event> visitor =
+        new Page(query.getPageSize())
+            .visitor(
+                Event::number,
+                event -> subjects.has(event.subject()),
+                event -> page.addEvents(mapping.show(event)));
+    long[] first = {0};
+    views.events(
+        after,
+        event -> {
+          first[0] = first[0] == 0 ? event.number() : first[0];
+          boolean taken = visitor.test(event);
+          if (taken) {
+            page.setCursor(event.number());
+          }
+          return taken;
+        });
+    if (after > 0 && first[0] > after + 1) {
       throw gone(after + 1);
     }
     return page.build();

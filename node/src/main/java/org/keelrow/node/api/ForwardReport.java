@@ -2,13 +2,20 @@ package org.keelrow.node.api;
 
 import java.time.LocalDate;
 import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.ForwardOutcome;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.Settlement;
 import org.keelrow.rules.StandardRules;
 
-/** What the publisher's fixings mean for a forward, before it opens and while it waits. */
+/**
+ * What the publisher's fixings mean for a forward, before it opens, while it waits and once it has
+ * ended.
+ */
 record ForwardReport(ForwardTerms terms, Fixings fixings) {
   /** What a person should know before agreeing to these terms. Empty if there is nothing. */
   String warning() {
@@ -24,12 +31,51 @@ record ForwardReport(ForwardTerms terms, Fixings fixings) {
   void addTo(Contract.Builder shown, ContractView view) {
     if (!view.isOpened()) {
       shown.setWarning(warning());
-    } else if (fixings.height() >= terms.cutOff() && !view.version().settled()) {
+    } else if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
+      addOutcome(shown, view);
+    } else if (fixings.height() >= terms.cutOff()) {
       Settlement settlement = terms.settlement(fixings);
       shown.setMaturity(settlement.maturity());
       settlement
           .missing()
           .forEach(day -> shown.addMissingDates(LocalDate.ofEpochDay(day).toString()));
+    }
+  }
+
+  /** The contract's value must be set. An agreed gain is stored without its price. */
+  private void addOutcome(Contract.Builder shown, ContractView view) {
+    ForwardState state = ForwardState.of(view.version().state());
+    long buyers = view.side() == terms.buyer() ? shown.getValue() : -shown.getValue();
+    if (fixings.height() >= terms.cutOff() && !view.reason().equals(ContractView.BY_AGREEMENT)) {
+      Settlement settlement = terms.settlement(fixings);
+      long price = settlement.average(terms.step()).orElse(terms.unpriced(state));
+      if (fixings.height() >= settlement.maturity()
+          && state.buyerGainAt(terms.price(), price) == buyers) {
+        ForwardOutcome.Builder outcome = shown.getOutcomeBuilder().setByIndex(true).setPrice(price);
+        Forward.Unit unit =
+            terms.unit() == LotUnit.HALF_DAY
+                ? Forward.Unit.DAY
+                : Forward.Unit.valueOf(terms.unit().name());
+        settlement
+            .values()
+            .forEach(
+                (day, value) ->
+                    outcome
+                        .addFixingsBuilder()
+                        .setDate(LocalDate.ofEpochDay(day).toString())
+                        .setValue(value)
+                        .setUnit(unit));
+        return;
+      }
+    }
+    if (view.version().settled()) {
+      long open = buyers - state.realised();
+      ForwardOutcome.Builder outcome = shown.getOutcomeBuilder();
+      if (open % state.lots() == 0
+          && -state.buyerCollateral() < open
+          && open < state.sellerCollateral()) {
+        outcome.setPrice(terms.price() + open / state.lots());
+      }
     }
   }
 }

@@ -49,6 +49,8 @@ import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Positions;
+import org.keelrow.api.v1.ProfitPage;
+import org.keelrow.api.v1.ProfitQuery;
 import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Request;
@@ -89,7 +91,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     this.blotters = blotters;
     this.mapping = new ViewMapping(host, names);
     this.listings = new Listings(host, names, mapping);
-    this.events = new EventFeed(host);
+    this.events = new EventFeed(host, names);
     this.ledger = new LedgerReport(host, names, mapping);
     this.node = new NodeReport(host);
   }
@@ -230,10 +232,22 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
           outlet.call().holdForAStream();
           new Statement(host, names, id)
               .write(
-                  query.getAfter(),
+                  query,
                   summary(id),
                   csv -> outlet.send(StatementChunk.newBuilder().setCsv(csv).build()));
         });
+  }
+
+  @Override
+  public void listProfit(ProfitQuery query, StreamObserver<ProfitPage> out) {
+    untimed();
+    read(
+        out,
+        query.getParty(),
+        false,
+        id ->
+            new ProfitBook(names, BlockClock.of(host), query)
+                .page(host.views(id), summary(id).lastEvent()));
   }
 
   @Override

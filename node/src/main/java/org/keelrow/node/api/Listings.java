@@ -1,7 +1,9 @@
 package org.keelrow.node.api;
 
 import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,6 +24,7 @@ import org.keelrow.node.Host;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
@@ -29,6 +32,9 @@ import org.keelrow.rules.ForwardTerms;
 
 /** A party's channels, leases and contracts, one at a time or in pages. */
 record Listings(Host host, Names names, ViewMapping mapping) {
+  /** Fewer would match ids by chance when a reference or an index is meant. */
+  private static final int LEAST_DIGITS = 4;
+
   private static final Set<LeaseView.Stage> ARMED =
       Set.of(LeaseView.Stage.ACTIVE, LeaseView.Stage.LEAVING);
 
@@ -45,7 +51,12 @@ record Listings(Host host, Names names, ViewMapping mapping) {
   }
 
   Contract contract(int account, ObjectQuery query) {
-    ContractView view = host.views(account).contract(Inputs.hash("id", query.getId()));
+    Views views = host.views(account);
+    String id = query.getId();
+    ContractView view =
+        id.matches("[0-9a-fA-F]{64}")
+            ? views.contract(Inputs.hash("id", id))
+            : withReference(views, id);
     return mapping.show(found(view, "contract", query), query.getWithDocuments());
   }
 
@@ -68,8 +79,13 @@ record Listings(Host host, Names names, ViewMapping mapping) {
 
   LeasePage leases(int account, LeaseQuery query) {
     Views views = host.views(account);
+    IdPrefix ids = IdPrefix.of("id_prefix", query.getIdPrefix());
     Search.Found<LeaseView> found =
-        new Search<>(views::leases, LeaseView::address)
+        new Search<>(
+                (from, visitor) ->
+                    views.leases(
+                        ids.skip(from), view -> ids.has(view.address()) && visitor.test(view)),
+                LeaseView::address)
             .page(query.getPageToken(), query.getPageSize(), filter(query));
     LeasePage.Builder page = LeasePage.newBuilder();
     long height = host.health().height();
@@ -82,7 +98,9 @@ record Listings(Host host, Names names, ViewMapping mapping) {
     Search.Found<ContractView> found =
         new Search<>(host.views(account)::contracts, ContractView::address)
             .page(
-                query.getPageToken(), query.getPageSize(), filter(query).and(forwardFilter(query)));
+                query.getPageToken(),
+                query.getPageSize(),
+                filter(query).and(forwardFilter(query)).and(search(query.getSearch())));
     ContractPage.Builder page = ContractPage.newBuilder();
     Function<ContractView, Contract> show = view -> mapping.show(view, query.getWithDocuments());
     return page.setNextPageToken(Page.fill(found, ContractView::address, show, page::addContracts))
@@ -98,9 +116,11 @@ record Listings(Host host, Names names, ViewMapping mapping) {
     Integer through = names.optional("through", query.getThrough());
     Predicate<Enum<?>> stages = among(query.getStagesList());
     long before = Inputs.cents("deadline_before", query.getDeadlineBefore());
+    IdPrefix contracts = IdPrefix.of("contract_prefix", query.getContractPrefix());
     return view -> {
       LeaseVersion.Active term = ViewMapping.termOf(view);
       return stages.test(view.stage())
+          && contracts.has(view.terms().contract())
           && (through == null || view.terms().parties().contains(through))
           && (!query.hasChannel() || view.terms().channels().contains(query.getChannel()))
           && (before == 0
@@ -118,6 +138,45 @@ record Listings(Host host, Names names, ViewMapping mapping) {
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
             && (!query.getNeedsDecision()
                 || view.asks().stream().anyMatch(ask -> ViewMapping.needsDecision(ask, view)));
+  }
+
+  private Predicate<ContractView> search(String text) {
+    if (text.isEmpty()) {
+      return _ -> true;
+    }
+    String wanted = text.toLowerCase(Locale.ROOT);
+    Predicate<String> holds = field -> field.toLowerCase(Locale.ROOT).contains(wanted);
+    Predicate<Hash> starts =
+        IdPrefix.fits(text) && text.length() >= LEAST_DIGITS
+            ? IdPrefix.of("search", text)::has
+            : _ -> false;
+    return view ->
+        starts.test(view.address())
+            || holds.test(view.reference())
+            || holds.test(names.nameOf(view.terms().account(view.side().other())))
+            || (TermsMapping.forwardOf(view.terms()) instanceof ForwardTerms forward
+                && holds.test(forward.index()));
+  }
+
+  /** A trade that failed to open is usually offered again under the same reference. */
+  private static @Nullable ContractView withReference(Views views, String reference) {
+    Inputs.require(!reference.isEmpty(), "id is required");
+    List<ContractView> failed = new ArrayList<>();
+    List<ContractView> others = new ArrayList<>();
+    views.contracts(
+        Hash.ZERO,
+        view -> {
+          List<ContractView> like = view.phase() == ContractView.Phase.FAILED ? failed : others;
+          if (like.size() < 2 && view.reference().equals(reference)) {
+            like.add(view);
+          }
+          return others.size() < 2;
+        });
+    List<ContractView> found = others.isEmpty() ? failed : others;
+    Inputs.require(
+        found.size() < 2,
+        "more than one contract has the reference " + Inputs.quoted(reference) + "; give its id");
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   private static Predicate<ContractView> forwardFilter(ContractQuery query) {

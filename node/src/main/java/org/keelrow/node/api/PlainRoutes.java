@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.node.Host;
 
 /** What is served over plain HTTP beside the schema's calls. */
@@ -56,7 +57,7 @@ final class PlainRoutes {
       ServiceRequestContext context, ApiCall call, CompletableFuture<HttpResponse> out) {
     Caller caller = call.caller();
     call.holdForAStream();
-    Inputs.parameters(context.queryParams(), Set.of("party", "after"));
+    Inputs.parameters(context.queryParams(), Set.of("party", "after", "from", "to"));
     int account =
         access.reader(caller, context.queryParams().get("party", ""), AccessToken.Role.READ_ONLY);
     String after = context.queryParams().get("after", "0");
@@ -67,7 +68,11 @@ final class PlainRoutes {
     try {
       new Statement(host, access.names(), account)
           .write(
-              Long.parseLong(after),
+              StatementQuery.newBuilder()
+                  .setAfter(Long.parseLong(after))
+                  .setFrom(context.queryParams().get("from", ""))
+                  .setTo(context.queryParams().get("to", ""))
+                  .build(),
               commands.summary(account).join(),
               csv -> {
                 caller.requireValid();

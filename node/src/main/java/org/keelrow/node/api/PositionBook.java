@@ -66,7 +66,8 @@ final class PositionBook {
 
   private static final class Sum {
     private final Position.Builder position = Position.newBuilder().setNearestCapPpm(-1);
-    private BigInteger priced = BigInteger.ZERO;
+    private BigInteger bought = BigInteger.ZERO;
+    private BigInteger sold = BigInteger.ZERO;
     private BigInteger marked = BigInteger.ZERO;
 
     /** The first of its contracts, which gives the index's spelling. */
@@ -92,7 +93,9 @@ final class PositionBook {
           .setRealised(position.getRealised() + desk.pick(1, -1) * state.realised())
           .setOwnCollateral(position.getOwnCollateral() + collateral.of(desk))
           .setTheirCollateral(position.getTheirCollateral() + collateral.of(desk.other()));
-      priced = priced.add(BigInteger.valueOf(terms.price() * state.lots()));
+      long priced = terms.price() * state.lots();
+      bought = bought.add(BigInteger.valueOf(desk.pick(priced, 0)));
+      sold = sold.add(BigInteger.valueOf(desk.pick(0, priced)));
       marked = marked.add(BigInteger.valueOf(state.mark() * state.lots()));
 
       long behindLoss = collateral.of(state.mark() < terms.price() ? Side.FIRST : Side.SECOND);
@@ -112,7 +115,13 @@ final class PositionBook {
       LotUnit unit = whole ? key.unit() : LotUnit.HALF_DAY;
       position.setLotsBought(position.getLotsBought() * unit.parts() / 2);
       position.setLotsSold(position.getLotsSold() * unit.parts() / 2);
-      BigInteger lots = BigInteger.valueOf(position.getLotsBought() + position.getLotsSold());
+      long lots = position.getLotsBought() + position.getLotsSold();
+      if (position.getLotsBought() > 0) {
+        position.setAverageBought(average(bought, position.getLotsBought()));
+      }
+      if (position.getLotsSold() > 0) {
+        position.setAverageSold(average(sold, position.getLotsSold()));
+      }
       first
           .newestFixing(names.directory().fixings())
           .ifPresent(
@@ -122,9 +131,14 @@ final class PositionBook {
           .setMonth(key.month().toString())
           .setPublisher(names.ref(key.publisher()))
           .setUnit(Forward.Unit.valueOf(unit.name()))
-          .setAveragePrice(priced.divide(lots).longValueExact())
-          .setAverageMark(marked.divide(lots).longValueExact())
+          .setNetLots(position.getLotsBought() - position.getLotsSold())
+          .setAveragePrice(average(bought.add(sold), lots))
+          .setAverageMark(average(marked, lots))
           .build();
+    }
+
+    private static long average(BigInteger sum, long lots) {
+      return sum.divide(BigInteger.valueOf(lots)).longValueExact();
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
@@ -49,10 +49,14 @@ final class Statement {
     this.clock = BlockClock.of(host);
   }
 
-  /** Writes the events after the given one, up to the summary's. The first chunk has the header. */
-  void write(long after, Summary summary, Consumer<String> chunks) {
-    long last = summary.lastEvent();
-    Inputs.range("after", after, 0, last);
+  /** Writes the events asked for, up to the summary's. The first chunk has the header. */
+  void write(StatementQuery query, Summary summary, Consumer<String> chunks) {
+    Inputs.range("after", query.getAfter(), 0, summary.lastEvent());
+    EventRange range =
+        new EventRange(query.getAfter(), summary.lastEvent())
+            .within(query.getFrom(), query.getTo(), views, clock);
+    long after = range.after();
+    long last = range.last();
 
     if (after < last) {
       readAll(after, 1); // So that a missing start is refused before any line is sent.
@@ -168,20 +172,13 @@ final class Statement {
       long next = after + 1;
       for (Event event : events) {
         if (event.number() > next) {
-          throw missing(next, event.number() - 1);
+          throw EventRange.missing(next, event.number() - 1);
         }
         next++;
       }
-      throw missing(next, after + count);
+      throw EventRange.missing(next, after + count);
     }
     return events;
-  }
-
-  private static ApiError missing(long first, long last) {
-    return new ApiError(
-        ErrorCode.EXPIRED,
-        "events %d to %d are in neither the node's records nor its archive; put the archive back and restart the node, or ask for the statement after event %d"
-            .formatted(first, last, last));
   }
 
   private String show(Chunk chunk) {
@@ -200,10 +197,10 @@ final class Statement {
   }
 
   private StatementRows rows(int lines) {
-    return new StatementRows(clock, this::counterparty, lines);
+    return new StatementRows(clock, names, this::neighbour, lines);
   }
 
-  private String counterparty(int channel) {
+  private String neighbour(int channel) {
     Status.Channel status = host.directory().channel(channel);
     return status == null ? "" : names.nameOf(status.peerOf(account));
   }

@@ -2,30 +2,33 @@ package org.keelrow.node.api;
 
 import java.util.HexFormat;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
  * Some of a statement's lines. A hub has a million, so fields go straight into the text: only an
- * event's own text can need quotes.
+ * event's own text and a reference can need quotes.
  */
 final class StatementRows {
   private static final String HEADER =
-      "event,height,time,account,counterparty,kind,subject,change,interest,balance,text";
+      "event,height,time,account,counterparty,kind,subject,change,interest,balance,text,"
+          + "contract,reference,trade_counterparty,principal,gain,reserve,fees,bonds,transfer";
   private static final String END = "\r\n";
-  private static final int USUAL_LINE = 176;
+  private static final int USUAL_LINE = 224;
   private static final HexFormat HEX = HexFormat.of();
 
-  private final BlockClock clock;
-  private final IntFunction<String> counterparty;
+  private final EventTimes times;
+  private final Names names;
+  private final IntFunction<String> neighbour;
   private final StringBuilder csv;
-  private long timedHeight = -1;
-  private String time = "";
 
   /** The function names the other party of a channel. */
-  StatementRows(BlockClock clock, IntFunction<String> counterparty, int lines) {
-    this.clock = clock;
-    this.counterparty = counterparty;
+  StatementRows(BlockClock clock, Names names, IntFunction<String> neighbour, int lines) {
+    this.times = new EventTimes(clock);
+    this.names = names;
+    this.neighbour = neighbour;
     this.csv = new StringBuilder(lines * USUAL_LINE);
   }
 
@@ -40,19 +43,25 @@ final class StatementRows {
     if (event.change() == 0 && event.interest() == 0 && !paidToLedger) {
       return;
     }
-    if (event.height() != timedHeight) {
-      timedHeight = event.height();
-      time = clock.timeOf(timedHeight);
-    }
     csv.append(event.number()).append(',').append(event.height()).append(',');
-    csv.append(time).append(',');
+    csv.append(times.of(event)).append(',');
     addAccount(event.channel());
     csv.append(event.kind().name()).append(',');
-    addSubject(event.subject());
+    addId(event.subject());
     addDollars(event.change());
     addDollars(event.interest());
     addDollars(balance);
-    csv.append(event.text().isEmpty() ? "" : asText(event.text())).append(END);
+    csv.append(event.text().isEmpty() ? "" : asText(event.text())).append(',');
+    addTrade(event.booking());
+    RowParts parts = RowParts.of(event);
+    addDollars(parts.principal());
+    addDollars(parts.gain());
+    addDollars(parts.reserve());
+    addDollars(parts.fees());
+    addDollars(parts.bonds());
+    addDollars(parts.transfer());
+    csv.setLength(csv.length() - 1);
+    csv.append(END);
   }
 
   void addBalance(String kind, long event, int channel, long balance) {
@@ -60,11 +69,21 @@ final class StatementRows {
     addAccount(channel);
     csv.append(kind).append(",,,,");
     addDollars(balance);
-    csv.append(END);
+    csv.append(",,,,,,,,,").append(END);
   }
 
   String text() {
     return csv.toString();
+  }
+
+  private void addTrade(@Nullable Booking booking) {
+    if (booking == null) {
+      csv.append(",,,");
+    } else {
+      addId(booking.contract());
+      csv.append(asText(booking.reference())).append(',');
+      csv.append(names.nameOf(booking.counterparty())).append(',');
+    }
   }
 
   private void addAccount(int channel) {
@@ -72,14 +91,14 @@ final class StatementRows {
       csv.append("ledger,,");
     } else {
       csv.append("channel ").append(channel).append(',');
-      csv.append(counterparty.apply(channel)).append(',');
+      csv.append(neighbour.apply(channel)).append(',');
     }
   }
 
-  private void addSubject(Hash subject) {
-    if (!subject.isZero()) {
-      csv.append(HEX.toHexDigits(subject.w0())).append(HEX.toHexDigits(subject.w1()));
-      csv.append(HEX.toHexDigits(subject.w2())).append(HEX.toHexDigits(subject.w3()));
+  private void addId(Hash id) {
+    if (!id.isZero()) {
+      csv.append(HEX.toHexDigits(id.w0())).append(HEX.toHexDigits(id.w1()));
+      csv.append(HEX.toHexDigits(id.w2())).append(HEX.toHexDigits(id.w3()));
     }
     csv.append(',');
   }

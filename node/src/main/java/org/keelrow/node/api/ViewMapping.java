@@ -11,7 +11,6 @@ import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Dispute;
 import org.keelrow.api.v1.Lease;
-import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Profile;
@@ -21,7 +20,6 @@ import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.ContractView;
-import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Summary;
@@ -206,20 +204,6 @@ record ViewMapping(Host host, Names names) {
     return shown.build();
   }
 
-  static PartyEvent show(Event event) {
-    PartyEvent.Builder shown =
-        PartyEvent.newBuilder()
-            .setNumber(event.number())
-            .setHeight(event.height())
-            .setKind(PartyEvent.Kind.valueOf(event.kind().name()))
-            .setSubject(hex(event.subject()))
-            .setChange(event.change())
-            .setInterest(event.interest())
-            .setAmount(event.amount())
-            .setText(event.text());
-    return (event.channel() == Event.LEDGER ? shown : shown.setChannel(event.channel())).build();
-  }
-
   /** The status's open window, if it has one. */
   Optional<Dispute> dispute(@Nullable Status status) {
     return switch (status) {
@@ -271,7 +255,9 @@ record ViewMapping(Host host, Names names) {
     LeaseVersion.Active term = termOf(view);
     if (term != null) {
       shown.setTerm(term.number()).setFrom(term.from()).setDeadline(term.deadline());
-      term.loans().forEach(loan -> shown.addRatesPpm(loan.ratePpm()));
+      term.loans().forEach(loan -> shown.addRatesPpm(loan.ratePpm()).addAccrued(loan.accrued()));
+      shown.setInterestThrough(
+          Math.clamp(endOfInterest(view, height), term.from(), term.deadline()));
     }
     if (view.verdict() != null) {
       shown.addAllInterest(view.verdict().interest());
@@ -279,6 +265,16 @@ record ViewMapping(Host host, Names names) {
       int blockMs = host.network().params().blockMs();
       shown.addAllInterest(term.earnedBy(height, view.terms().total(), blockMs));
     }
+  }
+
+  private static long endOfInterest(LeaseView view, long height) {
+    Status.Lease status = view.status();
+    if (view.verdict() instanceof Verdict.HandedOff && status != null && status.pot() != null) {
+      return status.pot().height();
+    }
+    LeaseVersion last =
+        view.closed() != null ? view.closed().version() : status == null ? null : status.shown();
+    return last instanceof LeaseVersion.Closed closed ? closed.asOf() : height;
   }
 
   private void addOutcome(LeaseView view, Lease.Builder shown) {

@@ -68,6 +68,21 @@ class ResultsTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aRequestWaitsForAnApprovalIfItGivesATimeToWait() {
+    int[] tries = {0};
+    host.script = _ -> ++tries[0] < 4 ? Reply.Pending.APPROVAL : Reply.Done.with(1);
+    assertThat(operator.calls().execute(open().clearWaitMs().build()).getOutcome())
+        .isEqualTo(Result.Outcome.PENDING);
+    assertThat(operator.calls().execute(open().setWaitMs(30_000).build()).getOutcome())
+        .isEqualTo(Result.Outcome.DONE);
+    host.script = _ -> Reply.Pending.APPROVAL;
+    long began = System.nanoTime();
+    assertThat(operator.calls().execute(open().setWaitMs(600).build()).getOutcome())
+        .isEqualTo(Result.Outcome.PENDING);
+    assertThat(System.nanoTime() - began).isGreaterThan(400_000_000);
+  }
+
+  @Test
   void aRefusalThatThePartyDoesNotRememberIsPending() {
     host.script = _ -> new Reply.Failed(Refusal.NOT_READY, "the new lease does not count yet");
     Result result = operator.calls().execute(mark("bob").build());
@@ -246,9 +261,9 @@ class ResultsTest extends ScriptedApiTestBase {
         new Event(1, 1, Event.Kind.CHANNEL_CLOSED, Hash.ZERO, 0, -5, 0, 0, " =CMD(\"a,b\")\n");
     host.events = List.of(event);
     assertThat(http("/statement.csv?party=alice", host.operatorToken(), null).body().lines())
-        .anyMatch(line -> line.endsWith(",-0.05,0.00,-0.05,\"' =CMD(\"\"a,b\"\") \""))
+        .anyMatch(line -> line.contains(",-0.05,0.00,-0.05,\"' =CMD(\"\"a,b\"\") \""))
         .last()
-        .isEqualTo("1,,,channel 0,,CLOSING_BALANCE,,,,-0.05,");
+        .isEqualTo("1,,,channel 0,,CLOSING_BALANCE,,,,-0.05,,,,,,,,,,");
   }
 
   @Test
@@ -274,8 +289,8 @@ class ResultsTest extends ScriptedApiTestBase {
       if (n > 9000) {
         assertThat(lines.get(n - 9001))
             .startsWith(n + "," + n + ",")
-            .endsWith(
-                "%s,%s,0.00,%s,"
+            .contains(
+                "%s,%s,0.00,%s,,"
                     .formatted(
                         Hash.of(new byte[1]),
                         BigDecimal.valueOf(-n, 2),

@@ -40,6 +40,9 @@ public record ContractView(
     String reason,
     @Nullable HubPrice price) {
 
+  /** The reason of one that its ends settled at a gain of their choice. */
+  public static final String BY_AGREEMENT = "settled by agreement";
+
   /** Its number does not tell: an open that was signed and refused leaves an empty version. */
   public boolean isOpened() {
     return !version.lease().isZero();

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.command;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
@@ -14,6 +15,7 @@ import org.keelrow.protocol.crypto.Hash;
  * @param change cents added to that free balance
  * @param interest the part of the change that is interest earned, or if negative interest paid
  * @param amount as each kind says
+ * @param booking its trade, at an end of that trade; null in events from 0.4.0 and before
  */
 public record Event(
     long number,
@@ -24,7 +26,8 @@ public record Event(
     long change,
     long interest,
     long amount,
-    String text)
+    String text,
+    @Nullable Booking booking)
     implements Writable {
   public static final int LEDGER = -1;
   public static final int MAX_TEXT = 600;
@@ -40,6 +43,12 @@ public record Event(
 
   /** Ends the text of a {@code HANDED_OFF} that was fast. */
   public static final String UNJUDGED = " (unjudged)";
+
+  /** The text of the {@code LEDGER_BALANCE} by which a pot's payout reached the account. */
+  public static final String FROM_POT = "paid by the pot";
+
+  private static final int HAS_SUBJECT = 1;
+  private static final int HAS_BOOKING = 2;
 
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
@@ -80,27 +89,55 @@ public record Event(
     /** The hubs ask more than was accepted. The amount is their rates added up, in ppm a year. */
     RATE_CONSENT_NEEDED,
     /** It waits for its publisher, as the text says. The amount is its latest maturity. */
-    MATURITY_DELAYED
+    MATURITY_DELAYED,
+    /** An ask on an open contract was rejected or withdrawn. The amount is its id. */
+    ASK_REJECTED
   }
 
   private static final Kind[] KINDS = Kind.values();
 
+  /** One that belongs to no trade of this party's. */
+  public Event(
+      long number,
+      long height,
+      Kind kind,
+      Hash subject,
+      int channel,
+      long change,
+      long interest,
+      long amount,
+      String text) {
+    this(number, height, kind, subject, channel, change, interest, amount, text, null);
+  }
+
   public static Event read(In in) {
+    long number = in.count();
+    long height = in.count();
+    Kind kind = in.choice(KINDS);
+    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING);
     return new Event(
-        in.count(),
-        in.count(),
-        in.choice(KINDS),
-        in.flag() ? Hash.read(in) : Hash.ZERO,
+        number,
+        height,
+        kind,
+        (has & HAS_SUBJECT) != 0 ? Hash.read(in) : Hash.ZERO,
         in.id() - 1,
         in.signed(),
         in.signed(),
         in.signed(),
-        in.text(MAX_TEXT));
+        in.text(MAX_TEXT),
+        (has & HAS_BOOKING) != 0 ? Booking.read(in) : null);
   }
 
   @Override
   public void write(Out out) {
-    out.count(number).count(height).choice(kind).maybe(subject.isZero() ? null : subject);
+    out.count(number).count(height).choice(kind);
+    out.count((subject.isZero() ? 0 : HAS_SUBJECT) | (booking == null ? 0 : HAS_BOOKING));
+    if (!subject.isZero()) {
+      out.put(subject);
+    }
     out.count(channel + 1L).signed(change).signed(interest).signed(amount).text(text);
+    if (booking != null) {
+      out.put(booking);
+    }
   }
 }

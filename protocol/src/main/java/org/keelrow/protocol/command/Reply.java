@@ -29,5 +29,7 @@ public sealed interface Reply permits Reply.Done, Reply.Failed, Reply.Pending, S
   }
 
   /** It goes on. Repeat the command with the same request id to hear how it ends. */
-  record Pending(String waitingFor) implements Reply {}
+  record Pending(String waitingFor) implements Reply {
+    public static final Pending APPROVAL = new Pending("the other end's approval");
+  }
 }

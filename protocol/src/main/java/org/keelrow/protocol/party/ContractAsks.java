@@ -22,7 +22,6 @@ final class ContractAsks {
   private static final int MOST_FAILED = 500_000;
 
   private static final int FAILED_FOR_ANYONE = 256;
-  static final Reply.Pending AWAITING_APPROVAL = new Reply.Pending("the other end's approval");
 
   private ContractAsks() {}
 
@@ -120,7 +119,7 @@ final class ContractAsks {
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
       contract.setStage(ask, Ask.Stage.WAITING);
       c.changed(contract);
-      c.requests.resolve(deny.id(), AWAITING_APPROVAL);
+      c.requests.resolve(deny.id(), Reply.Pending.APPROVAL);
     }
   }
 
@@ -239,6 +238,8 @@ final class ContractAsks {
       c.journal.note(
           Event.Kind.CONTRACT_FAILED, contract.address, 0, failed.code() + ": " + failed.detail());
       Strips.onFailed(c, contract, failed);
+    } else if (contract.isOpened() && failed.code() == Refusal.REJECTED) {
+      c.journal.note(Event.Kind.ASK_REJECTED, contract.address, step.id(), failed.detail());
     }
     c.changed(contract);
     c.outbox.send(

@@ -152,6 +152,6 @@ final class ContractCommands {
 
   private static @Nullable Reply underWay(ContractState contract, long id) {
     Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
-    return ask != null && ask.stage() == Ask.Stage.WAITING ? ContractAsks.AWAITING_APPROVAL : null;
+    return ask != null && ask.stage() == Ask.Stage.WAITING ? Reply.Pending.APPROVAL : null;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -166,7 +167,7 @@ final class ContractOutcomes {
         c.journal.note(kind, contract.address, version.number(), "");
       }
       case SETTLE -> {
-        contract.reason = asked ? "settled by agreement" : "settled at maturity";
+        contract.reason = asked ? ContractView.BY_AGREEMENT : "settled at maturity";
         long gain = contract.side.pick(version.gain(), -version.gain());
         c.journal.note(Event.Kind.CONTRACT_SETTLED, contract.address, gain, contract.reason);
       }

@@ -4,19 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Refusal;
@@ -26,29 +21,6 @@ final class Errands {
   private static final int MOST_ERRANDS = 256;
 
   private Errands() {}
-
-  static void onBalance(Context c, Status.Balance balance) {
-    Status.Balance before = c.self.balance;
-    if (!balance.equals(before)) {
-      long fees = balance.feesPaid() - before.feesPaid();
-      long lost = balance.bondsLost() - before.bondsLost();
-      long bonded = balance.bonded() - before.bonded();
-      String text =
-          Stream.of(
-                  Map.entry("fees ", fees),
-                  Map.entry("bonds posted ", bonded),
-                  Map.entry("bonds returned ", -bonded - lost),
-                  Map.entry("bonds lost ", lost))
-              .filter(part -> part.getValue() > 0)
-              .map(part -> part.getKey() + Amounts.dollars(part.getValue()))
-              .collect(Collectors.joining(", "));
-      long change = balance.free() - before.free();
-      c.journal.money(
-          Event.Kind.LEDGER_BALANCE, Hash.ZERO, Event.LEDGER, change, 0, balance.free(), text);
-      c.self.balance = balance;
-      c.self.dirty = true;
-    }
-  }
 
   static boolean isRunning(Context c, long id) {
     return c.self.errands.stream().anyMatch(errand -> errand.id() == id);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.store.Records;
@@ -95,7 +96,10 @@ final class Journal {
       long interest,
       long amount,
       String text) {
-    fresh.add(new Event(++last, c.height, kind, subject, channel, change, interest, amount, text));
+    Booking booking = Bookings.of(c, kind, subject, amount);
+    fresh.add(
+        new Event(
+            ++last, c.height, kind, subject, channel, change, interest, amount, text, booking));
     if (last % NOTE_EVERY == 0) {
       noteCount();
     }

@@ -180,7 +180,6 @@ final class LeaseRounds {
   static void holdTerm(Context c, LeaseState lease, SignedLease signed) {
     LeaseVersion.Active term = (LeaseVersion.Active) signed.version();
     LeaseVersion.Active before = lease.active();
-    lease.term = signed;
     if (term.number() == lease.signedNumber) {
       lease.signedTerm = null;
     }
@@ -190,6 +189,8 @@ final class LeaseRounds {
       String late = before != null && c.height > before.deadline() ? Event.LATE : "";
       c.journal.note(Event.Kind.LEASE_RENEWED, lease.address, term.deadline(), late);
     }
+    // Only now, since the event carries the term that this one replaces.
+    lease.term = signed;
     // A term that was withheld until its own renewal had failed must not put off the hand-off.
     if (c.height < c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline())) {
       lease.failedAt = 0;

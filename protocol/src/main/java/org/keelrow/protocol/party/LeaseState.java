@@ -10,6 +10,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
@@ -112,6 +113,11 @@ final class LeaseState extends Stored {
   /** The ids of the owner's requests that wait for its hand-off. */
   List<Long> handOffRequests = List.of();
 
+  /**
+   * At an end, its contract's reference once an event has named it, so an exit need not read it.
+   */
+  @Nullable String reference;
+
   Status.@Nullable Lease status;
   String reason = "";
   private @Nullable Placed left;
@@ -193,6 +199,7 @@ final class LeaseState extends Stored {
       l.left = l.left == null ? null : l.left.withAddedIn(in.count());
       l.right = l.right == null ? null : l.right.withAddedIn(in.count());
     }
+    l.reference = in.isDone() ? null : in.text(Command.Open.MAX_REFERENCE);
     l.tallied = l.entry(params);
     return l;
   }
@@ -213,7 +220,7 @@ final class LeaseState extends Stored {
     out.count(since).count(firstVisit()).maybe(status).text(reason);
     writePlaced(out, left);
     writePlaced(out, right);
-    boolean dated = isDated(left) || isDated(right);
+    boolean dated = isDated(left) || isDated(right) || reference != null;
     if (dated || !handOffRequests.isEmpty() || !unfinished.isEmpty()) {
       out.count(handOffRequests.size());
       handOffRequests.forEach(out::i64);
@@ -226,6 +233,9 @@ final class LeaseState extends Stored {
     }
     if (dated && right != null) {
       out.count(right.addedIn);
+    }
+    if (reference != null) {
+      out.text(reference);
     }
     return out.toBytes();
   }

@@ -71,7 +71,7 @@ public final class Party {
         .forEach(lease -> c.unseen.put(lease.address(), lease));
     for (Status status : statuses) {
       switch (status) {
-        case Status.Balance balance -> Errands.onBalance(c, balance);
+        case Status.Balance balance -> Bookings.onBalance(c, balance, statuses);
         case Status.Channel channel -> c.unseenChannels.put(channel.id(), channel);
         case Status.Contract contract -> c.unseenContracts.put(contract.address(), contract);
         default -> {}

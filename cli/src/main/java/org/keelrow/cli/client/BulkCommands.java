@@ -1,0 +1,203 @@
+package org.keelrow.cli.client;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.SheetException;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
+import org.keelrow.api.v1.ContractPage;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.DecideAsk;
+import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.SettleContract;
+import org.keelrow.api.v1.UpdateContract;
+import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** One step for each row of a file. If any row is wrong, nothing is sent. */
+@Command(name = "bulk", description = "Mark, settle or approve many contracts from a file")
+public final class BulkCommands {
+  private static final String NOTHING = "Nothing was sent.";
+  private static final String PRICES =
+      "CSV with the columns contract (a reference or a whole id) and price";
+  private static final int DIGITS_IN_REQUEST_ID = 16;
+
+  /** Keeps a spreadsheet from rounding an ask's id as a number. */
+  private static final String ASK_MARK = "#";
+
+  @Command(description = "Mark forwards to market")
+  void mark(@Parameters(paramLabel = "FILE", description = PRICES) Path file, @Mixin Order order) {
+    List<Order.Part> parts = new ArrayList<>();
+    prices(file, order.session())
+        .forEach(
+            (contract, price) -> {
+              var update =
+                  UpdateContract.newBuilder()
+                      .setContract(contract.getId())
+                      .setOperation(Operation.newBuilder().setMark(price));
+              parts.add(part(contract, Request.newBuilder().setUpdate(update)));
+            });
+    order.sendAll(parts, result -> "marked in version " + result.getNumber());
+  }
+
+  @Command(description = "Settle forwards early, by agreement")
+  void settle(
+      @Parameters(paramLabel = "FILE", description = PRICES) Path file,
+      @Mixin AskOptions ask,
+      @Mixin Order order) {
+    Session session = order.session();
+    List<Order.Part> parts = new ArrayList<>();
+    prices(file, session)
+        .forEach(
+            (contract, price) -> {
+              long gain = ContractText.firstsGainAt(contract, price);
+              if (contract.getState().getSettled() && contract.getState().getGain() == gain) {
+                session.print(contract, screen -> screen.say(label(contract) + ": settled"));
+                return;
+              }
+              var settle = SettleContract.newBuilder().setContract(contract.getId()).setGain(gain);
+              parts.add(
+                  part(contract, ask.request().setSeenVersion(seen(contract)).setSettle(settle)));
+            });
+    order.sendAll(parts, _ -> "settled");
+  }
+
+  @Command(description = "Show every ask that waits for you, and save them for 'bulk approve'")
+  void waiting(
+      @Parameters(paramLabel = "FILE", description = "The CSV to write") Path file,
+      @Mixin Session session) {
+    ContractPage page = all(session, ContractQuery.newBuilder().setNeedsDecision(true));
+    try (CsvWriter csv = CsvWriter.builder().build(file)) {
+      csv.writeRecord("contract", "ask", "what");
+      for (Contract contract : page.getContractsList()) {
+        for (ContractAsk ask : contract.getAsksList()) {
+          if (ask.getNeedsDecision()) {
+            String what = "On %s: %s".formatted(label(contract), AskText.what(contract, ask));
+            csv.writeRecord(contract.getId(), ASK_MARK + ask.getId(), Words.plain(what));
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw Failure.refused(file + " cannot be written.");
+    }
+    session.print(page, screen -> Decisions.show(page.getContractsList(), session, screen));
+  }
+
+  @Command(description = "Approve exactly the asks that a file names")
+  void approve(
+      @Parameters(
+              paramLabel = "FILE",
+              description = "From 'bulk waiting', without the rows that you do not approve")
+          Path file,
+      @Mixin Order order) {
+    Map<String, Order.Part> parts = new LinkedHashMap<>();
+    new SheetFile(file, List.of("contract", "ask"), List.of())
+        .read(
+            NOTHING,
+            row -> {
+              String contract = row.read("contract", BulkCommands::wholeId);
+              long ask = row.read("ask", BulkCommands::askId);
+              var decide =
+                  DecideAsk.newBuilder().setContract(contract).setAsk(ask).setApprove(true);
+              String id = contract.substring(0, DIGITS_IN_REQUEST_ID) + "/" + ask;
+              parts.put(
+                  id,
+                  new Order.Part(Words.id(contract), id, Request.newBuilder().setDecide(decide)));
+            });
+    order.sendAll(List.copyOf(parts.values()), _ -> "approved");
+  }
+
+  /** A repeat must name the version that its ask was made on, though marks have come since. */
+  private static long seen(Contract contract) {
+    return contract.getAsksList().stream()
+        .filter(ask -> ask.getBy() == contract.getEnd() && ask.getKind() == ContractAsk.Kind.SETTLE)
+        .map(ContractAsk::getSeenVersion)
+        .findFirst()
+        .orElse(contract.getState().getVersion());
+  }
+
+  /** Each row's forward, and its price in cents a lot. */
+  private static Map<Contract, Long> prices(Path file, Session session) {
+    Map<String, List<Contract>> named = new HashMap<>();
+    for (Contract contract :
+        all(session, ContractQuery.newBuilder().addAllPhases(Lookup.NOT_FAILED))
+            .getContractsList()) {
+      for (String name : List.of(contract.getId(), contract.getReference())) {
+        named.computeIfAbsent(name, _ -> new ArrayList<>()).add(contract);
+      }
+    }
+    Map<Contract, Long> prices = new LinkedHashMap<>();
+    Set<String> listed = new HashSet<>();
+    new SheetFile(file, List.of("contract", "price"), List.of("price"))
+        .read(
+            NOTHING,
+            row -> {
+              Contract contract =
+                  row.read(
+                      "contract", name -> forward(named.getOrDefault(name, List.of()), listed));
+              Forward.Unit unit = contract.getTerms().getForward().getUnit();
+              long cents = row.cents("price", Dollars.unitsPerLot(unit));
+              prices.put(contract, row.read("price", _ -> Lots.price(cents, unit)));
+            });
+    return prices;
+  }
+
+  private static Contract forward(List<Contract> found, Set<String> listed) {
+    if (found.size() != 1) {
+      throw new SheetException(
+          found.isEmpty() ? "names no contract" : "names several contracts; give the whole id");
+    } else if (!found.getFirst().getTerms().hasForward()) {
+      throw new SheetException("is not a freight forward");
+    } else if (!listed.add(found.getFirst().getId())) {
+      throw new SheetException("is in an earlier row too");
+    }
+    return found.getFirst();
+  }
+
+  /** The asker chooses an ask's id, and could use it again under the same reference. */
+  private static String wholeId(String text) {
+    if (!text.matches(Lookup.WHOLE_ID)) {
+      throw new SheetException("is not a contract's whole id");
+    }
+    return text;
+  }
+
+  private static long askId(String text) {
+    try {
+      return Long.parseLong(text.startsWith(ASK_MARK) ? text.substring(ASK_MARK.length()) : text);
+    } catch (NumberFormatException _) {
+      throw new SheetException("is not an ask's id");
+    }
+  }
+
+  private static ContractPage all(Session session, ContractQuery.Builder query) {
+    return Pages.upTo(
+        Integer.MAX_VALUE, query.setParty(session.party()).build(), session.calls()::listContracts);
+  }
+
+  private static Order.Part part(Contract contract, Request.Builder request) {
+    return new Order.Part(
+        label(contract), contract.getId().substring(0, DIGITS_IN_REQUEST_ID), request);
+  }
+
+  private static String label(Contract contract) {
+    return contract.getReference().isEmpty()
+        ? Words.id(contract.getId())
+        : Words.plain(contract.getReference());
+  }
+}

@@ -1,0 +1,51 @@
+package org.keelrow.node.api;
+
+import org.keelrow.api.v1.LeaseTerm;
+import org.keelrow.api.v1.PartyEvent;
+import org.keelrow.protocol.command.Booking;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.doc.LeaseVersion;
+
+/** Shows events in the schema's terms. One thread uses it, for one page. */
+final class EventMapping {
+  private final Names names;
+  private final EventTimes times;
+
+  EventMapping(Names names, BlockClock clock) {
+    this.names = names;
+    this.times = new EventTimes(clock);
+  }
+
+  PartyEvent show(Event event) {
+    PartyEvent.Builder shown =
+        PartyEvent.newBuilder()
+            .setNumber(event.number())
+            .setHeight(event.height())
+            .setTime(times.of(event))
+            .setKind(PartyEvent.Kind.valueOf(event.kind().name()))
+            .setSubject(event.subject().isZero() ? "" : event.subject().toString())
+            .setChange(event.change())
+            .setInterest(event.interest())
+            .setAmount(event.amount())
+            .setText(event.text());
+    if (event.booking() instanceof Booking booking) {
+      shown.setTrade(show(booking));
+    }
+    return (event.channel() == Event.LEDGER ? shown : shown.setChannel(event.channel())).build();
+  }
+
+  private PartyEvent.Trade.Builder show(Booking booking) {
+    PartyEvent.Trade.Builder trade =
+        PartyEvent.Trade.newBuilder()
+            .setContract(booking.contract().toString())
+            .setReference(booking.reference())
+            .setCounterparty(names.ref(booking.counterparty()))
+            .setGain(booking.gain());
+    if (booking.endedTerm() instanceof LeaseVersion.Active term) {
+      LeaseTerm.Builder shown = trade.getEndedTermBuilder();
+      shown.setNumber(term.number()).setFrom(term.from()).setDeadline(term.deadline());
+      term.loans().forEach(loan -> shown.addRatesPpm(loan.ratePpm()).addAccrued(loan.accrued()));
+    }
+    return trade;
+  }
+}

@@ -1,0 +1,28 @@
+package org.keelrow.node.api;
+
+import org.keelrow.protocol.crypto.Hash;
+
+/** The ids that start with some hex digits. No digits stand for every id. */
+record IdPrefix(Hash first, Hash last) {
+  private static final int DIGITS = 64;
+
+  static boolean fits(String digits) {
+    return digits.matches("[0-9a-fA-F]{0,64}");
+  }
+
+  static IdPrefix of(String field, String digits) {
+    Inputs.require(fits(digits), field + " must be up to 64 hex digits");
+    int rest = DIGITS - digits.length();
+    return new IdPrefix(
+        Hash.parse(digits + "0".repeat(rest)), Hash.parse(digits + "f".repeat(rest)));
+  }
+
+  boolean has(Hash id) {
+    return first.compareTo(id) <= 0 && id.compareTo(last) <= 0;
+  }
+
+  /** Where a scan from the given id can skip to. */
+  Hash skip(Hash from) {
+    return from.compareTo(first) < 0 ? first : from;
+  }
+}

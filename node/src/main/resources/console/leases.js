@@ -1,0 +1,98 @@
+// A hub's leases: the list, the search, and one lease with its repayments.
+
+import { call, shared } from './api.js';
+import { html } from './dom.js';
+import { clock, count, dollars, percent, shortId } from './format.js';
+import { action, ask } from './forms.js';
+import { panel } from './panels.js';
+import { pathPanel } from './path.js';
+import { badge, gain, link, note, paged, searchBox, table, warning } from './widgets.js';
+
+const HOLDING = ['INSTALLING', 'ACTIVE', 'LEAVING', 'RECOVERING'];
+const REPAYING = ['UNLOCKED', 'PROXY_PAID'];
+const MOST_REPAYMENTS = 24;
+const READ_FOR_MS = 1000;
+
+const search = (party, text) => searchBox('Start of a lease or contract id', 'hub', party, text);
+const leaseLink = (party, id) => link(html('code', {}, shortId(id)), 'lease', party, { id });
+
+const listing = (party, query, ifEmpty) =>
+  paged('ListLeases', 'leases', { party, ...query }, (rows) =>
+    table(rows, {
+      Lease: ({ id }) => leaseLink(party, id),
+      Contract: (row) => html('code', {}, shortId(row.contract)),
+      Path: (row) => row.path.map((each) => each.name).join(' → '),
+      '>Locked': (row) => dollars(row.locked),
+      '>Rate': (row) => row.rates_ppm[row.position - 1] && percent(row.rates_ppm[row.position - 1]),
+      '>Earned': (row) => row.interest[row.position - 1] && dollars(row.interest[row.position - 1]),
+      '>Term': (row) => count(row.term),
+      Deadline: (row) => row.term > 0 && row.verdict === 'NO_VERDICT' && clock.relative(row.deadline),
+      Stage: (row) => badge(row.stage),
+    }, ifEmpty));
+
+export const leasesPanel = (party) =>
+  panel({ title: 'Leases', tools: search(party, ''), content: listing(party, { stages: HOLDING }, 'No lease holds money.') });
+
+export function foundLeases(party, text) {
+  const heading = html('div', { class: 'heading bare' },
+    html('h1', {}, `Ids that start with ${text}`), link('Back to the hub', 'hub', party), search(party, text));
+  if (!/^[0-9a-f]{1,64}$/i.test(text)) return [heading, warning('An id has only the digits 0 to 9 and a to f.')];
+  return [
+    heading,
+    panel({ title: 'Leases with such an id', content: listing(party, { id_prefix: text }, 'None. A hub forgets a lease soon after its last deadline, but keeps its repayments.') }),
+    panel({ title: 'Leases of contracts with such an id', content: listing(party, { contract_prefix: text }, 'None.') }),
+    repaymentsPanel(party, text, () => 0),
+  ];
+}
+
+/** Reads the events from the height that `since` gives, each of them once. */
+function repaymentsPanel(party, subject_prefix, since) {
+  const found = [];
+  let query;
+  async function content() {
+    query ??= { party, subject_prefix, after: '0', from_height: await since() };
+    const { last_event: last } = await shared('GetSummary', { party });
+    const isReading = () => BigInt(query.after) < BigInt(last) && found.length < MOST_REPAYMENTS;
+    for (const began = Date.now(); isReading() && Date.now() - began < READ_FOR_MS;) {
+      const { events, cursor } = await call('ListEvents', query);
+      found.push(...await Promise.all(events.filter(({ kind }) => REPAYING.includes(kind)).map(async (event) =>
+        ({ ...event, peer: (await shared('GetChannel', { party, id: `${event.channel}` })).peer.name }))));
+      query.after = cursor;
+    }
+    return [
+      table(found, {
+        Lease: ({ subject }) => leaseLink(party, subject),
+        'When (UTC)': (event) => [event.time.replace('T', ' ').replace('Z', ''), html('small', {}, `block ${count(event.height)}`)],
+        'Repaid by': ({ kind, peer }) => (kind === 'UNLOCKED' ? peer : `the ledger, from the closed channel with ${peer}`),
+        '>Principal': (event) => dollars(event.amount),
+        '>Last interest': (event) => gain(event.interest),
+        Why: (event) => event.text,
+      }, !isReading() && 'Nothing has been repaid.'),
+      isReading() && note(`Still reading: ${count(query.after)} of ${count(last)} events.`),
+      found.length >= MOST_REPAYMENTS && note('These are the first. Type more of the id.'),
+    ];
+  }
+  return panel({ title: 'Repayments', content });
+}
+
+export function leaseView(party, { id = '' }) {
+  const load = () => shared('GetLease', { party, id }).catch((error) => (error.code === 'NOT_FOUND' ? null : Promise.reject(error)));
+  const form = (role, verb, about, command) =>
+    action(role, verb, () => ask(party, { title: `${verb}: lease ${shortId(id)}`, verb, about, command: () => command }));
+  async function heading() {
+    const lease = await load();
+    const isHub = lease?.position > 0 && lease.position < lease.path.length - 1;
+    return html('div', { class: 'heading' },
+      html('h1', {}, `Lease ${shortId(id)}`),
+      isHub && lease.stage === 'ACTIVE' &&
+        form('ADMIN', 'Decline renewal', 'The contract must find other hubs by the deadline, or be handed off.', { decline_renewal: { lease: id } }),
+      ['ACTIVE', 'LEAVING'].includes(lease?.stage) &&
+        form('TRADING', 'Hand off', 'Moves the collateral to the ledger now, for a fee.', { hand_off: { id } }));
+  }
+  return [
+    panel({ width: 'bare', content: heading }),
+    pathPanel(party, async () => (await load())?.id, 'This party no longer has its record.'),
+    // Nothing is repaid before the lease's last term began.
+    repaymentsPanel(party, id, async () => (await load())?.from ?? 0),
+  ];
+}
