@@ -1,5 +1,7 @@
 # Merging a hand-off's signatures
 
+[Fast hand-offs](fast-hand-offs.md) have since replaced these. The code is in [a patch](alternatives/merged-signatures.patch).
+
 **Problem.** The busiest hub's exit took 74 to 93 s, of which 60 were full blocks. Of a brief hand-off's 351 bytes, 256 are
 the four signatures of everyone but its sender. Nothing else could shorten the exit by much.
 

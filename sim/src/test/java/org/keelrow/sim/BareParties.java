@@ -73,7 +73,7 @@ final class BareParties {
                 0,
                 List.of(),
                 List.of())
-            .genesis();
+            .genesis(StandardRules.BOOK.latest());
     network = genesis.network();
     ledger = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK);
     for (int account = 0; account < traders + hubs; account++) {

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
@@ -26,6 +28,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.rules.StandardRules;
 
 /** An honest party closes its channel with a dead neighbour, and hands off all of its leases. */
 class FastExitTest {
@@ -36,7 +39,7 @@ class FastExitTest {
   private static final long BOND = 500;
 
   private final List<Tx> sent = new ArrayList<>();
-  private Scene scene = scene(Params.AS_MANY_AS_FIT);
+  private Scene scene = scene(Params.AS_MANY_AS_FIT, StandardRules.BOOK.latest());
 
   @ParameterizedTest
   @CsvSource({
@@ -151,13 +154,30 @@ class FastExitTest {
 
   @Test
   void atOneItemATransactionEachLeaseTakesOne() {
-    scene = scene(1);
+    scene = scene(1, StandardRules.BOOK.latest());
     openOld(50);
     leaveTheDeadHub();
     scene.world.run(3L * WINDOW);
     assertThat(statuses()).hasSize(50).allMatch(FastExitTest::stands);
     assertThat(items(Item.FastHandOff.class)).isEmpty();
     assertThat(items(Item.ClaimPot.class)).isEmpty();
+  }
+
+  @Test
+  void onTheFirstEditionTheyGoInFullEvenFromAClosedChannel() {
+    scene = scene(Params.AS_MANY_AS_FIT, Edition.FIRST);
+    openOld(50);
+    PARTIES.stream().map(scene.world::host).forEach(Host::kill);
+    Status.Channel channel = scene.channel(NEAR, DEAD);
+    var latest = requireNonNull(scene.world.host(DEAD).views().channel(channel.id())).signed();
+    scene.world.chain.submitNow(DEAD, new Item.ClaimChannel(channel.id(), latest));
+    scene.world.run(WINDOW + 2L);
+    scene.world.host(NEAR).start();
+    scene.world.run(WINDOW + 3L);
+    assertThat(statuses()).hasSize(50).allMatch(FastExitTest::stands);
+    assertThat(items(Item.HandOff.class).stream().distinct())
+        .hasSize(50)
+        .allMatch(item -> item.proxy() != null);
   }
 
   @Test
@@ -190,9 +210,14 @@ class FastExitTest {
     assertThat(events).noneMatch(event -> event.text().equals(Event.UNPAID));
   }
 
-  private Scene scene(int itemsPerTx) {
+  private Scene scene(int itemsPerTx, Edition edition) {
     Scene made =
-        new Scene(1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, itemsPerTx, 1, BOND));
+        new Scene(
+            1,
+            false,
+            new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, itemsPerTx, 1, BOND),
+            List.of(),
+            edition);
     made.world.chain.readers.add(
         submission -> {
           if (submission instanceof Tx tx) {

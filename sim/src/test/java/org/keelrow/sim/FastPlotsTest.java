@@ -224,6 +224,30 @@ class FastPlotsTest {
     scene.audit();
   }
 
+  @Test
+  void aDepositCanBeParkedOnlyUntilTheFirstVerdict() {
+    open();
+    retireTheCheats();
+    assertThat(park(1)).isNull();
+    world.run(WINDOW + 3L);
+    assertThat(world.chain.balance(NEXT).bondsLost()).isPositive();
+    assertThat(park(2)).isEqualTo(Refusal.WRONG_STATE);
+    scene.audit();
+  }
+
+  private @Nullable Refusal park(long nonce) {
+    Status.Channel channel = scene.channel(HUB, NEXT);
+    LeaseTerms invented =
+        new LeaseTerms(
+            Hash.ZERO,
+            List.of(HUB, NEXT, BOB),
+            List.of(channel.id(), channel.id()),
+            new Amounts(channel.holds(), 0),
+            0,
+            nonce);
+    return world.chain.submitNow(NEXT, new Item.FastHandOff(invented, 0));
+  }
+
   private Clients.Request askToOpen() {
     Route route = new Route(PATH, DEADLINE, 0, true);
     return scene.askToOpen(ALICE, route, new Amounts(10_000_00, 10_000_00), 2L * LEASE);

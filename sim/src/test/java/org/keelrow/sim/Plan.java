@@ -3,6 +3,7 @@ package org.keelrow.sim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -10,7 +11,6 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.ledger.Capacity;
-import org.keelrow.rules.StandardRules;
 
 /**
  * The dials of one schedule. Traders have the first accounts, then come the hubs, then an outsider
@@ -165,7 +165,7 @@ record Plan(
   }
 
   /** Every hub has a channel with every other party. */
-  Genesis genesis() {
+  Genesis genesis(Edition edition) {
     Dice dice = new Dice(seed + 1);
     List<Genesis.Account> accounts = new ArrayList<>();
     List<Genesis.Channel> channels = new ArrayList<>();
@@ -184,6 +184,6 @@ record Plan(
                 : new Genesis.Channel(peer, account, deposits));
       }
     }
-    return new Genesis(Hash.ZERO, params, accounts, channels, StandardRules.BOOK.latest());
+    return new Genesis(Hash.ZERO, params, accounts, channels, edition);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -21,6 +22,7 @@ import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.StandardRules;
 
 /** A calm network for scripted tests: two traders and three hubs. */
 final class Scene {
@@ -55,7 +57,7 @@ final class Scene {
   }
 
   Scene(long seed, boolean tight, Params params) {
-    this(seed, tight, params, List.of());
+    this(seed, tight, params, List.of(), StandardRules.BOOK.latest());
   }
 
   /** These parties are owed nothing by the audit. They do only what the test does for them. */
@@ -64,14 +66,16 @@ final class Scene {
         1,
         false,
         new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500),
-        cheats);
+        cheats,
+        StandardRules.BOOK.latest());
   }
 
-  private Scene(long seed, boolean tight, Params params, List<Integer> cheats) {
+  Scene(long seed, boolean tight, Params params, List<Integer> cheats, Edition edition) {
     int blocks = 3 * params.lease();
     schedule =
         new Schedule(
             new Plan(seed, Plan.Weather.CALM, params, 2, 3, tight, blocks, 0, cheats, List.of()),
+            edition,
             null);
     world = schedule.world;
     clients = schedule.clients;

@@ -2,6 +2,8 @@ package org.keelrow.sim;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Edition;
+import org.keelrow.rules.StandardRules;
 
 /** One run from a seed: trade under faults and cheating, stop the faults, cash out and audit. */
 final class Schedule {
@@ -9,7 +11,11 @@ final class Schedule {
   final Clients clients;
 
   Schedule(Plan plan, @Nullable Consumer<String> lines) {
-    world = new World(plan, lines);
+    this(plan, StandardRules.BOOK.latest(), lines);
+  }
+
+  Schedule(Plan plan, Edition edition, @Nullable Consumer<String> lines) {
+    world = new World(plan, edition, lines);
     clients = new Clients(world);
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
 
@@ -22,9 +23,9 @@ final class World {
   final Defences defences;
   final List<Host> hosts = new ArrayList<>();
 
-  World(Plan plan, @Nullable Consumer<String> lines) {
+  World(Plan plan, Edition edition, @Nullable Consumer<String> lines) {
     this.plan = plan;
-    genesis = plan.genesis();
+    genesis = plan.genesis(edition);
     network = genesis.network();
     trace = new Trace(clock, lines);
     dice = new Dice(~plan.seed());
