@@ -40,7 +40,8 @@ final class Bookkeeping {
   private static void checkStakes(Host host, List<Event> events) {
     Map<Hash, Long> stakes = new TreeMap<>();
     for (Event event : events) {
-      if (event.booking() instanceof Booking booking) {
+      Booking booking = event.booking();
+      if (booking != null) {
         long returned =
             switch (event.kind()) {
               case LOCKED -> -event.amount();

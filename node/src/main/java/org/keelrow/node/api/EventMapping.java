@@ -28,7 +28,8 @@ final class EventMapping {
             .setInterest(event.interest())
             .setAmount(event.amount())
             .setText(event.text());
-    if (event.booking() instanceof Booking booking) {
+    Booking booking = event.booking();
+    if (booking != null) {
       shown.setTrade(show(booking));
     }
     return (event.channel() == Event.LEDGER ? shown : shown.setChannel(event.channel())).build();
@@ -41,7 +42,8 @@ final class EventMapping {
             .setReference(booking.reference())
             .setCounterparty(names.ref(booking.counterparty()))
             .setGain(booking.gain());
-    if (booking.endedTerm() instanceof LeaseVersion.Active term) {
+    LeaseVersion.Active term = booking.endedTerm();
+    if (term != null) {
       LeaseTerm.Builder shown = trade.getEndedTermBuilder();
       shown.setNumber(term.number()).setFrom(term.from()).setDeadline(term.deadline());
       term.loans().forEach(loan -> shown.addRatesPpm(loan.ratePpm()).addAccrued(loan.accrued()));

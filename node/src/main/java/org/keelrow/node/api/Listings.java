@@ -150,12 +150,13 @@ record Listings(Host host, Names names, ViewMapping mapping) {
         IdPrefix.fits(text) && text.length() >= LEAST_DIGITS
             ? IdPrefix.of("search", text)::has
             : _ -> false;
-    return view ->
-        starts.test(view.address())
-            || holds.test(view.reference())
-            || holds.test(names.nameOf(view.terms().account(view.side().other())))
-            || (TermsMapping.forwardOf(view.terms()) instanceof ForwardTerms forward
-                && holds.test(forward.index()));
+    return view -> {
+      ForwardTerms forward = TermsMapping.forwardOf(view.terms());
+      return starts.test(view.address())
+          || holds.test(view.reference())
+          || holds.test(names.nameOf(view.terms().account(view.side().other())))
+          || (forward != null && holds.test(forward.index()));
+    };
   }
 
   /** A trade that failed to open is usually offered again under the same reference. */

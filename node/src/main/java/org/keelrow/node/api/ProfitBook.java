@@ -28,6 +28,7 @@ final class ProfitBook {
   private final NavigableMap<Hash, ProfitPage.Trade.Builder> trades = new TreeMap<>();
   private final Map<String, Profit.Builder> months = new TreeMap<>();
   private final ProfitPage.Totals.Builder totals = ProfitPage.Totals.newBuilder();
+  private final Profit.Builder total = Profit.newBuilder();
   private long cursor;
 
   ProfitBook(Names names, BlockClock clock, ProfitQuery query) {
@@ -64,7 +65,7 @@ final class ProfitBook {
     trades.values().forEach(page::addTrades);
     if (query.getPageToken().isEmpty()) {
       months.forEach((month, sum) -> totals.addMonthsBuilder().setMonth(month).setProfit(sum));
-      page.setTotals(totals.setProfit(totals.getProfit()));
+      page.setTotals(totals.setProfit(total));
     }
     return page.build();
   }
@@ -78,7 +79,7 @@ final class ProfitBook {
     if (counts) {
       String month = times.of(event).substring(0, MONTH_LENGTH);
       add(months.computeIfAbsent(month, _ -> Profit.newBuilder()), gain, event, charges);
-      add(totals.getProfitBuilder(), gain, event, charges);
+      add(total, gain, event, charges);
     }
     boolean ended = event.kind() == Event.Kind.CONTRACT_ENDED;
     if (booking == null) {

@@ -34,9 +34,12 @@ public final class RecordCodecs {
     return lease.encode();
   }
 
-  /** A lease's record as releases wrote it that did not note which version added a proxy. */
+  /**
+   * A lease's record as releases wrote it that noted no reference, nor which version added a proxy.
+   */
   public static byte[] withUndatedProxies(byte[] key, byte[] value, Params params) {
     LeaseState lease = LeaseState.decode(Records.account(key), Views.address(key), value, params);
+    lease.reference = null;
     for (int hop : lease.hops()) {
       LeaseState.Placed placed = lease.placed(hop);
       lease.place(hop, placed == null ? null : placed.withAddedIn(LeaseState.Placed.UNKNOWN));
