@@ -87,9 +87,7 @@ final class ContractAsks {
       try {
         take(c, contract != null ? contract : invite(c, request), ask);
       } catch (Refused refused) {
-        c.outbox.send(
-            from,
-            new ContractMessage.Deny(request.contract(), step.by(), step.id(), refused.code()));
+        c.outbox.send(from, AskBases.denial(request, refused.code()));
       }
     }
   }
