@@ -62,7 +62,7 @@ public final class Child {
     earlierWritten += latestWritten;
     latestWritten = 0;
     var builder =
-        new ProcessBuilder(Jvm.command(home.resources(), mainClass(), home.configFile().toString()))
+        new ProcessBuilder(Jvm.command(home, mainClass()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(home.log().toFile()));
     // Else every SIGKILL leaves a copy of the native library in the temporary folder.

@@ -2,6 +2,7 @@ package org.keelrow.deploy;
 
 import static java.util.stream.Collectors.joining;
 
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -20,6 +21,14 @@ public record Condition(long pid, String version, List<Problem> problems) {
   public static Condition of(Site site, Home home) {
     ProcessConfig config = home.config();
     long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
+    if (home.isPinned() && !Files.isDirectory(home.pinnedJars())) {
+      String detail = "cannot start, since " + home.pinnedJars() + " leads to no folder";
+      return new Condition(pid, "", List.of(Problem.fault("pin_broken", detail)));
+    }
+    if (pid != 0 && home.isPinned()) {
+      String detail = "is pinned to another release, whose 'keelrow status' tells how it is";
+      return new Condition(pid, "", List.of(Problem.warning("pinned", detail)));
+    }
     if (pid != 0) {
       return Monitor.ask(config)
           .map(report -> new Condition(pid, report.version(), report.problems()))

@@ -1,6 +1,9 @@
 package org.keelrow.rules;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
+import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.RuleBook;
 
 /** The contract rules that ship with Keelrow. */
@@ -8,7 +11,16 @@ public final class StandardRules {
   public static final ForwardRules FORWARD = new ForwardRules(ForwardRules.NAME);
   public static final ForwardRules FORWARD_2 = new ForwardRules(ForwardRules.NAME_2);
   public static final BalanceRules BALANCE = new BalanceRules();
-  public static final RuleBook BOOK = new RuleBook(List.of(FORWARD, BALANCE), List.of(FORWARD_2));
+
+  /** These, and the kinds that jars on the class path provide as a {@link ContractRules} service. */
+  public static final RuleBook BOOK = new RuleBook(List.of(FORWARD, BALANCE), added());
 
   private StandardRules() {}
+
+  private static List<ContractRules> added() {
+    List<ContractRules> added = new ArrayList<>(List.of(FORWARD_2));
+    ServiceLoader.load(ContractRules.class, StandardRules.class.getClassLoader())
+        .forEach(added::add);
+    return added;
+  }
 }

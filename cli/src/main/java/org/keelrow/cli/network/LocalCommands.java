@@ -131,7 +131,7 @@ public final class LocalCommands {
     long pid = condition.pid();
     boolean ready = condition.isReady();
     Optional<ReplicaState> replica =
-        ready && config.role() == ProcessConfig.Role.LEDGER
+        ready && !home.isPinned() && config.role() == ProcessConfig.Role.LEDGER
             ? readiness.describe(config)
             : Optional.empty();
     String state =
@@ -139,7 +139,7 @@ public final class LocalCommands {
             .map(known -> Words.of(known.role()))
             .orElse(
                 ready
-                    ? "ready"
+                    ? home.isPinned() ? "pinned" : "ready"
                     : pid == 0 ? "down" : condition.isSettled() ? "not ready" : "starting");
     return new State(
         home.name(),
