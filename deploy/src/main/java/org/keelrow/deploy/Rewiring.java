@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
@@ -42,6 +43,20 @@ public record Rewiring(Site site) {
       save(keeper, with(config, config.ledger(), config.keepers(), serves));
     }
     return keepers;
+  }
+
+  /** Makes the keepers here that serve a node stop, and returns them. */
+  public List<Home> forget(Fingerprint node) {
+    List<Home> changed = new ArrayList<>();
+    for (Home home : site.homes()) {
+      ProcessConfig config = home.config();
+      List<Served> serves = new ArrayList<>(config.serves());
+      if (serves.removeIf(served -> served.fingerprint().equals(node))) {
+        save(home, with(config, config.ledger(), config.keepers(), serves));
+        changed.add(home);
+      }
+    }
+    return changed;
   }
 
   /** Puts a keeper or replica in an old one's place in every config, and returns those changed. */

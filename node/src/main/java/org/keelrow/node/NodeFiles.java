@@ -60,7 +60,7 @@ public final class NodeFiles {
   }
 
   /** The keys of a keys file, by public key. Blank lines and those after a # are skipped. */
-  static Map<Blob, Signer> signers(Path file) {
+  public static Map<Blob, Signer> signers(Path file) {
     Map<Blob, Signer> signers = new HashMap<>();
     List<String> lines =
         EncryptedText.read(file, EncryptedText.passphraseFile())

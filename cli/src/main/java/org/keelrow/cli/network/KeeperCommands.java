@@ -44,6 +44,19 @@ public final class KeeperCommands {
     serving.forEach(keeper -> screen.say(keeper.name() + " serves node " + node.brief() + "."));
   }
 
+  @Command(description = "Make this machine's keepers stop serving and defending a node")
+  void forget(
+      @Parameters(paramLabel = "NODE", description = "The node's fingerprint") Fingerprint node,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen) {
+    List<Home> keepers = new Rewiring(folder.existing()).forget(node);
+    if (keepers.isEmpty()) {
+      screen.say("No keeper here serves node " + node.brief() + ".");
+    }
+    keepers.forEach(
+        keeper -> screen.say(keeper.name() + " no longer serves node " + node.brief() + "."));
+  }
+
   @Command(
       description =
           "Swap a keeper for a new one in this machine's configs. Run it on every machine")

@@ -4,15 +4,17 @@ import java.nio.file.Path;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.IdentityChange;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.ProcessConfig.Served;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Keeping a node's signing keys under a passphrase. */
-@Command(name = "keys", description = "Encrypt and decrypt a node's signing keys")
+/** Keeping a node's signing keys under a passphrase, and replacing its identity. */
+@Command(name = "keys", description = "Encrypt a node's signing keys, or replace its identity")
 public final class KeyCommands {
   /** A node's keys file, and its passphrase. */
   static final class Keys {
@@ -30,11 +32,7 @@ public final class KeyCommands {
     @Mixin private SiteOption folder;
 
     Path file() {
-      Home home = folder.home(node);
-      if (home.config().node() == null) {
-        throw Failure.refused(node + " is not a node, so it has no signing keys.");
-      }
-      return home.config().nodeSettings().keys();
+      return nodeNamed(node, folder).config().nodeSettings().keys();
     }
 
     String text() {
@@ -58,5 +56,33 @@ public final class KeyCommands {
   void decrypt(@Mixin Keys keys, @Mixin Screen screen) {
     PrivateFiles.write(keys.file(), keys.text());
     screen.say("Decrypted " + keys.file() + ".");
+  }
+
+  @Command(
+      name = "new-identity",
+      description = "Replace a node's lost or leaked identity.pem. Its disk must be whole")
+  void newIdentity(
+      @Parameters(paramLabel = "NODE", description = "Its folder's name") String node,
+      @Mixin SiteOption folder,
+      @Mixin Screen screen)
+      throws InterruptedException {
+    Home home = nodeNamed(node, folder);
+    IdentityChange change = IdentityChange.make(folder.existing(), home);
+    screen.say("Its parties are listed under a new " + home.config().identity() + ". Back it up.");
+    screen.say("1. On the machine of each of its keepers:");
+    screen.say(
+        "     " + KeeperCommands.serveCommand(new Served(change.next(), home.config().keepers())));
+    screen.say("2. Here, if it still runs with the old one:");
+    screen.say("     keelrow restart " + node);
+    screen.say("3. Once 'keelrow status' passes here, on the machine of each of its keepers:");
+    change.earlier().forEach(old -> screen.say("     keelrow keeper forget " + old));
+  }
+
+  private static Home nodeNamed(String node, SiteOption folder) {
+    Home home = folder.home(node);
+    if (home.config().node() == null) {
+      throw Failure.refused(node + " is not a node, so it has no signing keys.");
+    }
+    return home;
   }
 }
