@@ -11,6 +11,9 @@
       <source>${project.basedir}/../keelrow</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>${project.basedir}/src/assembly/README.md</source>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -18,7 +21,7 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>LICENSE</include>
-        <include>*.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>scenarios/**</include>

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +19,11 @@ class ReleaseIT {
     Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
     run(unpacked, "tar", "xzf", System.getProperty("archive"), "--strip-components=1");
     assertThat(unpacked.resolve("LICENSE")).content().contains("Apache License");
+    String readme = Files.readString(unpacked.resolve("README.md"));
+    assertThat(readme).contains("./keelrow demo").doesNotContain("mvn", "Maven", "journal");
+    assertThat(Pattern.compile("\\]\\(([^)#]+)").matcher(readme).results())
+        .isNotEmpty()
+        .allSatisfy(link -> assertThat(unpacked.resolve(link.group(1))).exists());
 
     String story = run(elsewhere, unpacked.resolve("keelrow").toString(), "demo");
 
