@@ -9,21 +9,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Party;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Layout;
-import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
@@ -32,18 +27,8 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.doc.Amounts;
 
 /** One network of real processes goes through faults that it must report or mend. */
-class StatusTest {
+class StatusTest extends OnAMachineTestBase {
   private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
-
-  private final Ports ports = Ports.reserve();
-  @TempDir Path folder;
-
-  @AfterEach
-  void down() {
-    keelrow("down").done();
-    ports.close();
-  }
 
   @Test
   void readyMeansThatItCanDoItsJob() throws Exception {
@@ -128,26 +113,6 @@ class StatusTest {
     process.onExit().join();
   }
 
-  private void awaitStatus(int exit, String text) throws Exception {
-    long end = System.nanoTime() + PATIENCE.toNanos();
-    Outcome status;
-    do {
-      Thread.sleep(100);
-      status = keelrow("status");
-    } while (!(status.exit() == exit && status.out().contains(text))
-        && System.nanoTime() - end < 0);
-    assertThat(status.out()).contains(text);
-    assertThat(status.exit()).as(status.out()).isEqualTo(exit);
-  }
-
-  private static void await(String what, Callable<Boolean> done) throws Exception {
-    long end = System.nanoTime() + PATIENCE.toNanos();
-    while (!done.call()) {
-      assertThat(System.nanoTime() - end).as("time past the limit for " + what).isNegative();
-      Thread.sleep(50);
-    }
-  }
-
   private static String get(Home node, String path) throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
       var request =
@@ -156,10 +121,6 @@ class StatusTest {
       var response = http.send(request.build(), BodyHandlers.ofString());
       return response.statusCode() + " " + response.body();
     }
-  }
-
-  private Outcome keelrow(String line) {
-    return Outcome.of(line + " --dir " + folder);
   }
 
   private Blueprint blueprint() {

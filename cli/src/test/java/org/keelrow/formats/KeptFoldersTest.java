@@ -9,14 +9,11 @@ import static org.keelrow.formats.Sample.FUNDS;
 import static org.keelrow.formats.Sample.HUBS;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.assertj.core.groups.Tuple;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +85,7 @@ class KeptFoldersTest {
 
   @BeforeEach
   void unpackOnce() throws IOException {
-    unpack(folder);
+    Kept.unpack(resource, folder);
     genesis = GenesisFile.read(folder.resolve("genesis.bin"));
     network = genesis.network();
     keys = account -> Ed25519.SCHEME.verifier(genesis.accounts().get(account).key());
@@ -304,7 +301,7 @@ class KeptFoldersTest {
   private LedgerServer startReplica(Identity identity, List<Endpoint> seats, int seat)
       throws IOException {
     Path home = folder.resolve("replica-" + seat);
-    unpack(home);
+    Kept.unpack(resource, home);
     identity.write(home.resolve("identity.pem"));
     return new LedgerServer(
         new ProcessConfig(
@@ -321,16 +318,5 @@ class KeptFoldersTest {
             List.of(),
             null,
             null));
-  }
-
-  private void unpack(Path into) throws IOException {
-    var archive = requireNonNull(KeptFoldersTest.class.getResourceAsStream(resource), release);
-    try (ZipInputStream zip = new ZipInputStream(archive)) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Path file = into.resolve(entry.getName());
-        Files.createDirectories(requireNonNull(file.getParent()));
-        Files.copy(zip, file);
-      }
-    }
   }
 }

@@ -102,7 +102,8 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier) {
               Profile profile = new Profile(old.name(), old.address(), node, old.offer());
               List<Item> items = List.of(new Item.Publish(listing.revision() + 1, profile));
               Signer signer = requireNonNull(keys.get(key));
-              var _ = ledger.submit(Tx.sign(network.id(), listing.account(), signer, expiry, items));
+              var _ =
+                  ledger.submit(Tx.sign(network.id(), listing.account(), signer, expiry, items));
             });
       } while (!behind.isEmpty());
     }

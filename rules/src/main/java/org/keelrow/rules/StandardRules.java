@@ -12,7 +12,9 @@ public final class StandardRules {
   public static final ForwardRules FORWARD_2 = new ForwardRules(ForwardRules.NAME_2);
   public static final BalanceRules BALANCE = new BalanceRules();
 
-  /** These, and the kinds that jars on the class path provide as a {@link ContractRules} service. */
+  /**
+   * These, and the kinds that jars on the class path provide as a {@link ContractRules} service.
+   */
   public static final RuleBook BOOK = new RuleBook(List.of(FORWARD, BALANCE), added());
 
   private StandardRules() {}

@@ -1,0 +1,52 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.deploy.Ports;
+
+/** One machine's folder of real processes, which a test drives as its operator would. */
+abstract class OnAMachineTestBase {
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  final Ports ports = Ports.reserve();
+  @TempDir Path folder;
+
+  @AfterEach
+  void down() {
+    keelrow("down").done();
+    ports.close();
+  }
+
+  Outcome keelrow(String line) {
+    return Outcome.of(line + " --dir " + folder);
+  }
+
+  void awaitStatus(int exit, String text) throws Exception {
+    awaitOutput("status", exit, text);
+  }
+
+  void awaitOutput(String line, int exit, String text) throws Exception {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    Outcome outcome;
+    do {
+      Thread.sleep(100);
+      outcome = keelrow(line);
+    } while (!(outcome.exit() == exit && outcome.out().contains(text))
+        && System.nanoTime() - end < 0);
+    assertThat(outcome.out()).as(outcome.err()).contains(text);
+    assertThat(outcome.exit()).as(outcome.out()).isEqualTo(exit);
+  }
+
+  static void await(String what, Callable<Boolean> done) throws Exception {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (!done.call()) {
+      assertThat(System.nanoTime() - end).as("time past the limit for " + what).isNegative();
+      Thread.sleep(50);
+    }
+  }
+}

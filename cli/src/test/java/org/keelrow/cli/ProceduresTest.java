@@ -1,0 +1,234 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.JsonFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.ObjectQuery;
+import org.keelrow.api.v1.PartyQuery;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+import org.keelrow.deploy.Blueprint;
+import org.keelrow.deploy.Blueprint.Node;
+import org.keelrow.deploy.Blueprint.Party;
+import org.keelrow.deploy.Blueprint.Server;
+import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Layout;
+import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.RunLock;
+import org.keelrow.deploy.Site;
+import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.doc.Amounts;
+
+/** The manual's steps for added rules, a lost identity and a leaked key, on one network. */
+class ProceduresTest extends OnAMachineTestBase {
+  private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+  private static final long FUNDS = 1_000_000;
+
+  @Test
+  void theyWorkAsWritten() throws Exception {
+    Site site = Layout.write(blueprint(), folder);
+    buildTheExampleJar();
+    keelrow("up").done();
+    addedRulesComeIntoForceAndTheLedgerPaysByThem();
+    String live = aNodeGoesOnUnderANewIdentity(site.home("alice"));
+    aSuccessorGetsAllTheMoneyOfALeakedKey(site, live);
+  }
+
+  private void buildTheExampleJar() throws IOException {
+    String classes = Files.createDirectory(folder.resolve("classes")).toString();
+    Path jar = Files.createDirectory(folder.resolve("rules")).resolve("deposit.jar");
+    String example = "../examples/rules";
+    tool("javac", "-proc:none", "-d", classes, example + "/DepositRules.java");
+    tool("jar", "-cf", jar.toString(), "-C", classes, ".", "-C", example, "META-INF");
+  }
+
+  private void addedRulesComeIntoForceAndTheLedgerPaysByThem() throws Exception {
+    awaitStatus(0, "[old_edition]");
+    assertThat(run("alice", deposit(1_000_000)).getDetail()).contains("does not enforce deposit.1");
+    assertThat(keelrow("replica upgrade").done()).contains("with deposit.1, forward.2");
+    keelrow("policy --trust alice --as bob").done();
+    keelrow("transfer bob 1 --as alice").done(); // Its node has then seen the upgrade's block.
+
+    String id = done("alice", deposit(summary("alice").getHeight() + 80)).getId();
+    await("bob to hold it", () -> contract("bob", id).getPhase() == Contract.Phase.LIVE);
+    assertThat(run("bob", charge(id, 100_001)).getCode()).isEqualTo(ErrorCode.INSUFFICIENT_FUNDS);
+    agree(id, charge(id, 1000));
+    keelrow("contract hand-off " + id + " --as bob").done();
+    keelrow("contract settle-alone " + id + " --as bob").done();
+    await("the ledger's payout", () -> contract("bob", id).getPhase() == Contract.Phase.ENDED);
+    assertThat(contract("bob", id).getPayout()).isEqualTo(1000);
+  }
+
+  private String aNodeGoesOnUnderANewIdentity(Home alice) throws Exception {
+    String id = done("alice", deposit(1_000_000)).getId();
+    agree(id, charge(id, 2000));
+    String old = alice.endpoint().fingerprint().toString();
+    Files.delete(alice.identityFile());
+
+    List<String> steps = commandsIn(keelrow("keys new-identity alice").done());
+    assertThat(steps).hasSize(3).endsWith("restart alice", "keeper forget " + old);
+    keelrow(steps.get(0)).done();
+    keelrow(steps.get(1)).done();
+    awaitStatus(0, "ready");
+    assertThat(keelrow(steps.get(2)).done()).contains("keeper-2 no longer serves");
+
+    // All that it knows now comes back from its keepers, under the new identity.
+    ProcessHandle process = RunLock.process(new Site(folder), alice).orElseThrow();
+    Files.move(alice.configFile(), folder.resolve("held.toml"));
+    process.onExit().join();
+    Folders.delete(alice.data());
+    Files.move(folder.resolve("held.toml"), alice.configFile());
+    awaitStatus(0, "ready");
+    assertThat(contract("alice", id).getValue()).isEqualTo(-2000);
+    agree(id, charge(id, 500));
+    assertThat(contract("alice", id).getValue()).isEqualTo(-2500);
+    return id;
+  }
+
+  private void aSuccessorGetsAllTheMoneyOfALeakedKey(Site site, String live) throws Exception {
+    String cards =
+        String.join(
+            ",",
+            keelrow("cards")
+                .done()
+                .lines()
+                .filter(line -> line.startsWith("keeper"))
+                .map(line -> line.substring(line.lastIndexOf(' ') + 1))
+                .toList());
+    String join = "join alice-2 --listen %s --api-port %d --heap-mb 256 --keepers %s";
+    List<String> steps =
+        commandsIn(keelrow(join.formatted(ports.next(), ports.next().port(), cards)).done());
+    keelrow(steps.get(0)).done();
+    keelrow(steps.get(1).replace("DOLLARS", "9,000") + " --as alice").done();
+
+    keelrow("policy --cap alice=0 --as hub").done();
+    assertThat(run("alice", deposit(1_000_000)).getOutcome()).isEqualTo(Result.Outcome.FAILED);
+    keelrow("policy --distrust alice --as bob").done();
+    agree(live, "settle: {contract: '%s', gain: -2500}".formatted(live));
+    await("the lease to close", () -> summary("alice").getLent() == 0);
+    keelrow("channel close hub --as alice").done();
+    await("the channel's money", () -> summary("alice").getFree() == 0);
+    long left = summary("alice").getLedger().getFree() - 1;
+    done("alice", "transfer: {to: 'alice-2', amount: %d}".formatted(left));
+
+    awaitStatus(0, site.home("alice-2").name());
+    await("the transfer", () -> summary("alice-2").getLedger().getFree() == 900_000 + left);
+    PartySummary old = summary("alice");
+    assertThat(old.getLedger().getFree() + old.getLedger().getBonded()).isZero();
+    assertThat(900_000 + left + old.getLedger().getFeesPaid())
+        .as("all that it began with, less the transfer to bob and the charges")
+        .isEqualTo(2 * FUNDS - 100 - 1000 - 2500);
+  }
+
+  /** Bob asks, and alice approves. */
+  private void agree(String id, String command) throws Exception {
+    long seen = contract("alice", id).getState().getVersion();
+    await("bob to hold it", () -> contract("bob", id).getState().getVersion() >= seen);
+    Request ask = request("bob", command).toBuilder().setSeenVersion(seen).build();
+    var result = CompletableFuture.supplyAsync(() -> client("bob").execute(ask, PATIENCE));
+    var waiting = ContractQuery.newBuilder().setParty("alice").setNeedsDecision(true).build();
+    await("the ask", () -> client("alice").calls().listContracts(waiting).getContractsCount() > 0);
+    Contract asked = client("alice").calls().listContracts(waiting).getContracts(0);
+    String decide = "decide: {contract: '%s', ask: '%d', approve: true}";
+    done("alice", decide.formatted(asked.getId(), asked.getAsks(0).getId()));
+    assertThat(result.join().getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
+
+  private static String deposit(long maturity) {
+    return "open: {peer: bob, terms: {raw: {rules: 'deposit.1', params: '%s'}}}"
+        .formatted(base64(new Out().count(100_000).count(maturity)));
+  }
+
+  private static String charge(String contract, long cents) {
+    return "update: {contract: '%s', operation: {raw: '%s'}}"
+        .formatted(contract, base64(new Out().count(cents)));
+  }
+
+  private static String base64(Out out) {
+    return Base64.getEncoder().encodeToString(out.toBytes());
+  }
+
+  private static List<String> commandsIn(String output) {
+    return output
+        .lines()
+        .filter(line -> line.startsWith("     keelrow "))
+        .map(line -> line.strip().substring("keelrow ".length()))
+        .toList();
+  }
+
+  private Result done(String party, String command) throws IOException {
+    Result result = run(party, command);
+    assertThat(result.getOutcome()).as("%s", result).isEqualTo(Result.Outcome.DONE);
+    return result;
+  }
+
+  private Result run(String party, String command) throws IOException {
+    return client(party).execute(request(party, command), PATIENCE);
+  }
+
+  private static Request request(String party, String command) throws IOException {
+    Request.Builder request = Request.newBuilder().setParty(party);
+    JsonFormat.parser().merge("{" + command + "}", request);
+    return request.build();
+  }
+
+  private Contract contract(String party, String id) {
+    return client(party)
+        .calls()
+        .getContract(ObjectQuery.newBuilder().setParty(party).setId(id).build());
+  }
+
+  private PartySummary summary(String party) {
+    return client(party).calls().getSummary(PartyQuery.newBuilder().setParty(party).build());
+  }
+
+  private KeelrowClient client(String party) {
+    Home node = new Site(folder).home(party.startsWith("alice") ? party : "others");
+    return new KeelrowClient(node.api().uri(), node.operatorToken());
+  }
+
+  private static void tool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+
+  private Blueprint blueprint() {
+    Amounts deposits = new Amounts(FUNDS, FUNDS);
+    return new Blueprint(
+        new Params(100, 300, 40, 9000, Params.AS_MANY_AS_FIT, 1, 500),
+        null,
+        Stream.of("ledger-0", "ledger-1", "ledger-2").map(this::server).toList(),
+        KEEPERS.stream().map(this::server).toList(),
+        Stream.of("alice", "others")
+            .map(name -> new Node(server(name), ports.next(), KEEPERS, Map.of()))
+            .toList(),
+        List.of(
+            new Party("alice", "alice", FUNDS, null),
+            new Party("hub", "others", FUNDS, new Profile.Offer(0, 1, FUNDS)),
+            new Party("bob", "others", FUNDS, null)),
+        List.of(new Genesis.Channel(0, 1, deposits), new Genesis.Channel(1, 2, deposits)));
+  }
+
+  private Server server(String name) {
+    return new Server(name, ports.next(), null, Resources.LIGHT);
+  }
+}

@@ -1,0 +1,302 @@
+package org.keelrow.upgrade;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.upgrade.Machines.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.InterestReport;
+import org.keelrow.api.v1.LedgerAccount;
+import org.keelrow.api.v1.PartySummary;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Readiness;
+import org.keelrow.deploy.Site;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.ledger.Totals;
+import org.keelrow.upgrade.Disputes.Stale;
+import org.keelrow.upgrade.Trading.Deal;
+
+/**
+ * Takes a running network through the upgrade in docs/operations.md, under load and with disputes
+ * open, and checks every contract and every party's money afterwards.
+ */
+public final class UpgradeCheck {
+  /** Far more than a transaction holds, so 0.4.0 merges their hand-offs' signatures. */
+  private static final int CROWD = 400;
+
+  /** Few enough that their hand-offs keep the brief form. */
+  private static final int FEW = 30;
+
+  private static final List<String> EVERYTHING =
+      List.of("mark", "pay", "open balance", "open forward", "settle");
+
+  private static final String HUB = "hub-0";
+  private static final String OTHER_HUB = "hub-1";
+
+  private final long started = System.nanoTime();
+  private final Trading trading = new Trading();
+  private final Machines machines;
+  private final LedgerClient ledger;
+  private final Disputes disputes;
+  private final List<Desk> traders;
+  private final List<Desk> everyone;
+
+  private UpgradeCheck(Machines machines, LedgerClient ledger) {
+    this.machines = machines;
+    this.ledger = ledger;
+    disputes = new Disputes(ledger, machines.sites.getFirst().genesis().network().id());
+    traders = IntStream.range(0, 8).mapToObj(i -> desk("trader-" + i)).toList();
+    everyone = Stream.concat(traders.stream(), Stream.of(desk(HUB), desk(OTHER_HUB))).toList();
+  }
+
+  /** Takes the old and the new release, each an unpacked archive, and a new folder to work in. */
+  public static void main(String[] arguments) throws IOException {
+    List<Path> paths = Stream.of(arguments).map(path -> Path.of(path).toAbsolutePath()).toList();
+    try (Machines machines = new Machines(paths.get(0), paths.get(1), paths.get(2));
+        Readiness readiness = new Readiness(machines.sites.getFirst())) {
+      machines.startOld();
+      UpgradeCheck check = new UpgradeCheck(machines, readiness.ledger());
+      try {
+        check.run();
+      } finally {
+        check.trading.outcomes.forEach(
+            (what, count) -> System.out.printf("%6d  %s%n", count, what));
+      }
+    }
+    System.out.println("The upgrade lost nothing.");
+  }
+
+  private void run() throws IOException {
+    ledger.followAll(disputes);
+    Map<Desk, Long> before = new HashMap<>();
+    everyone.forEach(desk -> before.put(desk, worth(desk.summary())));
+    long supply = sum(ledger.totals().join().totals());
+    List<Stale> stale = startTrading();
+    tradeIn(EVERYTHING);
+
+    trading.stage = "1 keepers";
+    for (Site site : machines.sites) {
+      machines.upgradeKeepers(site);
+    }
+    onlyKeepersAnswer(stale.get(0));
+    tradeIn(EVERYTHING);
+
+    // The traders on one node now have an old other end, and one old and one new hub.
+    trading.stage = "2 mixed";
+    disputes.prepare(stale.get(1)).run();
+    machines.upgradeNode(machines.nodeOf(OTHER_HUB));
+    machines.upgradeNode(traders.get(1).node());
+    trading.settle(trading.open(traders.get(6), traders.get(7), false, ""));
+    tradeIn(List.of("mark", "pay at home", "open balance at home", "settle at home"));
+    assertThat(trading.hasHeard("upgrade your node")).isTrue();
+
+    trading.stage = "3 replicas";
+    long stopped = stopInTheMiddleOfAnExit(stale.get(2));
+    machines.startReplicasMachines();
+    tradeIn(List.of("mark", "pay", "open balance", "settle"));
+    assertThat(trading.hasHeard("until its operator upgrades it")).isTrue();
+    assertThat(disputes.handOffs(stopped, Long.MAX_VALUE)).as("hand-offs after it").isPositive();
+
+    trading.stage = "4 edition 2";
+    disputes.prepare(stale.get(3)).run();
+    log(machines.upgradeRules());
+    postFixing(", unit: DAY");
+    tradeIn(EVERYTHING);
+
+    trading.stage = "5 cash-out";
+    trading.stop();
+    cashOut();
+    checkMoney(before);
+    assertThat(sum(ledger.totals().join().totals())).isEqualTo(supply);
+    log("%d stale claims were answered".formatted(disputes.checkAnswers()));
+    machines.sites.forEach(site -> machines.awaitStatus(machines.next, site));
+  }
+
+  /** Traders 0 and 1 hold the crowd, 2 to 5 will cheat, and all but 0 trade throughout. */
+  private List<Stale> startTrading() {
+    postFixing("");
+    for (Desk trader : traders) {
+      trader.done("set_policy: {trust_anyone: true}");
+      trading.approveFor(trader);
+    }
+    List<Stale> stale = new ArrayList<>();
+    for (Desk cheat : traders.subList(2, 6)) {
+      trading.open(cheat, traders.get(7), false, quoted(OTHER_HUB));
+      stale.add(new Stale(cheat, OTHER_HUB, Disputes.channel(cheat, OTHER_HUB)));
+      trading.keepUpdating(trading.open(cheat, traders.get(6), false, quoted(OTHER_HUB)));
+    }
+    for (int i = 0; i < CROWD + FEW; i += 10) {
+      Desk first = traders.get(i < CROWD ? 0 : 6);
+      inParallel(
+          IntStream.range(0, 10).boxed().toList(),
+          n -> trading.open(first, traders.get(1), n % 2 == 0, quoted(HUB)));
+    }
+    String bothHubs = quoted(HUB) + "," + quoted(OTHER_HUB);
+    for (boolean forward : List.of(true, false)) {
+      trading.keepUpdating(trading.open(traders.get(0), traders.get(1), forward, quoted(HUB)));
+      trading.keepUpdating(trading.open(traders.get(6), traders.get(7), forward, bothHubs));
+      trading.keepUpdating(
+          trading.open(traders.get(1), traders.get(6), forward, quoted(OTHER_HUB)));
+      for (int[] pair : new int[][] {{6, 7}, {7, 6}, {1, 7}, {7, 1}}) {
+        trading.keepOpeningAndSettling(traders.get(pair[0]), traders.get(pair[1]), forward);
+      }
+    }
+    return stale;
+  }
+
+  /** Waits until this stage has done more of these commands, and renewed a lease. */
+  private void tradeIn(List<String> kinds) {
+    String stage = trading.stage;
+    Map<String, Integer> had = new HashMap<>();
+    kinds.forEach(kind -> had.put(kind, trading.doneIn(stage, kind)));
+    for (String kind : kinds) {
+      int enough = requireNonNull(had.get(kind)) + 5;
+      await(stage + ": " + kind, () -> trading.doneIn(stage, kind) >= enough);
+    }
+    Desk renewing = traders.get(1);
+    long renewals = renewing.summary().getRenewals();
+    await(stage + ": a renewal", () -> renewing.summary().getRenewals() > renewals);
+    log(stage + ": trading works at block " + disputes.height);
+  }
+
+  /** New keepers must answer from the records that an old node wrote. */
+  private void onlyKeepersAnswer(Stale stale) throws IOException {
+    Runnable claim = disputes.prepare(stale);
+    List<Home> nodes = List.of(stale.cheat().node(), machines.nodeOf(stale.hub()));
+    nodes.forEach(node -> machines.signal("STOP", node));
+    claim.run();
+    await("the keepers' answer", disputes::isLastDecided);
+    nodes.forEach(node -> machines.signal("CONT", node));
+  }
+
+  /** The last old nodes fill the old ledger with hand-offs. Returns the height of the stop. */
+  private long stopInTheMiddleOfAnExit(Stale stale) throws IOException {
+    long from = disputes.height;
+    disputes.prepare(stale).run();
+    for (Desk trader : List.of(traders.get(6), traders.get(0))) {
+      String close =
+          "close_channel: {channel: %d}".formatted(Disputes.channel(trader, HUB).getId());
+      Thread.startVirtualThread(() -> trader.done(close));
+    }
+    int[] queued = {0};
+    await(
+        "hand-offs both in their windows and in the queue",
+        () -> {
+          queued[0] = ledger.overview().join().waiting().get(Lane.HAND_OFFS.ordinal());
+          return disputes.handOffs(from, Long.MAX_VALUE) > FEW * 2 && queued[0] > 0;
+        });
+    machines.stopReplicasMachines();
+    long stopped = disputes.height;
+    log(
+        "stopped at block %d, with %d hand-offs in their windows and %d transactions of them queued"
+            .formatted(stopped, disputes.handOffs(from, stopped), queued[0]));
+    return stopped;
+  }
+
+  private void cashOut() {
+    for (int round = 0; round < 5; round++) {
+      inParallel(trading.deals.stream().filter(deal -> !deal.settled).toList(), trading::settle);
+    }
+    assertThat(trading.deals.stream().filter(deal -> !deal.settled).map(deal -> deal.id)).isEmpty();
+    for (Desk desk : everyone) {
+      await(desk.name() + " to have nothing locked", () -> locked(desk.summary()) == 0);
+    }
+    for (Deal deal : trading.deals) {
+      for (Desk end : List.of(deal.first, deal.second)) {
+        Contract held = end.contract(deal.id);
+        assertThat(held.getState().getVersion()).as("%s", held).isGreaterThan(deal.version);
+        assertThat(held.getState().getGain()).as("%s", held).isEqualTo(deal.gain);
+      }
+    }
+    log(
+        "%d contracts ended as confirmed, after %d hand-offs"
+            .formatted(trading.deals.size(), disputes.handOffs(-1, Long.MAX_VALUE)));
+  }
+
+  private void checkMoney(Map<Desk, Long> before) {
+    long interest = 0;
+    for (Desk desk : everyone) {
+      long gains =
+          trading.deals.stream()
+              .mapToLong(d -> d.first.equals(desk) ? d.gain : d.second.equals(desk) ? -d.gain : 0)
+              .sum();
+      await("interest", () -> desk.ask(node -> node.getInterest(desk.itself())).getComplete());
+      InterestReport report = desk.ask(node -> node.getInterest(desk.itself()));
+      long net = report.getEarned() - report.getPaid();
+      interest += net;
+      PartySummary summary = desk.summary();
+      long lost = summary.getLedger().getBondsLost();
+      log("%s: gains %d, interest %d, bonds lost %d".formatted(desk.name(), gains, net, lost));
+      assertThat(worth(summary) - requireNonNull(before.get(desk)))
+          .as(desk.name())
+          .isEqualTo(gains + net);
+      assertThat(lost > 0)
+          .as("only cheats lose a bond")
+          .isEqualTo(traders.subList(2, 6).contains(desk));
+    }
+    assertThat(interest).isZero();
+  }
+
+  private void postFixing(String unit) {
+    desk("publisher")
+        .done(
+            "post_fixings: {values: [{index: C5, date: '2026-03-02', value: 200000%s}]}"
+                .formatted(unit));
+  }
+
+  /** What a party has, with what it has paid the ledger. */
+  private static long worth(PartySummary party) {
+    LedgerAccount account = party.getLedger();
+    return party.getFree() + account.getFree() + account.getFeesPaid() + account.getBondsLost();
+  }
+
+  private static long locked(PartySummary party) {
+    return party.getInstalling()
+        + party.getLent()
+        + party.getRecovering()
+        + party.getReserved()
+        + party.getInPots()
+        + party.getLedger().getBonded();
+  }
+
+  private static long sum(Totals totals) {
+    return totals.free()
+        + totals.bonded()
+        + totals.inChannels()
+        + totals.inPots()
+        + totals.feesPaid()
+        + totals.bondsLost();
+  }
+
+  private static <T> void inParallel(List<T> items, Consumer<T> job) {
+    items.stream()
+        .map(item -> CompletableFuture.runAsync(() -> job.accept(item), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static String quoted(String name) {
+    return "'" + name + "'";
+  }
+
+  private Desk desk(String party) {
+    return new Desk(party, machines.nodeOf(party));
+  }
+
+  private void log(String text) {
+    System.out.printf(
+        "%5d s  %s%n", Duration.ofNanos(System.nanoTime() - started).toSeconds(), text);
+  }
+}
