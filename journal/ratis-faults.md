@@ -58,6 +58,5 @@ We also started 70 fresh groups of five in one JVM, beside that run and at a loa
 With 30 at a time and that run over, all 353 starts came up. The election timeout is fixed, so a machine that slow keeps a ledger from starting.
 A seed fixes the faults, but not the timing of threads. The test closes replicas in good order, so it loses no unsynced write.
 
-One hazard from the source is left. A follower whose uncommitted tail reaches past a snapshot that it receives keeps the
-stale entries before that point until its next snapshot or start. As a leader it could hand them to a follower with the same tail.
-No seed showed it, and that follower's digest would halt it.
+One more hazard came from the source, and no seed showed it. A follower whose uncommitted tail reached past a snapshot that it received kept the
+stale entries before that point. [A later review](review-of-storage.md) provoked it and closed it.

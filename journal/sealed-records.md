@@ -43,7 +43,7 @@ an update**, the latter by multiplying and not by measuring, against about 490 Â
 for a node, since it writes at most 1,000 entries a second. The drill took 3.2 cores against 3.0, and its p99 was 75 ms against 26, but that is one run each on a machine with a load average near 60, and the new build
 had other changes too. It has not been measured on a quiet machine or at full size.
 
-Nearly half of a rewrite is sealing the old value again. Keeping each hot record's hash would save most of that, and was not built.
+Nearly half of a rewrite is sealing the old value again. Keeping each hot record's hash saves most of that, and was [built later](review-of-storage.md).
 
 ## Lies that need no forgery
 
@@ -70,7 +70,7 @@ Three keepers with a quorum of two cannot outvote a liar and an absent keeper to
 waits 2 s, and [the manual](../docs/keepers.md#what-one-lying-keeper-can-do) says what that leaves.
 
 - I expected a keeper that only forges entries to be harmless. Seed 165 showed that it can hold a real, longer log and never show it, so that a restarted keeper never counts while the node is down. That is the
-  same as being silent, and waiting is the safe answer, so the simulation no longer restarts an honest keeper beside such a liar.
+  same as being silent, and waiting is the safe answer, so the simulation stopped restarting an honest keeper beside such a liar. That [hid a fault](review-of-storage.md), and it does so again.
 - Refilling made a new way to lose data. A node that once ran on empty disks has a later log, and would have written it over keepers that came back with the real one. A seal now names the epoch that began
   its log, and neither a node nor a keeper lets one log replace another.
 - The first version of the manual said that a replaced identity would just work. It would not have: the stored digest was made with the old keys. The watermark now names its identity.

@@ -1,6 +1,7 @@
 package org.keelrow.keeper.client;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.store.Write;
 
 /**
@@ -61,6 +63,8 @@ final class Spool implements AutoCloseable {
     out.write(watermark.encode());
     file.getFD().sync();
     Path whole = Files.move(partial, cache.spareFile(), ATOMIC_MOVE);
+    PlainFiles.syncFolder(
+        requireNonNull(whole.toAbsolutePath().getParent())); // The cache is cleared next.
     install(cache, whole);
     Files.delete(whole);
   }

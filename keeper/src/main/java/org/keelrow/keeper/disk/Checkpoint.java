@@ -3,11 +3,11 @@ package org.keelrow.keeper.disk;
 import java.util.List;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Position;
-import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 
@@ -19,32 +19,42 @@ import org.keelrow.protocol.codec.Writable;
  */
 record Checkpoint(Fingerprint node, long address, int space, Replica.Stored replica)
     implements Writable {
-  private static final int FORMAT = 1;
+  /** Format 2 adds the replica's {@code fencedAt}, and is used once it has one. */
+  private static final int FORMAT = 2;
 
   static Checkpoint decode(byte[] value) {
     return In.decode(
         value,
-        in ->
-            new Checkpoint(
-                Packet.readNode(in.format(FORMAT)), in.count(), in.id(), readReplica(in)));
+        in -> {
+          int format = in.u8();
+          Malformed.unless(format == 1 || format == FORMAT, "a checkpoint of another release");
+          Position fencedAt = format == 1 ? Position.START : Packet.readPosition(in);
+          Malformed.unless(format == formatFor(fencedAt), "a checkpoint is too long");
+          return new Checkpoint(
+              Packet.readNode(in), in.count(), in.id(), readReplica(in, fencedAt));
+        });
   }
 
-  private static Replica.Stored readReplica(In in) {
+  private static Replica.Stored readReplica(In in, Position fencedAt) {
     long epoch = in.count();
     Position committed = Packet.readPosition(in);
     List<Entry> tail = in.list(Integer.MAX_VALUE, Packet::readEntry);
-    Promise promise = Packet.readProof(in, epoch);
-    Position fencedAt = in.isDone() ? Position.START : Packet.readPosition(in);
-    return new Replica.Stored(promise, committed, tail, fencedAt);
+    return new Replica.Stored(Packet.readProof(in, epoch), committed, tail, fencedAt);
+  }
+
+  private static int formatFor(Position fencedAt) {
+    return fencedAt.equals(Position.START) ? 1 : FORMAT;
   }
 
   @Override
   public void write(Out out) {
-    out.u8(FORMAT).raw(node.bytes()).count(address).count(space).count(replica.promise().epoch());
-    Packet.put(Packet.put(out, replica.committed()), replica.tail());
-    Packet.putProof(out, replica.promise());
-    if (replica.promise().proof().size() > 0 && !replica.fencedAt().equals(Position.START)) {
+    int format = formatFor(replica.fencedAt());
+    out.u8(format);
+    if (format == FORMAT) {
       Packet.put(out, replica.fencedAt());
     }
+    out.raw(node.bytes()).count(address).count(space).count(replica.promise().epoch());
+    Packet.put(Packet.put(out, replica.committed()), replica.tail());
+    Packet.putProof(out, replica.promise());
   }
 }
