@@ -1,7 +1,7 @@
 # A review of promises 8 to 10
 
 This was a model's review, by one that had written none of the fixes. It read the party's contract code, the rules and the API as a dishonest
-counterparty, hub or publisher would, with default settings. Each fault below has a test that failed before its fix.
+counterparty, hub or publisher would, with default settings. Each test below failed before its fix, except the last, which was written with it.
 
 ## The earlier probes
 
@@ -36,7 +36,7 @@ They were run again, with `forward.2` and the default clock. The example is 100 
 | An unmatched blotter row stood until its month was over, so the other side could enter it once the index was known. | A day, or as its owner chooses | `BlotterImportTest` |
 | The other end could approve only the months of a strip that suited it. | None opens until all are approved | `StripsTest` |
 | Money that was due at maturity could be held for six hours at each step. | 12 to 24 windows, unless the ledger is busy | `OptionsTest` |
-| Nothing said that the publisher was the other end, or that a forward would mature before its dates. Both examples did the second. | A warning, also from `contract open` | `ForwardReportTest` |
+| Nothing said that the publisher was the other end, or that a forward would mature before its dates. Both examples did the second. | A warning, also from `contract open` | `OnANetworkTest` |
 
 The late renewal of a spare lease, which only a seed had shown, now has a scripted test. It fails when that fix is taken out.
 

@@ -124,7 +124,13 @@ class OnANetworkTest {
         "contract open sell --with tanker-pool --publisher dubai --month Q1-99 --lots 7.5 --unit day"
             + " --price 21,250 --collateral 90,000 --ref S1 --wait 2s --index ";
     assertThat(as("charterer", open + "C5").failed(1)).contains("does not post C5; it posts TC");
-    assertThat(as("charterer", open + "tc").failed(3)).contains("--request-id");
+    assertThat(as("charterer", open.replace("--ref S1 ", "") + "tc").failed(2)).contains("--ref");
+    String careless = open.replace("dubai", "tanker-pool").replace("Q1-99", "2099-01").replace("S1", "S0");
+    assertThat(as("charterer", careless + "tc --matures-in 1d --expires-in 1ms").err())
+        .contains("the publisher is one of the two ends", "before its last pricing date", "The hubs ask");
+    assertThat(as("charterer", open + "tc").failed(3))
+        .contains("--request-id")
+        .doesNotContain("Warning");
     for (int month = 1; month <= 3; month++) {
       String reference = "S1#" + month + "of3";
       await("contract list --waiting --as tanker-pool", reference);

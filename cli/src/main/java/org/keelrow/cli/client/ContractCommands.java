@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import org.keelrow.cli.text.Percent;
 import java.math.BigDecimal;
 import java.time.YearMonth;
 import java.util.LinkedHashMap;
@@ -48,10 +49,19 @@ public final class ContractCommands {
               names = "--confirm",
               description = "Even if the publisher does not post this index in this unit")
           boolean confirm,
+      @Option(
+              names = "--accept-rate",
+              paramLabel = "PERCENT",
+              description = "The most for all its hubs together, a year. Default: their rates now")
+          Optional<Percent> rate,
       @Mixin RouteOptions route,
       @Mixin AskOptions ask,
       @Mixin Order order) {
     List<Terms> months = forward.terms(order.session().times());
+    if (months.size() > 1 && reference.isEmpty()) {
+      throw Failure.usage("Give a strip a --ref, which is what ties its months together.");
+    }
+    DeskCommands.noteQuote(order.session(), forward.peer(), months.getFirst(), route);
     if (!forward.hasCutOff()) {
       order.pin("--cut-off", months.getFirst().getForward().getCutOff());
     }
@@ -65,6 +75,7 @@ public final class ContractCommands {
               .setReference(references.get(requests.size()))
               .setConfirm(confirm)
               .setRoute(route.choice());
+      rate.ifPresent(most -> open.setAcceptRatePpm(most.ppm()));
       requests.put(terms.getForward().getMonth(), ask.request().setOpen(open));
     }
     order.sendTogether(

@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import io.grpc.StatusRuntimeException;
 import java.util.List;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
@@ -26,19 +27,47 @@ public final class DeskCommands {
     Times times = session.times();
     List<Terms> months = forward.terms(times);
     for (Terms terms : months) {
-      var query =
-          QuoteQuery.newBuilder()
-              .setParty(session.party())
-              .setPeer(forward.peer())
-              .setTerms(terms)
-              .setRoute(route.choice());
-      Quote quote = session.calls().getQuote(query.build());
+      Quote quote = fetch(session, forward.peer(), terms, route);
       if (months.size() > 1 && !session.json()) {
         session.screen().blank();
         session.screen().say("For " + terms.getForward().getMonth() + ":");
       }
       show(quote, terms, times, session);
     }
+  }
+
+  /** What someone who opens without a quote should still know. */
+  static void noteQuote(Session session, String peer, Terms terms, RouteOptions route) {
+    if (session.json()) {
+      return;
+    }
+    Quote quote;
+    try {
+      quote = fetch(session, peer, terms, route);
+    } catch (StatusRuntimeException _) {
+      // The open says what is wrong, or is a repeat of one that has already ended.
+      return;
+    }
+    if (!quote.getWarning().isEmpty()) {
+      session.screen().note("Warning: " + quote.getWarning() + ".");
+    }
+    session
+        .screen()
+        .note(
+            "The hubs ask %s a year, which is %s until %s matures."
+                .formatted(
+                    Percent.of(rateOf(quote)),
+                    Dollars.of(quote.getInterestForLife()),
+                    terms.getForward().getMonth()));
+  }
+
+  private static Quote fetch(Session session, String peer, Terms terms, RouteOptions route) {
+    var query = QuoteQuery.newBuilder().setParty(session.party()).setPeer(peer).setTerms(terms);
+    return session.calls().getQuote(query.setRoute(route.choice()).build());
+  }
+
+  private static long rateOf(Quote quote) {
+    return quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();
   }
 
   private static void show(Quote quote, Terms terms, Times times, Session session) {
@@ -52,7 +81,7 @@ public final class DeskCommands {
     }
     hubs.row(
         "Interest in all",
-        "",
+        Percent.of(rateOf(quote)),
         Dollars.of(quote.getInterestPerTerm()),
         Dollars.of(quote.getInterestForLife()));
     Forward asked = terms.getForward();
@@ -60,13 +89,13 @@ public final class DeskCommands {
         Table.facts()
             .any("Warning", quote.getWarning())
             .row("Maturity", times.when(quote.getMaturity()))
-            .row("With late values", "by " + times.when(quote.getLatestMaturity()))
+            .row("At the latest", times.when(quote.getLatestMaturity()))
             .row(
                 "Terms",
                 Words.number(quote.getTerms())
                     + " of up to "
                     + times.blocks(quote.getTermBlocks())
-                    + "; a hub may reprice at each renewal")
+                    + "; a later rise in price needs your consent")
             .row(
                 "A hand-off costs",
                 "%s at most, and a bond of %s that comes back"

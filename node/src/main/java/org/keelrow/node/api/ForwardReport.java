@@ -1,5 +1,10 @@
 package org.keelrow.node.api;
 
+import org.keelrow.node.Host;
+import static java.util.stream.Collectors.joining;
+import java.util.stream.Stream;
+import java.time.Instant;
+import java.time.Duration;
 import java.time.LocalDate;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
@@ -18,7 +23,21 @@ import org.keelrow.rules.StandardRules;
  */
 record ForwardReport(ForwardTerms terms, Fixings fixings) {
   /** What a person should know before agreeing to these terms. Empty if there is nothing. */
-  String warning() {
+  String warning(int first, int second, BlockClock clock) {
+    Instant lastDate = Instant.EPOCH.plus(Duration.ofDays(terms.dates().all().getLast()));
+    return Stream.of(
+            terms.publisher() == first || terms.publisher() == second
+                ? "the publisher is one of the two ends, so it can set the payout"
+                : "",
+            terms.longStop() < clock.heightAt(lastDate)
+                ? "it matures before its last pricing date, so the later dates will be left out"
+                : "",
+            doubt())
+        .filter(words -> !words.isEmpty())
+        .collect(joining("; "));
+  }
+
+  private String doubt() {
     if (terms.waits() == null) {
       return "these are the old rules forward.1, which take any value in any unit, wait for none,"
           + " and pay by the last mark if there is none";
@@ -28,9 +47,9 @@ record ForwardReport(ForwardTerms terms, Fixings fixings) {
         : StandardRules.FORWARD_2.doubt(terms.toBlob(), fixings);
   }
 
-  void addTo(Contract.Builder shown, ContractView view) {
+  void addTo(Contract.Builder shown, ContractView view, Host host) {
     if (!view.isOpened()) {
-      shown.setWarning(warning());
+      shown.setWarning(warning(view.terms().first(), view.terms().second(), BlockClock.of(host)));
     } else if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
       addOutcome(shown, view);
     } else if (fixings.height() >= terms.cutOff()) {

@@ -137,7 +137,7 @@ record ViewMapping(Host host, Names names) {
       ForwardState now = ForwardState.of(state);
       shown.setBuyerRunsOutAt(now.buyerRunsOutAt(forward));
       shown.setSellerRunsOutAt(now.sellerRunsOutAt(forward));
-      new ForwardReport(forward, host.directory().fixings()).addTo(shown, view);
+      new ForwardReport(forward, host.directory().fixings()).addTo(shown, view, host);
     }
     dispute(view.status()).ifPresent(shown::setDispute);
     if (withDocuments) {
