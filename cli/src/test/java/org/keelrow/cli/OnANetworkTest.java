@@ -125,9 +125,11 @@ class OnANetworkTest {
             + " --price 21,250 --collateral 90,000 --ref S1 --wait 2s --index ";
     assertThat(as("charterer", open + "C5").failed(1)).contains("does not post C5; it posts TC");
     assertThat(as("charterer", open.replace("--ref S1 ", "") + "tc").failed(2)).contains("--ref");
-    String careless = open.replace("dubai", "tanker-pool").replace("Q1-99", "2099-01").replace("S1", "S0");
+    String careless =
+        open.replace("dubai", "tanker-pool").replace("Q1-99", "2099-01").replace("S1", "S0");
     assertThat(as("charterer", careless + "tc --matures-in 1d --expires-in 1ms").err())
-        .contains("the publisher is one of the two ends", "before its last pricing date", "The hubs ask");
+        .contains(
+            "the publisher is one of the two ends", "before its last pricing date", "The hubs ask");
     assertThat(as("charterer", open + "tc").failed(3))
         .contains("--request-id")
         .doesNotContain("Warning");

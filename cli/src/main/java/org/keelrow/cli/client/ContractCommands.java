@@ -1,6 +1,5 @@
 package org.keelrow.cli.client;
 
-import org.keelrow.cli.text.Percent;
 import java.math.BigDecimal;
 import java.time.YearMonth;
 import java.util.LinkedHashMap;
@@ -23,6 +22,7 @@ import org.keelrow.api.v1.Terms;
 import org.keelrow.api.v1.UpdateContract;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Size;
 import org.keelrow.cli.text.Words;
 import picocli.CommandLine.Command;

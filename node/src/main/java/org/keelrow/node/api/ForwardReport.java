@@ -1,14 +1,15 @@
 package org.keelrow.node.api;
 
-import org.keelrow.node.Host;
 import static java.util.stream.Collectors.joining;
-import java.util.stream.Stream;
-import java.time.Instant;
+
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardOutcome;
+import org.keelrow.node.Host;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.rules.ForwardState;

@@ -67,7 +67,9 @@ record Quotes(Host host, Names names) {
     }
     if (ForwardRules.isForward(open.rules())) {
       ForwardTerms forward = ForwardTerms.of(open.params());
-      quote.setWarning(new ForwardReport(forward, host.directory().fixings()).warning(account, open.peer(), BlockClock.of(host)));
+      quote.setWarning(
+          new ForwardReport(forward, host.directory().fixings())
+              .warning(account, open.peer(), BlockClock.of(host)));
       quote.setBuyerRunsOutAt(forward.opening().buyerRunsOutAt(forward));
       quote.setSellerRunsOutAt(forward.opening().sellerRunsOutAt(forward));
     }
