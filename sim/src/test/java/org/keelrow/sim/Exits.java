@@ -30,7 +30,8 @@ final class Exits {
   }
 
   void watch() {
-    if (world.plan.weather() != Plan.Weather.STORMY) {
+    // With a ration of three, a crowd's verdicts take longer than a neighbour's patience.
+    if (world.plan.weather() != Plan.Weather.STORMY && !world.plan.isOverworked()) {
       world.chain.watchers.add(block -> block.statuses().forEach(this::check));
       world.chain.watchers.add(_ -> world.archive.leases.forEach(this::checkDeadline));
     }

@@ -43,7 +43,7 @@ final class Lookout {
   }
 
   void onSave(List<Write> writes) {
-    writes.forEach(write -> submit(tower.onSave(write)));
+    writes.forEach(write -> submit(tower.onSave(write), world.plan.keeperTicks() / 10));
   }
 
   void read(Block block) {
@@ -54,15 +54,15 @@ final class Lookout {
             .count();
     work(statuses * world.plan.keeperTicks() / 10);
     while (tower.isReviewDue()) {
-      submit(tower.review(holdings));
+      submit(tower.review(holdings), world.plan.keeperTicks());
     }
   }
 
-  private void submit(List<Answer> answers) {
+  private void submit(List<Answer> answers, long ticksEach) {
     if (keepers.watching && !stopped) {
       for (Answer answer : answers) {
         if (waiting.add(answer)) {
-          world.clock.at(work(world.plan.keeperTicks()), () -> send(answer));
+          world.clock.at(work(ticksEach), () -> send(answer));
         }
       }
     }

@@ -58,6 +58,7 @@ final class OptionAudit {
 
   void watch() {
     world.wires.gates.add(this::note);
+    world.wires.readers.add(this::noteRoute);
     world.chain.watchers.add(
         block -> {
           if (block.height() % world.window() == 0) {
@@ -77,12 +78,19 @@ final class OptionAudit {
         default -> {}
       }
     }
-    if (letter.message() instanceof ContractMessage.Request request) {
-      // A cheat can use the id of a refused move again, for one that needs approval.
-      (request.ask().route().equals(Route.ANY) ? unapprovedMoves : routedMoves)
-          .add(request.ask().step().id());
+    if (letter.message() instanceof ContractMessage.Request request
+        && request.ask().route().equals(Route.ANY)) {
+      unapprovedMoves.add(request.ask().step().id());
     }
     return true;
+  }
+
+  /** A cheat can also send a move's id with a route, and then it is one that was approved. */
+  private void noteRoute(Wires.Letter letter) {
+    if (letter.message() instanceof ContractMessage.Request request
+        && !request.ask().route().equals(Route.ANY)) {
+      routedMoves.add(request.ask().step().id());
+    }
   }
 
   private void onProposal(int account, Proposal<ContractVersion, Step> proposal) {

@@ -113,7 +113,10 @@ record Plan(
         : List.of(0, 1, 2, weather == Weather.STORMY ? 12 : 3).get(Math.floorMod(seed / 20, 4));
   }
 
-  /** The ticks that a keeper takes for each answer. A status takes a tenth of that. */
+  /**
+   * The ticks that a keeper takes for each answer that it must look up. A status, or an answer in a
+   * save, takes a tenth of that.
+   */
   long keeperTicks() {
     return isOverworked() ? 150 : 5 * partyTicks();
   }
