@@ -220,8 +220,10 @@ final class Deal {
       Request.Builder command = Request.newBuilder();
       switch (own.nextInt(24)) {
         case 0 -> command.getFreezeBuilder().setContract(id);
-        case 1 ->
-            command.getSettleBuilder().setContract(id).setGain(own.nextLong(-STAKE / 4, STAKE / 4));
+        case 1 -> {
+          askOnWhatIsRead(end, command, own);
+          command.getSettleBuilder().setContract(id).setGain(own.nextLong(-STAKE / 4, STAKE / 4));
+        }
         case 7, 8, 9, 10 -> {
           long owed = askOnWhatIsRead(end, command, own).getBalance();
           command.getSettleBuilder().setContract(id).setGain(owed + own.nextInt(-1000, 1000));

@@ -14,6 +14,7 @@ import org.keelrow.api.v1.Result;
 final class MassExit {
   private static final String REFERENCE = "exit-";
   private static final int CONTRACTS = 70;
+  private static final int ARMING_BLOCKS = 40;
   private static final long STAKE = 50_000_000;
 
   private final Floor floor;
@@ -48,7 +49,11 @@ final class MassExit {
       Random own = new Random(random.nextLong());
       tasks.start(() -> pay(id, own));
     }
-    floor.pause(random, 12_000);
+    // A hand-off takes the fast form only after its lease's arm-by.
+    long armed = floor.height.get() + ARMING_BLOCKS;
+    do {
+      floor.pause(random, 2000);
+    } while (floor.trading && floor.height.get() < armed);
     Client hub = hubs.getFirst();
     String neighbour = (random.nextBoolean() ? ends.getFirst() : hubs.getLast()).name();
     while (floor.trading && !closeChannels(hub, neighbour, random)) {
@@ -73,7 +78,7 @@ final class MassExit {
   }
 
   private void pay(String id, Random random) {
-    for (int i = 0; i < 3 && floor.pause(random, 6000); i++) {
+    for (int i = 0; i < 3 && floor.pause(random, 10_000); i++) {
       Request.Builder command = Request.newBuilder();
       command
           .getUpdateBuilder()

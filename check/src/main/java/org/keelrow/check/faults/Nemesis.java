@@ -84,7 +84,7 @@ public final class Nemesis {
     int everything = random.nextInt(1, 4);
     int keepersLost = random.nextInt(4);
     for (int round = 0; System.nanoTime() - began < length.toNanos(); round++) {
-      if (round % 10 == keepersLost && !emptyAllKeepers()) {
+      if (round % 10 == keepersLost && !spoilAllKeepers()) {
         return;
       }
       Map<String, Fault> faults = round % 5 == everything ? everything() : some();
@@ -155,10 +155,10 @@ public final class Nemesis {
   }
 
   /**
-   * All keepers lose their disks, so each node's own is the only copy. The nodes must say that they
+   * All keepers get empty or old disks, so each node's own is the only copy. The nodes must say that they
    * are not ready. Then they are restarted, as docs/keepers.md says.
    */
-  private boolean emptyAllKeepers() {
+  private boolean spoilAllKeepers() {
     List<String> unsound = Testbed.NODES.stream().filter(flipped::contains).toList();
     unsound.forEach(node -> begin(node, Fault.WIPE));
     unsound.forEach(node -> end(node, Fault.WIPE));
@@ -166,8 +166,12 @@ public final class Nemesis {
       return false;
     }
     Tasks.sleep(random.nextInt(500, 3000));
-    announce("all keepers emptied, and the nodes restarted on their own disks");
-    Tasks.forEach(Testbed.KEEPERS, keeper -> begin(keeper, Fault.WIPE));
+    Map<String, Fault> faults = new TreeMap<>();
+    boolean allEmpty = random.nextBoolean();
+    Testbed.KEEPERS.forEach(
+        keeper -> faults.put(keeper, allEmpty || random.nextInt(4) == 0 ? Fault.WIPE : Fault.ROLL_BACK));
+    announce(faults + ", and the nodes restart on their own disks");
+    Tasks.forEach(faults.entrySet(), fault -> begin(fault.getKey(), fault.getValue()));
     Tasks.forEach(
         Testbed.NODES,
         node -> {
@@ -175,7 +179,7 @@ public final class Nemesis {
             record.note(Entry.TROUBLE, node + " has no keeper, and says that it is ready");
           }
         });
-    Testbed.KEEPERS.forEach(keeper -> end(keeper, Fault.WIPE));
+    faults.forEach(this::end);
     Tasks.sleep(random.nextInt(4000));
     Testbed.NODES.forEach(node -> begin(node, Fault.KILL));
     Testbed.NODES.forEach(node -> end(node, Fault.KILL));

@@ -21,8 +21,14 @@ final class Asks {
   /** By contract, the done payments, unwinds and changes of collateral. */
   private final Map<String, List<Order>> changes;
 
+  /** By ask, when it was first approved. */
+  private final Map<Long, Long> approvedAt = new HashMap<>();
+
   private Asks(History history, Verdict verdict) {
     this.verdict = verdict;
+    history
+        .done(request -> request.getDecide().getApprove())
+        .forEach(one -> approvedAt.merge(one.request().getDecide().getAsk(), one.sentAt(), Math::min));
     changes = history.done(Asks::isChange).stream().collect(Collectors.groupingBy(Order::contract));
   }
 
@@ -120,14 +126,15 @@ final class Asks {
     }
   }
 
-  /** An approval fails if its own party had confirmed a change since the ask was made. */
+  /** An ask's first approval fails if its own party had confirmed a change since it was made. */
   private void checkApproval(Order approval) {
     Shown one = shown.get(approval.request().getDecide().getAsk());
     if (one != null && one.ask.getSeenVersion() > 0 && !one.ask.getOperation().hasMark()) {
+      long first = approvedAt.getOrDefault(one.ask.getId(), approval.sentAt());
       List<Order> known =
           changesAfter(one.contract, one.ask.getSeenVersion()).stream()
               .filter(change -> change.party().equals(approval.party()))
-              .filter(change -> change.endedAt() < approval.sentAt())
+              .filter(change -> change.endedAt() < first)
               .toList();
       verdict.that(
           Promise.AS_SEEN, known.isEmpty(), approval, "approved", one, "after its own", known);
