@@ -77,6 +77,20 @@ class MaturityTest {
     assertAliceGained(contract, 2_000_00);
   }
 
+  /** That height decides when the value counts. */
+  @Test
+  void aPublisherThatWasAwayIsToldWhichBlockHasItsValue() {
+    Clients.Request post = post(false, day(100, 2_100_00));
+    world.run(1);
+    world.host(PUBLISHER).kill();
+    world.run(5);
+    assertThat(post.hasEnded()).isFalse();
+    world.host(PUBLISHER).start();
+    Reply outcome = scene.done(post).outcome;
+    long block = world.chain.fixings.of(PUBLISHER).getFirst().height();
+    assertThat(outcome).isEqualTo(Reply.Done.with(block));
+  }
+
   @Test
   void aSlipInTheLastBlockIsNotFinal() {
     Hash contract = open(terms("C7", LotUnit.DAY).with(WAITS));

@@ -155,8 +155,8 @@ public final class Nemesis {
   }
 
   /**
-   * All keepers get empty or old disks, so each node's own is the only copy. The nodes must say that they
-   * are not ready. Then they are restarted, as docs/keepers.md says.
+   * All keepers get empty or old disks, so each node's own is the only copy. The nodes must say
+   * that they are not ready. Then they are restarted, as docs/keepers.md says.
    */
   private boolean spoilAllKeepers() {
     List<String> unsound = Testbed.NODES.stream().filter(flipped::contains).toList();
@@ -169,7 +169,8 @@ public final class Nemesis {
     Map<String, Fault> faults = new TreeMap<>();
     boolean allEmpty = random.nextBoolean();
     Testbed.KEEPERS.forEach(
-        keeper -> faults.put(keeper, allEmpty || random.nextInt(4) == 0 ? Fault.WIPE : Fault.ROLL_BACK));
+        keeper ->
+            faults.put(keeper, allEmpty || random.nextInt(4) == 0 ? Fault.WIPE : Fault.ROLL_BACK));
     announce(faults + ", and the nodes restart on their own disks");
     Tasks.forEach(faults.entrySet(), fault -> begin(fault.getKey(), fault.getValue()));
     Tasks.forEach(

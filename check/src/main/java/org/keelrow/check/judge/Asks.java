@@ -28,7 +28,8 @@ final class Asks {
     this.verdict = verdict;
     history
         .done(request -> request.getDecide().getApprove())
-        .forEach(one -> approvedAt.merge(one.request().getDecide().getAsk(), one.sentAt(), Math::min));
+        .forEach(
+            one -> approvedAt.merge(one.request().getDecide().getAsk(), one.sentAt(), Math::min));
     changes = history.done(Asks::isChange).stream().collect(Collectors.groupingBy(Order::contract));
   }
 

@@ -158,6 +158,15 @@ public final class FixingBook implements Fixings {
         byKey.revision(publisher, IndexNames.key(index), date));
   }
 
+  /** The block that has this revision, or a later one that overtook it, and until then -1. */
+  public long heightOf(int publisher, String index, int date, long revision) {
+    var found = asSpelt.revisions(publisher, index, date).ceilingEntry(revision);
+    if (found == null) {
+      found = byKey.revisions(publisher, IndexNames.key(index), date).ceilingEntry(revision);
+    }
+    return found == null ? -1 : found.getValue().height();
+  }
+
   @Override
   public List<Posting> postings(int publisher, String index, String unit, int date) {
     List<Posting> postings = new ArrayList<>(1);

@@ -131,7 +131,9 @@ final class Errands {
     for (PartyState.Errand errand : List.copyOf(c.self.errands)) {
       List<Item> left = errand.items().stream().filter(item -> outcome(c, item) < 0).toList();
       if (left.isEmpty()) {
-        c.requests.succeed(errand.id(), Reply.Done.with(outcome(c, errand.items().getFirst())));
+        long number =
+            errand.items().stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
+        c.requests.succeed(errand.id(), Reply.Done.with(number));
       } else if (c.height >= errand.expiry()) {
         String detail =
             "the ledger did not take "
@@ -221,7 +223,9 @@ final class Errands {
               ? c.height
               : -1;
       case Item.PostFixing fixing ->
-          revisionOf(c, fixing.index(), fixing.date()) >= fixing.revision() ? c.height : -1;
+          c.directory
+              .fixings()
+              .heightOf(c.account, fixing.index(), fixing.date(), fixing.revision());
       default -> throw new IllegalStateException("not an errand: " + item);
     };
   }
