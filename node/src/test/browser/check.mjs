@@ -50,7 +50,7 @@ async function visit(url) {
 
 async function signIn(party) {
   const page = await visit(nodeOf[party]);
-  await page.getByLabel('Party').selectOption(party);
+  await page.getByLabel('Party', { exact: true }).selectOption(party);
   await page.waitForFunction((name) => document.title.startsWith(name), party);
   return page;
 }
@@ -140,7 +140,7 @@ try {
     await openContract(desk, `FFA-${run}`, `fa-${run.toUpperCase()}`);
   });
 
-  await step('mark, unwind, top up, hand off, re-route and settle', async () => {
+  await step('mark, unwind, top up and hand off', async () => {
     await act(desk, 'Mark', { price: '25' });
     await see(desk, '+$13,500.00');
     await act(desk, 'Unwind', { lots: '10', price: '25.10' });
@@ -152,13 +152,6 @@ try {
     await see(desk, 'Ledger: a pot of');
     await look(desk, 'handed-off');
     [handedOff.lease, handedOff.contract] = await card(desk, 'Path').locator('dd code').allInnerTexts();
-    await act(desk, 'Re-route', { via: 'london athens singapore' });
-    await see(desk.locator('svg.path .name'), 'athens');
-    await act(desk, 'Settle', { price: '26' });
-    await see(desk, '+$34,500.00');
-    await see(desk, 'as settled');
-    await see(desk.locator('.tiles'), '$26.00');
-    await showsNoLiveFigures(desk);
   });
 
   await step('a hub finds a lease by the start of either id, and sees who repaid it and when', async () => {
@@ -174,6 +167,16 @@ try {
       assert.equal(await hub.locator('main button').count(), 0);
     }
     await follow(hub, 'Hub');
+  });
+
+  await step('re-route and settle', async () => {
+    await act(desk, 'Re-route', { via: 'london athens singapore' });
+    await see(desk.locator('svg.path .name'), 'athens');
+    await act(desk, 'Settle', { price: '26' });
+    await see(desk, '+$34,500.00');
+    await see(desk, 'as settled');
+    await see(desk.locator('.tiles'), '$26.00');
+    await showsNoLiveFigures(desk);
   });
 
   await step('an open waits for approval, and markup in its reference stays text', async () => {
@@ -262,12 +265,13 @@ try {
   await step('a stall dims the page within seconds, and the page recovers as soon as it ends', async () => {
     const page = await signIn('charterer');
     await see(page, 'Free to trade');
-    const stall = Promise.withResolvers();
-    await page.route('**/keelrow.v1.Keelrow/*', (route) => stall.promise.then(() => route.continue()).catch(() => {}));
+    let resume;
+    const stall = new Promise((resolve) => (resume = resolve));
+    await page.route('**/keelrow.v1.Keelrow/*', (route) => stall.then(() => route.continue()).catch(() => {}));
     await page.locator('main.stale').waitFor({ timeout: 10_000 });
     await see(page.getByRole('alert'), 'may be out of date');
     await page.waitForTimeout(5000);
-    stall.resolve();
+    resume();
     await page.waitForFunction(() => !document.querySelector('.stale'), null, { timeout: 15_000 });
     // Two more readings show that no long rest follows the slow one.
     for (const _ of [1, 2]) await page.waitForResponse('**/GetPositions', { timeout: 15_000 });
@@ -326,7 +330,7 @@ try {
   });
 
   await step('drain, and stop', async () => {
-    await hub.getByLabel('Party').selectOption('athens');
+    await hub.getByLabel('Party', { exact: true }).selectOption('athens');
     await act(hub, 'Drain');
     await see(hub, 'Draining: it takes no new lease');
     await see(hub, 'not listed as a hub');
@@ -346,7 +350,7 @@ try {
     await page.getByLabel('Token').fill(token.secret);
     await press(page, 'Sign in');
     await see(page, 'Free to trade');
-    assert.deepEqual(await page.getByLabel('Party').locator('option').allInnerTexts(), ['miller']);
+    assert.deepEqual(await page.getByLabel('Party', { exact: true }).locator('option').allInnerTexts(), ['miller']);
     assert.equal(await page.getByRole('button', { name: 'Policy' }).count(), 0);
     await page.setViewportSize({ width: 420, height: 800 });
     await page.emulateMedia({ colorScheme: 'dark' });
