@@ -1,6 +1,7 @@
 package org.keelrow.node;
 
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ final class LedgerFeed implements Follower {
   private final Map<Blob, Signer> unhosted;
   private final Set<Integer> followed;
   private final StartingSnapshot first;
+  private final Placement placement;
 
   /**
    * @param hosted gets the shard of each party once it is loaded
@@ -72,6 +74,7 @@ final class LedgerFeed implements Follower {
     this.self = self;
     this.directory = directory;
     this.shards = shards;
+    this.placement = new Placement(shards.size());
     this.hosted = hosted;
     this.followed = followed;
     this.first = new StartingSnapshot(store, directory, followed::contains);
@@ -118,7 +121,7 @@ final class LedgerFeed implements Follower {
     noteNodes(block);
     sentry.onBlock(block, followed::contains);
     directory.apply(block);
-    Map<Shard, List<Setup>> starting = new HashMap<>();
+    Map<Integer, Setup> loading = new HashMap<>();
     List<Integer> toFollow = new ArrayList<>();
     for (Status status : block.statuses()) {
       if (status instanceof Status.Listing listing) {
@@ -128,15 +131,13 @@ final class LedgerFeed implements Follower {
         int account = listing.account();
         if (block.snapshot() && followed.contains(account)) {
           Signer signer = Objects.requireNonNull(unhosted.remove(listing.key()));
-          Shard inTurn = shards.get(unhosted.size() % shards.size());
-          starting
-              .computeIfAbsent(inTurn, _ -> new ArrayList<>())
-              .add(setups.apply(account, signer));
+          loading.put(account, setups.apply(account, signer));
         } else {
           toFollow.add(account); // A party must begin with a snapshot of its own statuses.
         }
       }
     }
+    Map<Shard, List<Setup>> starting = place(loading);
     giveToShards(block, starting);
     starting.forEach((shard, list) -> list.forEach(setup -> hosted.put(setup.account(), shard)));
     height = block.height();
@@ -153,6 +154,25 @@ final class LedgerFeed implements Follower {
     if (loaded.complete(null) && !unhosted.isEmpty()) {
       LOG.info("{} of the node's keys wait for the ledger to list them here", unhosted.size());
     }
+  }
+
+  private Map<Shard, List<Setup>> place(Map<Integer, Setup> parties) {
+    Map<Shard, List<Setup>> byShard = new HashMap<>();
+    placement
+        .place(Maps.toMap(parties.keySet(), this::centsInChannels))
+        .forEach(
+            (account, shard) ->
+                byShard
+                    .computeIfAbsent(shards.get(shard), _ -> new ArrayList<>())
+                    .add(Objects.requireNonNull(parties.get(account))));
+    return byShard;
+  }
+
+  private long centsInChannels(int account) {
+    return directory.neighbours(account).values().stream()
+        .map(directory::channel)
+        .mapToLong(channel -> channel == null ? 0 : channel.holds())
+        .sum();
   }
 
   /** Comes before the directory takes the block, since it compares the listings. */
