@@ -50,7 +50,15 @@ class ProceduresTest extends OnAMachineTestBase {
     keelrow("up").done();
     addedRulesComeIntoForceAndTheLedgerPaysByThem();
     String live = aNodeGoesOnUnderANewIdentity(site.home("alice"));
+    aNodeThatLacksTheJarIsNotReady();
     aSuccessorGetsAllTheMoneyOfALeakedKey(site, live);
+  }
+
+  private void aNodeThatLacksTheJarIsNotReady() throws IOException {
+    Path away = Files.move(folder.resolve("rules"), folder.resolve("away"));
+    assertThat(keelrow("restart alice").failed(4)).contains("holds contracts of deposit.1");
+    Files.move(away, folder.resolve("rules"));
+    keelrow("restart alice").done();
   }
 
   private void buildTheExampleJar() throws IOException {

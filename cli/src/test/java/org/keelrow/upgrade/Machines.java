@@ -24,7 +24,7 @@ final class Machines implements AutoCloseable {
   /** With two transactions a block, hand-offs queue. A window outlasts a process's restart. */
   private static final String PLAN =
       "--hubs 2 --traders 8 --gib 2 --block-ms 500 --block-cap 2 --window-blocks 60"
-          + " --lease-blocks 300";
+          + " --lease-blocks 300 --rate 24%";
 
   private static final int PORTS_PER_MACHINE = 6;
 

@@ -118,9 +118,9 @@ public final class UpgradeCheck {
     trading.stage = "5 cash-out";
     trading.stop();
     cashOut();
+    log("%d stale claims were answered".formatted(disputes.checkAnswers()));
     checkMoney(before);
     assertThat(sum(ledger.totals().join().totals())).isEqualTo(supply);
-    log("%d stale claims were answered".formatted(disputes.checkAnswers()));
     machines.sites.forEach(site -> machines.awaitStatus(machines.next, site));
   }
 
@@ -135,6 +135,8 @@ public final class UpgradeCheck {
     for (Desk cheat : traders.subList(2, 6)) {
       trading.open(cheat, traders.get(7), false, quoted(OTHER_HUB));
       stale.add(new Stale(cheat, OTHER_HUB, Disputes.channel(cheat, OTHER_HUB)));
+      // It takes two later versions to prove that the cheat had given that one up.
+      trading.open(cheat, traders.get(7), false, quoted(OTHER_HUB));
       trading.keepUpdating(trading.open(cheat, traders.get(6), false, quoted(OTHER_HUB)));
     }
     for (int i = 0; i < CROWD + FEW; i += 10) {

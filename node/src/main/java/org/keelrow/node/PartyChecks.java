@@ -15,8 +15,9 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.rules.StandardRules;
 
-/** Looks for parties that cannot act although their node runs: for want of a key, or of money. */
+/** Looks for parties that cannot act although their node runs: for want of a key, rules or money. */
 final class PartyChecks {
   private static final int ASKED_A_TURN = 200;
   private static final int NAMED = 3;
@@ -47,6 +48,7 @@ final class PartyChecks {
       }
       account = account == Integer.MAX_VALUE ? -1 : nextAccount(store, account + 1);
     }
+    findMissingRules(store);
     host.problems().watch(this::missingKeys).watch(this::unlistedKeys).watch(this::fees);
   }
 
@@ -72,6 +74,28 @@ final class PartyChecks {
               }
             }
           });
+    }
+  }
+
+  /** Reads contracts only if the ledger knows a kind that this program lacks. */
+  private void findMissingRules(Store store) {
+    Set<String> lacking = new TreeSet<>(host.directory().edition().contracts());
+    StandardRules.BOOK.latest().contracts().forEach(lacking::remove);
+    Set<String> needed = new TreeSet<>();
+    for (int account : lacking.isEmpty() ? Set.<Integer>of() : host.accounts()) {
+      new Views(account, host.network(), store)
+          .contracts(
+              Hash.ZERO,
+              contract -> {
+                if (!OVER.contains(contract.phase()) && lacking.contains(contract.terms().rules())) {
+                  needed.add(contract.terms().rules());
+                }
+                return true;
+              });
+    }
+    if (!needed.isEmpty()) {
+      host.problems()
+          .raise(Problem.fault("rules_missing", "holds contracts of " + String.join(", ", needed) + ", and has no jar with their rules"));
     }
   }
 
