@@ -1,0 +1,42 @@
+# Upgrading a running network
+
+## The problem
+
+The changes after 0.4.0 each brought an upgrade step of their own, and the steps contradicted each other. The ledger's page said replicas first. Sealed records needed keepers
+before nodes. New replicas refuse the merged hand-offs that old nodes send. Nobody had run the steps together.
+
+Reading `plan`'s layout showed a worse gap. It puts a keeper, a node and often a replica on one machine, and each node's keepers on other machines. `keelrow run` starts all of a
+machine's processes from one release. So "keepers before nodes" could not be done at all: the first upgraded machine's node would wait until the others were upgraded too.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Stop everything, and start it on the new release | Safe, since no window runs while the ledger stands. It needs every operator at one moment. The manual keeps it for a network with one operator. |
+| A machine at a time, with no order among roles | A node waits for other people's keepers, maybe for days, while its leases fall due. Not built. |
+| An option of `run` that names the old release | It needs an edit of the systemd unit, and a second restart of the whole machine. Not built. |
+| A link, `NAME/lib`, that pins one process to other jars | Chosen. It needs no new format, and unpinning restarts only that process. |
+
+The order is keepers, nodes, replicas, rules. With replicas first, an old node could not hand off from a large closing channel. With replicas last, a new node cannot open
+forwards until the end, and says so. That costs trades, but no money.
+
+## What the run found
+
+`UpgradeCheck` ran on one 32-core machine that was overloaded by other work.
+
+- An old end that asked a new one to settle was answered `STALE`, a code that 0.4.0 cannot read. By its code it drops the connection, and repeats the ask until that expires. It is now told "upgrade your node first".
+- A new end's ping, and by the code also its ask, is unreadable to an old node, which drops the connection. Marks and renewals between the two nodes still went on. Carrying the ask's version in a field that
+  0.4.0 ignores would cure the second, but would be a second encoding kept only for one old release. It is a stated limit.
+- The check's first guess was that any stale claim costs its bond. A claim of version 1 against version 3 does not, if the cheat proposed version 3 and may never have got it back.
+
+RESULT
+
+## A new identity
+
+The page on sealing said that a node with a new `identity.pem` goes on once its keepers serve it. It could not: a node hosts only parties that the ledger lists under its identity,
+and only a hosted party can publish a listing. That rule stops two nodes from signing with one key, so it stays. `keys new-identity` signs the new listings itself, with the parties' keys.
+
+## Rules as a jar
+
+The jars are in the machine's folder and not in the release's `lib`, so that an upgrade cannot leave them behind. Taking one away from a node with such a contract showed that the node
+still called itself ready, and refused every call about the contract. It now has the fault `rules_missing`.
