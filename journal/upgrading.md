@@ -29,8 +29,6 @@ forwards until the end, and says so. That costs trades, but no money.
   0.4.0 ignores would cure the second, but would be a second encoding kept only for one old release. It is a stated limit.
 - The check's first guess was that any stale claim costs its bond. A claim of version 1 against version 3 does not, if the cheat proposed version 3 and may never have got it back.
 
-RESULT
-
 ## A new identity
 
 The page on sealing said that a node with a new `identity.pem` goes on once its keepers serve it. It could not: a node hosts only parties that the ledger lists under its identity,

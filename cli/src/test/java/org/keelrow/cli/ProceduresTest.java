@@ -122,9 +122,10 @@ class ProceduresTest extends OnAMachineTestBase {
                 .filter(line -> line.startsWith("keeper"))
                 .map(line -> line.substring(line.lastIndexOf(' ') + 1))
                 .toList());
-    String join = "join alice-2 --listen %s --api-port %d --heap-mb 256 --keepers %s".formatted(ports.next(), ports.next().port(), cards);
-    List<String> steps =
-        commandsIn(keelrow(join).done());
+    String join =
+        "join alice-2 --listen %s --api-port %d --heap-mb 256 --keepers %s"
+            .formatted(ports.next(), ports.next().port(), cards);
+    List<String> steps = commandsIn(keelrow(join).done());
     keelrow(steps.get(0)).done();
     keelrow(steps.get(1).replace("DOLLARS", "9,000") + " --as alice").done();
 
@@ -156,7 +157,9 @@ class ProceduresTest extends OnAMachineTestBase {
     var waiting = ContractQuery.newBuilder().setParty("alice").setNeedsDecision(true).build();
     await("the ask", () -> client("alice").calls().listContracts(waiting).getContractsCount() > 0);
     Contract asked = client("alice").calls().listContracts(waiting).getContracts(0);
-    String decide = "decide: {contract: '%s', ask: '%d', approve: true}".formatted(asked.getId(), asked.getAsks(0).getId());
+    String decide =
+        "decide: {contract: '%s', ask: '%d', approve: true}"
+            .formatted(asked.getId(), asked.getAsks(0).getId());
     done("alice", decide);
     assertThat(result.join().getOutcome()).isEqualTo(Result.Outcome.DONE);
   }

@@ -3,10 +3,11 @@ package org.keelrow.formats;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.keelrow.net.PrivateFiles;
 
 /** Folders that earlier releases wrote, which are kept as zip files among the tests' resources. */
 public final class Kept {
@@ -18,7 +19,10 @@ public final class Kept {
     try (ZipInputStream zip = new ZipInputStream(archive)) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         if (!entry.isDirectory()) {
-          PrivateFiles.write(into.resolve(entry.getName()), zip.readAllBytes());
+          Path file = into.resolve(entry.getName());
+          Files.createDirectories(requireNonNull(file.getParent()));
+          Files.copy(zip, file);
+          Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
         }
       }
     }

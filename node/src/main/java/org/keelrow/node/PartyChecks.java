@@ -17,7 +17,9 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.rules.StandardRules;
 
-/** Looks for parties that cannot act although their node runs: for want of a key, rules or money. */
+/**
+ * Looks for parties that cannot act although their node runs: for want of a key, rules or money.
+ */
 final class PartyChecks {
   private static final int ASKED_A_TURN = 200;
   private static final int NAMED = 3;
@@ -87,7 +89,8 @@ final class PartyChecks {
           .contracts(
               Hash.ZERO,
               contract -> {
-                if (!OVER.contains(contract.phase()) && lacking.contains(contract.terms().rules())) {
+                if (!OVER.contains(contract.phase())
+                    && lacking.contains(contract.terms().rules())) {
                   needed.add(contract.terms().rules());
                 }
                 return true;
@@ -95,7 +98,12 @@ final class PartyChecks {
     }
     if (!needed.isEmpty()) {
       host.problems()
-          .raise(Problem.fault("rules_missing", "holds contracts of " + String.join(", ", needed) + ", and has no jar with their rules"));
+          .raise(
+              Problem.fault(
+                  "rules_missing",
+                  "holds contracts of "
+                      + String.join(", ", needed)
+                      + ", and has no jar with their rules"));
     }
   }
 
