@@ -60,7 +60,7 @@ It found no loss in the party's rules. Its one failure in the first 22,000 seeds
 Random cheats catch few of the model's mutations. In 2,000 to 3,000 seeds they missed repaying on a late pot, in a torn renewal, and on a version that came in a window's last block. Each needs
 three or four moves in the right blocks. So `FastPlotsTest` scripts those attacks, and `sim/mutate` runs the script with the rule broken.
 
-These 22 are caught. The model's 23rd, `shrink`, is `r8-greatest`, which the list already had and which was not run again.
+These 22 are caught. The model's 23rd, `shrink`, is `r8-greatest`, which the list already had; seed 6036 catches it.
 
 | mutations (`fast-`) | caught by |
 |---|---|
@@ -70,7 +70,8 @@ These 22 are caught. The model's 23rd, `shrink`, is `r8-greatest`, which the lis
 | `send-late`, `drop-own`, `by-claim-height`, `end-drops` | a lost bond or a voided contract in a script |
 | `r3-active`, `repay-late`, `repay-torn`, `drop-repaid`, `again`, `park-again`, `any-active`, `displace`, `cover-at-once`, `judge-open` | a script that sees the forbidden step, and stops before the loss that follows |
 
-The overworked schedules failed twice in the next 60,000 seeds, both times because their ration and keepers are scaled down some 300 times. In seed 115155 the verdicts on a crowd of torn opens, at three a block, outlasted
+The overworked schedules failed twice in the next 36,000 or so seeds, both times because their ration and keepers are scaled down some 300 times. In seed 115155 the verdicts on a crowd of torn opens, at three a block, outlasted
 an honest neighbour's patience of 27 blocks; by default that is 10,800 blocks at 1,000 each, so those schedules now skip that check. In seed 108315 cheats that had withheld several renewals of each lease handed them over one by one
 during the claims, so each rationed window took several answers, and the keeper fell behind. I had charged an answer in a save as much as one that must be looked up, and now charge a tenth. But the finding stands:
 the ration bounds windows, not answers. A real keeper and replica under that attack have not been measured.
+After those changes 40,000 more schedules passed, and 25,000 with cheats in each. About one in eleven has an honest fast hand-off.
