@@ -11,9 +11,13 @@ final class EventMapping {
   private final Names names;
   private final EventTimes times;
 
+  /** An estimate would make one event read differently each time. */
+  private final boolean timed;
+
   EventMapping(Names names, BlockClock clock) {
     this.names = names;
     this.times = new EventTimes(clock);
+    this.timed = clock.times().of(0, clock.blockMs()).isPresent();
   }
 
   PartyEvent show(Event event) {
@@ -21,7 +25,7 @@ final class EventMapping {
         PartyEvent.newBuilder()
             .setNumber(event.number())
             .setHeight(event.height())
-            .setTime(times.of(event))
+            .setTime(timed ? times.of(event) : "")
             .setKind(PartyEvent.Kind.valueOf(event.kind().name()))
             .setSubject(event.subject().isZero() ? "" : event.subject().toString())
             .setChange(event.change())
