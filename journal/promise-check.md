@@ -222,3 +222,39 @@ In `opens-through-a-sick-hub`, most of the first phase's 20,172 opens still expi
 - The check sends no `age_ms` and the drill always does. Neither sends a stream's mark without it, or repeats one from a later run of a client.
 - No run filled a request filter, which takes a million ids. Restarts rebuilt it.
 - The audit judges deadlines and money, and not the pace of renewals or opens.
+
+## Promises 8 to 10, rows that never change, and damaged disks
+
+For 0.5.0 a model that had written none of that release's code extended the check. The old one still held on seed 101, but it could not have seen a stale ask signed,
+trust past its limit, a price rise, a row whose time moved, or a correction that counted too early. It posted each date once, and no channel of its had enough leases for a fast hand-off.
+
+The judge now has its own model of which values count, fed by the heights in the publisher's results. The ledger lists only each date's last revision,
+so those results are the only record that a client has of the earlier ones. That is how it found the one fault below.
+
+A flipped bit may lie unread, and the documents assume one bad disk at a time. Emptying that disk before the next round would have cost a recovery each time, so the group's next bad disk is
+the same one. Only bytes that are not zero are flipped, since most of a keeper's log is zeros that nothing reads.
+
+All runs were on a shared machine of 32 cores with a load average of 60 to 150, mostly two at a time. That left room for four to sixteen rounds of faults a run.
+
+| product and check | seeds (seconds) | result |
+|---|---|---|
+| The old check | 101 (60) | held |
+| The new checks and faults | 102, 103 (60) | Held, but the clients withdrew most of the opens that were meant to crowd one channel. |
+| With 70 leases opened before the faults | 104 (35), 105, 106 (60), 107 (150) | Held. Seed 104, thinned, is the tests' record. Fast hand-offs were seen only in 106 and 107, so the channel is now closed after arm-by. |
+| The same | 108 (150) | **Broken, by the judge's error** (below). |
+| With that mended | 109 (100) | held, with 71 fast hand-offs |
+| The same | 110 (100) | **Broken, by a fault of the product** (below). |
+| With the fix | 110, 111 (100), 112, 113 (60) | Held. In 112 and 113 all three keepers had old or empty disks. |
+| The same, with later changes to the exit and the books | 114, 115 (150), 116, 117 (60) | held |
+
+**Seed 110.** A fixing was in block 285, and its result said 346. All keepers were emptied while it was on its way, and the node gave the height at which it noticed the fixing after its restart.
+That block decides when the value counts, so a publisher could not tell whether it had been in time. The result now names the block. Timing is real, so the second run of 110 proves little; `MaturityTest` forces the case.
+
+**Seed 108.** An approval was done after its owner had confirmed a later unwind. It was a second approval, under a new id, of an ask that had been approved and signed two seconds before, and changed nothing.
+The judge now holds an ask's first approval to that rule. The same record then holds, and the planted error is still caught.
+
+**Not shown by these runs:**
+
+- No node is killed at the moment that all its keepers lose their disks. Its own disk can be a quarter of a second behind what it confirmed, and the documents do not promise that much.
+- A flipped bit that nothing read before its disk was next emptied tested nothing, and the runs do not count those.
+- Nobody challenges a fast hand-off's pot, and the check judges no time to repayment.
