@@ -27,6 +27,8 @@ forwards until the end, and says so. That costs trades, but no money.
 - An old end that asked a new one to settle was answered `STALE`, a code that 0.4.0 cannot read. By its code it drops the connection, and repeats the ask until that expires. It is now told "upgrade your node first".
 - A new end's ping, and by the code also its ask, is unreadable to an old node, which drops the connection. Marks and renewals between the two nodes still went on. Carrying the ask's version in a field that
   0.4.0 ignores would cure the second, but would be a second encoding kept only for one old release. It is a stated limit.
+- Two forwards were left open that no client knew of. The likely cause: a typed open that was in flight during its node's upgrade was repeated as `forward.2`, and failed as a reused id although it had opened.
+  The changelog had listed that as a harmless break. Such a repeat is now tried again as `forward.1`, and gets its true outcome.
 - The check's first guess was that any stale claim costs its bond. A claim of version 1 against version 3 does not, if the cheat proposed version 3 and may never have got it back.
 
 ## A new identity

@@ -22,6 +22,13 @@ class KeptMachineTest extends OnAMachineTestBase {
       "contract open buy --with shipowner --index C5 --month 2026-03 --matures-in 300d --publisher"
           + " publisher --lots 1 --unit tonne --price 24.55 --collateral 1,000 --as charterer";
 
+  /** As 0.4.0 printed it, to hear how the open ends. */
+  private static final String PENDING_OPEN =
+      "contract open buy --index C5 --month 2026-03 --matures-in 3650d --publisher publisher"
+          + " --lots 30 --unit tonne --price 24.55 --collateral 100,000 --with tanker-pool"
+          + " --ref ASKED --as miller --cut-off 157680009"
+          + " --request-id t1799245701013-aecf4a04-4f10-4457-9ef2-71eab39420f9";
+
   @Test
   void allThatItStoredIsThereAndTradingGoesOn() throws Exception {
     Kept.unpack("/machine-0.4.0.zip", folder);
@@ -70,7 +77,9 @@ class KeptMachineTest extends OnAMachineTestBase {
     withToken("trading.token", "contract mark LIVE 25.10").done();
     keelrow("contract mark HANDED-OFF 25.20 --as shipowner").done();
     approveTheAskAt("tanker-pool", "ASKED");
-    awaitOutput("contract list --as miller", 0, "live");
+    assertThat(keelrow(PENDING_OPEN).done()).contains("Opened");
+    assertThat(keelrow(PENDING_OPEN.replace("--lots 30", "--lots 31")).failed(1))
+        .contains("REQUEST_REUSED");
 
     String settle = "contract settle LIVE --price 26.55 --request-id s --as shipowner";
     keelrow(settle + " --wait 1s").failed(3);

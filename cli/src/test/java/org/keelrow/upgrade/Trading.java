@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Result;
 import org.keelrow.drill.run.Threads;
 
@@ -150,6 +151,7 @@ final class Trading {
     String what = kind + (desk.node().equals(peer.node()) ? " at home" : "");
     String sent = stage;
     Result result = desk.run(command);
+    assertThat(result.getCode()).as(command).isNotEqualTo(ErrorCode.REQUEST_REUSED);
     String outcome =
         Desk.isDone(result)
             ? "done" + (sent.equals(stage) ? "" : " later")

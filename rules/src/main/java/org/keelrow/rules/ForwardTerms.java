@@ -123,8 +123,8 @@ public record ForwardTerms(
     return waits == null ? ForwardRules.NAME : ForwardRules.NAME_2;
   }
 
-  /** The same terms under {@code forward.2}. */
-  public ForwardTerms with(Waits waiting) {
+  /** The same terms under {@code forward.2}, or with no waits under {@code forward.1}. */
+  public ForwardTerms with(@Nullable Waits waiting) {
     return new ForwardTerms(
         buyer,
         index,

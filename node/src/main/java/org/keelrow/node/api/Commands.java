@@ -155,6 +155,11 @@ final class Commands {
       new MarkAges(host).submit(accepted.account(), request.getRequestId(), mark, callback);
       return;
     }
+    if (accepted.command() instanceof Command.Open open
+        && request.getOpen().getTerms().hasForward()) {
+      EarlierOpens.submit(host, accepted.account(), request.getRequestId(), open, callback);
+      return;
+    }
     if (!request.hasSetPolicy() && !request.hasPublish()) {
       host.submit(accepted.account(), request.getRequestId(), accepted.command(), callback);
       return;

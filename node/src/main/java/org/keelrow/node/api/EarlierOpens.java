@@ -1,0 +1,39 @@
+package org.keelrow.node.api;
+
+import java.util.function.Consumer;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.ForwardTerms;
+
+/**
+ * A typed forward meant {@code forward.1} to 0.4.0, so its repeat looks like another request. Told
+ * that it had failed, its sender would open the trade a second time.
+ */
+final class EarlierOpens {
+  private EarlierOpens() {}
+
+  /** The second try cannot open anything, since its id is known to be in use. */
+  static void submit(
+      Host host, int account, String requestId, Command.Open open, Consumer<Reply> callback) {
+    host.submit(
+        account,
+        requestId,
+        open,
+        reply -> {
+          if (reply instanceof Reply.Failed failed && failed.code() == Refusal.REQUEST_REUSED) {
+            host.submit(account, requestId, asFirstSent(open), callback);
+          } else {
+            callback.accept(reply);
+          }
+        });
+  }
+
+  private static Command.Open asFirstSent(Command.Open open) {
+    ForwardTerms terms = ForwardTerms.of(open.params()).with(null);
+    return new Command.Open(
+        open.peer(), ForwardRules.NAME, terms.toBlob(), open.reference(), open.route());
+  }
+}
