@@ -31,6 +31,10 @@ forwards until the end, and says so. That costs trades, but no money.
   The changelog had listed that as a harmless break. Such a repeat is now tried again as `forward.1`, and gets its true outcome.
 - The check's first guess was that any stale claim costs its bond. A claim of version 1 against version 3 does not, if the cheat proposed version 3 and may never have got it back.
 
+The fifth run was the first to pass whole; the others ended on the findings above or on mistakes in the check. It took six minutes and confirmed 83,766 commands on 6,134 contracts.
+The replicas stopped with 177 hand-offs in their windows and 8 transactions of them queued. All four stale claims were answered, and every party's money added up to the cent.
+That those hand-offs were both brief and merged follows from the sizes of the closed channels, since the ledger's statuses do not show the form.
+
 ## A new identity
 
 The page on sealing said that a node with a new `identity.pem` goes on once its keepers serve it. It could not: a node hosts only parties that the ledger lists under its identity,
