@@ -75,3 +75,5 @@ an honest neighbour's patience of 27 blocks; by default that is 10,800 blocks at
 during the claims, so each rationed window took several answers, and the keeper fell behind. I had charged an answer in a save as much as one that must be looked up, and now charge a tenth. But the finding stands:
 the ration bounds windows, not answers. A real keeper and replica under that attack have not been measured.
 After those changes 40,000 more schedules passed, and 25,000 with cheats in each. About one in eleven has an honest fast hand-off.
+
+Both changes to the simulator were then taken back, and the keeper was fixed: see [further answers](further-answers.md).

@@ -41,7 +41,7 @@ public final class KeeperMain implements AutoCloseable {
     }
     scrubber = new Scrubber(damage, server.vault()::check);
     ledger = new LedgerClient(transport, config.ledger(), network);
-    // The watchtower repeats an answer until a block shows it, so receipts tell it nothing.
+    // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);
     watch.start(ledger.follow(List.of(), watch)::add);
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.

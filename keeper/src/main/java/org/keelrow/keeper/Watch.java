@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
@@ -42,9 +44,12 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   /** Beyond this it reads every disputed record again instead. */
   private static final int MAX_WAITING_BYTES = 16 << 20;
 
+  /** The most windows whose further answers a first one can find ahead of it. */
+  private static final int FURTHER_AT_ONCE = 2048;
+
   private final Vault vault;
   private final SyncLoop loop;
-  private final Consumer<Answer> submit;
+  private final Function<Answer, CompletableFuture<?>> submit;
   private final Watchtower tower;
 
   /** Guards the tower. It is fair, so that a new block gets in between two reviews. */
@@ -72,8 +77,9 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   // Used by the watch's thread only.
   private long nextReviewNanos = System.nanoTime();
   private boolean reviewsLeft;
+  private CompletableFuture<?> furtherSent = CompletableFuture.completedFuture(null);
 
-  Watch(KeeperServer server, Params params, Consumer<Answer> submit) {
+  Watch(KeeperServer server, Params params, Function<Answer, CompletableFuture<?>> submit) {
     this.vault = server.vault();
     this.loop = server.loop();
     this.submit = submit;
@@ -190,12 +196,16 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     if (tower.isReviewDue() && now - nextReviewNanos >= 0) {
       int reviews = tower.reviewsThatCanWait();
       nextReviewNanos = now + (reviews > 1 ? (blockAtNanos + spreadNanos - now) / reviews : 0);
-      send(tower.review(new ParallelReads()));
+      var _ = send(tower.review(new ParallelReads()));
     }
     for (int left = saves.size(); left > 0; left--) {
       Write write = saves.remove();
       roomForSaves.release(size(write));
-      send(tower.onSave(write));
+      var _ = send(tower.onSave(write));
+    }
+    if (tower.isFurtherReviewDue() && furtherSent.isDone()) {
+      furtherSent = send(tower.reviewFurther(new ParallelReads(), FURTHER_AT_ONCE));
+      var _ = furtherSent.thenRun(news::release);
     }
     reviewsLeft = tower.isReviewDue();
   }
@@ -204,9 +214,10 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
     return (int) Writes.size(List.of(write));
   }
 
-  private void send(List<Answer> found) {
-    found.forEach(submit);
+  /** Completes when the ledger has replied to them all, or could not be reached. */
+  private CompletableFuture<?> send(List<Answer> found) {
     answers.addAndGet(found.size());
+    return CompletableFuture.allOf(found.stream().map(submit).toArray(CompletableFuture<?>[]::new));
   }
 
   private void locked(Runnable task) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,14 +30,12 @@ class WatchTest {
   private static final int ACCOUNT = 42;
   private static final int CHANNEL = 7;
   private static final Amounts NONE = Amounts.NONE;
-  private static final Status CLAIM =
-      new Status.Channel(
-          CHANNEL, 1, ACCOUNT, 0, NONE, NONE, 0, 0, new Status.Window(1, 5, 35), false, 2, NONE);
-  private static final Block BLOCK = new Block(5, true, List.of(), List.of(CLAIM));
+  private static final Block BLOCK = new Block(5, true, List.of(), List.of(claimOn(CHANNEL)));
 
   @TempDir Path folder;
   private final Set<Long> shown = ConcurrentHashMap.newKeySet();
   private final Set<Integer> followed = ConcurrentHashMap.newKeySet();
+  private volatile CompletableFuture<?> receipt = CompletableFuture.completedFuture(null);
 
   @Test
   void aKeeperShowsItsLatestSaveAndThenEachNewOne() throws Exception {
@@ -52,6 +51,34 @@ class WatchTest {
       Keepers.await("the latest save is shown", () -> shown.contains(4L));
       save(node, 5);
       Keepers.await("the new save is shown", () -> shown.contains(5L));
+    }
+  }
+
+  @Test
+  void whileTheLedgerIsSlowFurtherAnswersWaitAndFirstOnesDoNot() throws Exception {
+    receipt = new CompletableFuture<>();
+    try (Keepers keepers = new Keepers(folder);
+        Watch watch = watch(keepers.get(0));
+        TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+      keepers.awaitCounting(0, 1, 2);
+      keepers.stop(2);
+      watch.onBlock(BLOCK);
+      save(node, 3);
+      Keepers.await("the first answer is sent", () -> shown.contains(3L));
+      save(node, 4);
+      Keepers.await("a further answer is sent", () -> shown.contains(4L));
+      for (int number = 5; number <= 20; number++) {
+        save(node, number);
+      }
+      append(node, CHANNEL + 1, 99);
+      node.awaitSaved();
+      watch.onBlock(new Block(6, false, List.of(), List.of(claimOn(CHANNEL + 1))));
+      Keepers.await("another window's first answer is sent", () -> shown.contains(99L));
+      assertThat(shown).containsExactlyInAnyOrder(3L, 4L, 99L);
+
+      receipt.complete(null);
+      Keepers.await("the best version is sent", () -> shown.contains(20L));
+      assertThat(shown).containsExactlyInAnyOrder(3L, 4L, 99L, 20L);
     }
   }
 
@@ -100,7 +127,11 @@ class WatchTest {
         new Watch(
             server,
             Params.DEFAULT,
-            answer -> shown.add(((Answer.OnChannel) answer).version().body().number()));
+            answer -> {
+              CompletableFuture<?> reply = receipt;
+              shown.add(((Answer.OnChannel) answer).version().body().number());
+              return reply;
+            });
     watch.start(followed::addAll);
     return watch;
   }
@@ -119,10 +150,19 @@ class WatchTest {
     node.awaitSaved();
   }
 
+  private static Status claimOn(int channel) {
+    return new Status.Channel(
+        channel, 1, ACCOUNT, 0, NONE, NONE, 0, 0, new Status.Window(1, 5, 35), false, 2, NONE);
+  }
+
   private static void append(TestNode node, long number) {
+    append(node, CHANNEL, number);
+  }
+
+  private static void append(TestNode node, int channel, long number) {
     Signature any = new Signature(new byte[64]);
-    ChannelVersion version = new ChannelVersion(CHANNEL, number, 0, 0, NONE, Hash.ZERO);
+    ChannelVersion version = new ChannelVersion(channel, number, 0, 0, NONE, Hash.ZERO);
     byte[] value = Records.begin(new Answer.OnChannel(new Cosigned<>(version, any, any))).toBytes();
-    node.append(List.of(new Write(Records.key(ACCOUNT, Records.Kind.CHANNEL, CHANNEL), value)));
+    node.append(List.of(new Write(Records.key(ACCOUNT, Records.Kind.CHANNEL, channel), value)));
   }
 }

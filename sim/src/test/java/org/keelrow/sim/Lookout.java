@@ -20,6 +20,7 @@ final class Lookout {
   private long readUntil;
   private long busyUntil;
   private boolean stopped;
+  private boolean sendingFurther;
 
   Lookout(World world, Keepers keepers, String name, Watchtower.Holdings holdings) {
     this.world = world;
@@ -43,7 +44,8 @@ final class Lookout {
   }
 
   void onSave(List<Write> writes) {
-    writes.forEach(write -> submit(tower.onSave(write), world.plan.keeperTicks() / 10));
+    writes.forEach(write -> submit(tower.onSave(write)));
+    answerFurther();
   }
 
   void read(Block block) {
@@ -54,15 +56,30 @@ final class Lookout {
             .count();
     work(statuses * world.plan.keeperTicks() / 10);
     while (tower.isReviewDue()) {
-      submit(tower.review(holdings), world.plan.keeperTicks());
+      submit(tower.review(holdings));
+    }
+    answerFurther();
+  }
+
+  /** One batch at a time, as a real keeper does. The batch is scaled down with the ration. */
+  private void answerFurther() {
+    if (!stopped && !sendingFurther && tower.isFurtherReviewDue()) {
+      sendingFurther = true;
+      submit(tower.reviewFurther(holdings, world.plan.ration()));
+      world.clock.at(
+          work(0),
+          () -> {
+            sendingFurther = false;
+            answerFurther();
+          });
     }
   }
 
-  private void submit(List<Answer> answers, long ticksEach) {
+  private void submit(List<Answer> answers) {
     if (keepers.watching && !stopped) {
       for (Answer answer : answers) {
         if (waiting.add(answer)) {
-          world.clock.at(work(ticksEach), () -> send(answer));
+          world.clock.at(work(world.plan.keeperTicks()), () -> send(answer));
         }
       }
     }

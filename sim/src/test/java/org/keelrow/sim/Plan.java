@@ -47,6 +47,9 @@ record Plan(
   /** Blocks are long so that a few of them earn interest. */
   static final int BLOCK_MS = 600_000;
 
+  /** What a hub sets aside for each lease and each channel. */
+  static final long RESERVE = 506;
+
   static Plan of(long seed) {
     Dice dice = new Dice(seed);
     int kind = (int) Math.floorMod(seed, 10L);
@@ -113,10 +116,7 @@ record Plan(
         : List.of(0, 1, 2, weather == Weather.STORMY ? 12 : 3).get(Math.floorMod(seed / 20, 4));
   }
 
-  /**
-   * The ticks that a keeper takes for each answer that it must look up. A status, or an answer in a
-   * save, takes a tenth of that.
-   */
+  /** The ticks that a keeper takes for each answer. A status takes a tenth of that. */
   long keeperTicks() {
     return isOverworked() ? 150 : 5 * partyTicks();
   }
@@ -164,7 +164,7 @@ record Plan(
   }
 
   private long balanceOf(int account) {
-    return isPoor(account) ? (parties() + seed / 120 % 4) * 506 : 1_000_000_00L;
+    return isPoor(account) ? (parties() + seed / 120 % 4) * RESERVE : 1_000_000_00L;
   }
 
   /** Every hub has a channel with every other party. */

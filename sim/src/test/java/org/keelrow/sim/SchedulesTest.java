@@ -32,6 +32,12 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
   }
 
+  /** Cheats hand over withheld renewals one by one, while a slow keeper answers their claims. */
+  @Test
+  void furtherAnswersDoNotCrowdOutFirstOnes() {
+    assertThatCode(new Schedule(Plan.of(108315), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

@@ -11,6 +11,7 @@ import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.store.Records;
 
 /**
@@ -22,8 +23,11 @@ import org.keelrow.protocol.store.Records;
  * @param end the window's last block
  * @param seenAt the height of the block that it was last seen in
  * @param defenders the accounts whose records may answer it
+ * @param firstAnswer the rank of the first answer that was given in this window
  */
-record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders) {
+record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders, long firstAnswer) {
+  private static final long NO_ANSWER = Long.MIN_VALUE;
+
   /** Null if the status has no open window. */
   static @Nullable Watched of(Status status, long height) {
     return switch (status) {
@@ -47,7 +51,7 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders)
             .mapToInt(Integer::intValue)
             .filter(party -> status instanceof Status.Lease || party != window.sender())
             .toArray();
-    return new Watched(subjectOf(key), shown, window.end(), height, defenders);
+    return new Watched(subjectOf(key), shown, window.end(), height, defenders, NO_ANSWER);
   }
 
   static Blob subjectOf(byte[] key) {
@@ -56,7 +60,21 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders)
 
   /** The same, but with an earlier one's equal subject, so that the heap holds only one. */
   Watched after(Watched earlier) {
-    return new Watched(earlier.subject, shown, end, seenAt, defenders);
+    long first = earlier.end == end ? earlier.firstAnswer : NO_ANSWER;
+    return new Watched(earlier.subject, shown, end, seenAt, defenders, first);
+  }
+
+  Watched firstAnsweredWith(long rank) {
+    return new Watched(subject, shown, end, seenAt, defenders, rank);
+  }
+
+  /** The first CLOSED counts as a first answer, as it does on the ledger. Nothing follows it. */
+  boolean isFirst(long rank) {
+    return firstAnswer == NO_ANSWER || (rank == LeaseVersion.CLOSED_RANK && firstAnswer < rank);
+  }
+
+  boolean showsFirstAnswer() {
+    return firstAnswer != NO_ANSWER && shown >= firstAnswer;
   }
 
   boolean isDefendedBy(int account) {

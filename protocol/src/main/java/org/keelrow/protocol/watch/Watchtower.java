@@ -24,6 +24,10 @@ import org.keelrow.protocol.store.Write;
  *
  * <p>It holds only a {@link Watched} for each open window. Records are read when a window opens or
  * a repeat is due, since what is saved in between comes through {@link #onSave}.
+ *
+ * <p>The ledger rations windows, but a cheat can hand over any number of withheld versions during
+ * one. So only a window's first answer is urgent. Further ones wait in turn for {@link
+ * #reviewFurther}, and all that are saved meanwhile become one.
  */
 public final class Watchtower {
   /** A keeper's records. */
@@ -49,6 +53,9 @@ public final class Watchtower {
 
   /** The disputes to look at now, by the end of their window. */
   private final TreeMap<Long, SequencedSet<Blob>> due = new TreeMap<>();
+
+  /** The answered disputes that may need a further answer, in the order in which they came to. */
+  private final SequencedSet<Blob> further = new LinkedHashSet<>();
 
   /** By height, the disputes to look at again, each with the highest rank that was answered. */
   private final TreeMap<Long, Map<Blob, Long>> calendar = new TreeMap<>();
@@ -83,7 +90,9 @@ public final class Watchtower {
       if (dispute != null) {
         note(dispute);
       } else if (Records.keyOf(0, status) instanceof byte[] key) {
-        open.remove(Watched.subjectOf(key));
+        Blob subject = Watched.subjectOf(key);
+        open.remove(subject);
+        further.remove(subject);
       }
     }
   }
@@ -118,7 +127,28 @@ public final class Watchtower {
 
   /** Looks at some of the disputes that need it, the most urgent first. Returns what to submit. */
   public List<Answer> review(Holdings holdings) {
-    List<Watched> disputes = takeDue();
+    return review(takeDue(), holdings);
+  }
+
+  public boolean isFurtherReviewDue() {
+    return !further.isEmpty();
+  }
+
+  /**
+   * Looks at so many answered disputes at most. Call it again only when its answers have reached
+   * the ledger, so that no first answer waits behind more than these.
+   */
+  public List<Answer> reviewFurther(Holdings holdings, int most) {
+    List<Watched> disputes = new ArrayList<>();
+    while (disputes.size() < most && !further.isEmpty()) {
+      if (open.get(further.removeFirst()) instanceof Watched dispute) {
+        disputes.add(dispute);
+      }
+    }
+    return review(disputes, holdings);
+  }
+
+  private List<Answer> review(List<Watched> disputes, Holdings holdings) {
     List<byte[]> keys = disputes.stream().flatMap(dispute -> dispute.keys().stream()).toList();
     Iterator<List<byte[]>> found = holdings.valuesOfEach(keys).iterator();
     List<Answer> answers = new ArrayList<>();
@@ -132,14 +162,20 @@ public final class Watchtower {
     return answers;
   }
 
-  /** Returns what to submit for one write, which must be among the holdings from now on. */
+  /** Returns a window's first answer if it is in this write, which must be among the holdings from now on. */
   public List<Answer> onSave(Write write) {
     Watched dispute = open.get(Watched.subjectOf(write.key()));
     byte[] value = write.value();
     if (dispute == null || value == null || !dispute.isDefendedBy(Records.account(write.key()))) {
       return List.of();
     }
-    return answer(dispute, List.of(value));
+    if (dispute.answerIn(value) instanceof Answer answer) {
+      if (dispute.isFirst(answer.rank())) {
+        return answer(dispute, List.of(value));
+      }
+      further.add(dispute.subject());
+    }
+    return List.of();
   }
 
   /** What the holdings have against one status, for a caller that keeps its own calendar. */
@@ -172,7 +208,11 @@ public final class Watchtower {
   }
 
   private void makeDue(Watched dispute) {
-    due.computeIfAbsent(dispute.end(), _ -> new LinkedHashSet<>()).add(dispute.subject());
+    if (dispute.showsFirstAnswer()) {
+      further.add(dispute.subject());
+    } else {
+      due.computeIfAbsent(dispute.end(), _ -> new LinkedHashSet<>()).add(dispute.subject());
+    }
   }
 
   private List<Watched> takeDue() {
@@ -195,6 +235,9 @@ public final class Watchtower {
     if (!answers.isEmpty()) {
       boolean endIsNear = dispute.end() - height <= 2L * repeatBlocks;
       long highest = answers.stream().mapToLong(Answer::rank).max().orElseThrow();
+      if (dispute.isFirst(highest)) {
+        open.put(dispute.subject(), dispute.firstAnsweredWith(highest));
+      }
       calendar
           .computeIfAbsent(height + (endIsNear ? 1 : repeatBlocks), _ -> new LinkedHashMap<>())
           .merge(dispute.subject(), highest, Math::max);

@@ -77,6 +77,44 @@ class WatchtowerTest {
   }
 
   @Test
+  void versionsSavedOneByOneCostOneFurtherAnswerAndDelayNoFirstOne() {
+    hold(HUB, handOff(null), onLease(active(1)));
+    assertThat(block(100, handOff(null))).hasSize(1);
+    for (int number = 2; number <= 50; number++) {
+      assertThat(tower.onSave(hold(HUB, handOff(null), onLease(active(number))))).isEmpty();
+    }
+    hold(VICTIM, channel(4, WINDOW), onChannel(9));
+
+    assertThat(block(101, handOff(active(1)), channel(4, WINDOW)))
+        .containsExactly(encoded(onChannel(9)));
+    assertThat(further(9)).containsExactly(encoded(onLease(active(50))));
+    assertThat(block(102, channel(9, WINDOW))).isEmpty();
+    assertThat(block(104)).as("its repeat is not urgent either").isEmpty();
+    assertThat(further(9)).containsExactly(encoded(onLease(active(50))));
+  }
+
+  @Test
+  void closedWaitsForNoTurn() {
+    hold(HUB, handOff(null), onLease(active(1)));
+    assertThat(block(100, handOff(null))).hasSize(1);
+    assertThat(tower.onSave(hold(HUB, handOff(null), onLease(CLOSED)))).hasSize(1);
+    assertThat(tower.onSave(hold(HUB, handOff(null), onLease(CLOSED)))).isEmpty();
+  }
+
+  @Test
+  void furtherAnswersTakeTurns() {
+    hold(HUB, handOff(null), onLease(active(1)));
+    hold(VICTIM, channel(4, WINDOW), onChannel(5));
+    assertThat(block(100, handOff(null), channel(4, WINDOW))).hasSize(2);
+    tower.onSave(hold(HUB, handOff(null), onLease(active(2))));
+    tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(6)));
+
+    assertThat(further(1)).containsExactly(encoded(onLease(active(2))));
+    tower.onSave(hold(HUB, handOff(null), onLease(active(3))));
+    assertThat(further(1)).containsExactly(encoded(onChannel(6)));
+  }
+
+  @Test
   void aStaleHandOffIsAnsweredAtOnce() {
     hold(HUB, handOff(active(1)), onLease(active(2)));
     assertThat(block(100, handOff(active(1)))).containsExactly(encoded(onLease(active(2))));
@@ -188,6 +226,10 @@ class WatchtowerTest {
     Block block = new Block(height, false, List.of(), List.of(statuses));
     tower.onBlock(block);
     return tower.review(this::values).stream().map(WatchtowerTest::encoded).toList();
+  }
+
+  private List<Blob> further(int most) {
+    return tower.reviewFurther(this::values, most).stream().map(WatchtowerTest::encoded).toList();
   }
 
   private List<byte[]> values(byte[] key) {
