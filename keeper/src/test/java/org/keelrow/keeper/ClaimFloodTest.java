@@ -64,7 +64,9 @@ class ClaimFloodTest implements KeeperLog.Listener {
             new Watch(
                 keepers.get(0),
                 Params.DEFAULT,
-                answer -> CompletableFuture.completedFuture(answered.add(((Answer.OnLease) answer).lease())))) {
+                answer ->
+                    CompletableFuture.completedFuture(
+                        answered.add(((Answer.OnLease) answer).lease())))) {
       keepers.awaitCounting(0, 1, 2);
       keepers.stop(2);
       watch.start(_ -> {});

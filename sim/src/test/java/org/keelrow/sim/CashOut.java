@@ -31,13 +31,18 @@ final class CashOut {
     this.clients = clients;
   }
 
+  /** A poor hub may refuse only while leases hold its reserve, or fees have eaten it. */
+  private boolean hasRoom(int hub, Clients.Request open) {
+    return !world.plan.isPoor(hub)
+        || (world.host(hub).leases().stream()
+                .allMatch(lease -> lease.terms().contract().equals(open.contract()))
+            && world.chain.balance(hub).free() >= (world.plan.parties() + 1) * Plan.RESERVE);
+  }
+
   /** Two honest traders can still open and settle a contract through an honest hub. */
   void tradeAgain() {
     List<Host> traders = world.honest().stream().filter(h -> !world.plan.isHub(h.account)).toList();
-    List<Integer> hubs =
-        world.plan.hubAccounts().stream()
-            .filter(hub -> world.plan.isHonest(hub) && !world.plan.isPoor(hub))
-            .toList();
+    List<Integer> hubs = world.plan.hubAccounts().stream().filter(world.plan::isHonest).toList();
     if (traders.size() < 2 || hubs.isEmpty() || world.plan.tight()) {
       return;
     }
@@ -69,7 +74,8 @@ final class CashOut {
         world.chain.channels().stream()
             .filter(channel -> channel.joins(first, hub) || channel.joins(hub, second))
             .allMatch(Status.Channel::isUsable);
-    Check.PROGRESS.that(open.isDone() || !pathIsOpen, "no open after the faults: %s", open);
+    Check.PROGRESS.that(
+        open.isDone() || !pathIsOpen || !hasRoom(hub, open), "no open after the faults: %s", open);
     clients.ask(second, new Command.Update(open.contract(), new BalancePayment(7).toBlob()));
   }
 

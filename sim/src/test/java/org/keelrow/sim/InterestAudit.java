@@ -170,7 +170,9 @@ final class InterestAudit {
     Status.Lease fast = world.chain.fastPots.get(lease);
     long first = fast == null ? Long.MAX_VALUE : requireNonNull(fast.pot()).height();
     boolean covered = ran(heldRank()).stream().anyMatch(term -> first <= term.deadline());
-    return covered || status().pot() == null ? first : status().pot().height();
+    return covered || (fast != null && status().pot() == null)
+        ? first
+        : requireNonNull(status().pot()).height();
   }
 
   private Status.Lease status() {

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
@@ -165,9 +164,22 @@ class VerdictTest {
 
   @Test
   void anUnwindThatWasNotApproved() {
-    List<Entry> undecided =
-        without(request -> request.hasDecide() && isUnwind(request.getDecide().getAsk()));
-    breaks(Promise.CONSENT, undecided);
+    History history = new History(honest);
+    Trust trust = new Trust(history);
+    List<Order> unwinds =
+        history.done(request -> request.getUpdate().getOperation().hasUnwind()).stream()
+            .filter(unwind -> !trust.covers(unwind))
+            .toList();
+    assertThat(unwinds).isNotEmpty();
+    for (Order unwind : unwinds) {
+      List<Long> asks =
+          history.contracts.stream()
+              .flatMap(seen -> seen.value().getAsksList().stream())
+              .filter(ask -> ask.getOperation().equals(unwind.request().getUpdate().getOperation()))
+              .map(ask -> ask.getId())
+              .toList();
+      breaks(Promise.CONSENT, without(request -> asks.contains(request.getDecide().getAsk())));
+    }
   }
 
   @Test
@@ -256,15 +268,5 @@ class VerdictTest {
                   .setFree(summary.getLedger().getFree() - (summary.hasOffer() ? 1 : 0));
               return doctored.build();
             }));
-  }
-
-  private static boolean isUnwind(long id) {
-    return honest.stream()
-        .anyMatch(
-            entry ->
-                entry.answer() instanceof ContractPage page
-                    && page.getContractsList().stream()
-                        .flatMap(contract -> contract.getAsksList().stream())
-                        .anyMatch(ask -> ask.getId() == id && ask.getOperation().hasUnwind()));
   }
 }

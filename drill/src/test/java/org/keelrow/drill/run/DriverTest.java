@@ -95,8 +95,10 @@ class DriverTest {
 
   @Test
   void trafficThatIsTooLateFailsUnsent() {
-    assertThat(Requests.failureOf(offer(Driver.PATIENCE.plusSeconds(1)))).isEqualTo("UNSENT");
+    Result result = offer(Driver.PATIENCE.plusSeconds(1));
 
+    assertThat(result.getOutcome()).isEqualTo(Result.Outcome.FAILED);
+    assertThat(Requests.failureOf(result)).isEqualTo("UNSENT");
     assertThat(asked).isEmpty();
     assertThat(recorded).isEmpty();
   }

@@ -162,7 +162,10 @@ public final class Watchtower {
     return answers;
   }
 
-  /** Returns a window's first answer if it is in this write, which must be among the holdings from now on. */
+  /**
+   * Returns a window's first answer if it is in this write, which must be among the holdings from
+   * now on.
+   */
   public List<Answer> onSave(Write write) {
     Watched dispute = open.get(Watched.subjectOf(write.key()));
     byte[] value = write.value();

@@ -180,6 +180,17 @@ class QueueTest {
   }
 
   @Test
+  void fastHandOffsThatWereSentOneByOneShareAPlace() {
+    Market m = new Market(params(1, WINDOW, 10));
+    m.until(Market.ARM_BY + 1);
+    IntStream.range(0, 14).forEach(i -> m.queue(A, new Item.FastHandOff(tiny(i), 0)));
+    m.block();
+    assertThat(handedOff(m, 14)).hasSize(10);
+    m.block();
+    assertThat(handedOff(m, 14)).hasSize(14);
+  }
+
+  @Test
   void aLogFromBeforePackingKeepsATransactionToAPlace() {
     Market m = new Market(params(1, WINDOW, 10));
     IntStream.range(0, 3).forEach(i -> m.replay(A, brief(m, i, 99)));
