@@ -27,6 +27,7 @@ import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.net.Problem;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -227,7 +228,9 @@ class ResultsTest extends ScriptedApiTestBase {
 
   @Test
   void theAlertRulesUseOnlyMetricsThatExist() throws Exception {
+    host.problems().raise(Problem.warning("for_the_test", "has a problem to report"));
     String scrape = http("/metrics", host.operatorToken(), null).body();
+    host.problems().clear("for_the_test");
     assertThat(scrape)
         .contains("keelrow_signatures_made_total 7.0", "keelrow_fee_shortfall_cents 60.0");
     assertThat(http("/metrics", token("bob", AccessToken.Role.READ_ONLY).getSecret(), null).body())
@@ -238,7 +241,9 @@ class ResultsTest extends ScriptedApiTestBase {
             .results()
             .map(MatchResult::group)
             .toList();
-    assertThat(used).isNotEmpty().allMatch(name -> scrape.contains("\n" + name + " "));
+    assertThat(used)
+        .isNotEmpty()
+        .allMatch(name -> scrape.contains("\n" + name + " ") || scrape.contains("\n" + name + "{"));
   }
 
   @Test
