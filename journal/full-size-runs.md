@@ -32,3 +32,36 @@ became the usual size: 3.5 GB for a hubs' process with 0.75 GB live. The limits 
 
 **The host decides.** The sixth and seventh rows are one node, keeper and ledger. We had suspected three of our own changes for the failed fixing, and on the quiet host it took 9.5 s. That run met
 the goals for the book's time, the cores, the opens, the fixing and the dying keeper. Seventy minutes later every thread, the drill's own too, needed half as much CPU again for the same work.
+
+## The peak on a slow host and on a quiet one
+
+`measured` is `b0b0f96`, on a slow host. The last column is the only run that had a quiet host, of `d85d9e1`, which is shortly before 0.3.0.
+In alternating runs a smaller exit [may be 10% slower](exit-tail.md) on the later build than on 0.3.0.
+
+| `peak.toml`: 200 hubs, 30,000 traders, 1.5 million contracts | goal | measured | quiet host |
+|---|---|---|---|
+| **The busiest hub, with 391,514 contracts, dies at peak: neighbours repaid** | 150 s | **63 s: met** | 48 s |
+| The last verdict of that exit | | 151 s | 155 s |
+| Updates during the exit, p99 | 50 ms | 301 ms: missed | 170 ms |
+| 20,000 updates a second, skewed, p99 | 25 ms | 15 ms: met | 13 ms |
+| The same, even | 25 ms | 21 ms: met | 12 ms |
+| Cores for those | 6 | 9.8: missed | 5.8 |
+| The same with a keeper dying, right after the next row | 25 ms | 54 ms, with that row's backlog: missed | 13 ms |
+| 100,000 updates a second, p99 | 50 ms | 2.4 s: missed | 170 ms |
+| 3,000 opens a second through one hub, beside 20,000 updates, p99 | 150 ms | 281 ms: missed | 55 ms |
+| Opening the book | 150 s | 197 s: missed | 134 s |
+| Marking every contract at a fixing | 15 s | 19.7 s: missed | 9.5 s |
+| Memory at peak, and during the exit | 24 GB | 23.3 and 29.3 GB: met before the exit | 24.1 and 28.7 GB |
+| Disk | 30 GB | 28.6 GB: met | 32.7 GB |
+| The busiest hub serving again after a restart | 15 s | 6.4 s: met | 4.4 s |
+
+## Which build gave the manual's figures for 0.4.0
+
+| figures | build |
+|---|---|
+| `peak.toml`, the table of five other scenarios, and the comparisons with the baseline (`d02fadc`) and LDK | `b0b0f96` |
+| `batched-exit.toml`, `lopsided.toml` and `month-end.toml` | `8ae5b29` |
+| `renewal-at-once.toml` | `6435074` |
+| `month-end-at-once.toml` and `hour.toml` | shortly before `a6272b1` |
+
+The updates' p99 in `mass-exit.toml` and `pile-up.toml` was 49 and 48 ms. On another day, 0.3.0 had 26 and 27 ms.

@@ -1,4 +1,4 @@
-# Many machines: the runs before 0.1.0
+# Many machines: earlier and repeated runs
 
 They were made on builds shortly before 0.1.0. [The manual](../docs/performance-cluster.md) has later ones.
 
@@ -142,3 +142,55 @@ On 100 one-core machines the scenario had 32 hubs, 4,000 traders and 20,000 cont
 
 A process that found one core committed every 8 ms, synced a keeper's disk every 4 ms, used the serial
 collector with a young generation of 64 MB, and lowered the compiler's priority.
+
+## Runs from 0.2.0 to 0.4.0
+
+These go with [the manual's figures](../docs/performance-cluster.md), which say how they were measured.
+
+**Faults on 12 machines.** That run was on 0.2.0. The power losses, partitions, packet loss and an emptied disk were repeated on 25 machines shortly before
+0.3.0, at 2,000 updates a second. The audit was clean, and only the loss of all power failed any update.
+
+**Three failures on 100 machines.** They ran before 0.3.0, and the mass exit before nodes shared a connection.
+
+**The full market on 100 machines** ran twice, with no failed update and clean audits. The manual has the second run.
+
+| | first run | second run |
+|---|---|---|
+| All 1,500,000 contracts opened in | 683 s | 754 s |
+| Opens that expired and were retried | 2,212 | 0 |
+| 20,000 updates a second, skewed: p50 / p99 ms | 36 / 122 | 45 / 135 |
+| The same, even | 35 / 133 | 44 / 146 |
+| Busy then: traders; hubs | 55% (87%); 45% (63%) | 62% (83%); 51% (93%) |
+| Skewed, during the exit | 59 / 641 | 87 / 637 |
+| Busy then: traders; hubs | 51% (89%); 86% (95%) | 59% (89%); 95% (99%) |
+| 379,975 contracts handed off, and the other hubs repaid | 136 s | 148 s |
+| All stale claims answered within | 2 blocks, of 2,302 | 2 blocks, of 2,145 |
+
+In the first run's even phase, one traders' machine lost 40% of its core to the host. In each exit one hubs' node stopped serving two or three times, for up to 11 s.
+The second run, on other machines, had 0.4.0's rule that keeps a slow hub's proposals from being [starved](slow-hubs.md#opens-that-expired-in-a-book). The first lacked it.
+
+Traders send their own hand-offs, a few to a place, 50 blocks after their channel's claim. So an exit whose hubs have not finished by then slows down further.
+
+**Opens through a one-core hub.** Each cell has p50 / p99 in ms of the opens that took under 30 s, and the share that did not.
+
+| | 1,000 a second for 15 s | then 3,000 for 10 s | and for 30 s more | expired |
+|---|---|---|---|---|
+| Shortly before 0.4.0 | 391 / 4,293 | 1,808 / 17,285, 0.1% | 2,546 / 25,838, 1.3% | 0 |
+| 0.3.0, on the same machines | 374 / 3,047 | 2,029 / 23,429, 4% | 1,543 / 29,590, 21% | 98 |
+
+**Rising rates** ran twice on 100 machines.
+
+| a second, for each machine | 25 machines | 100 machines | 100 again, on slower hosts | 250 machines |
+|---|---|---|---|---|
+| 80 | 29 / 55, 41% (50%) | 31 / 49, 37% (50%) | 36 / 75, 44% (59%) | 32 / 60, 37% (66%) |
+| 120 | 29 / 51, 48% (54%) | 33 / 58, 44% (60%) | 38 / 92, 49% (72%) | 34 / 67, 41% (66%) |
+| 160 | 31 / 59, 55% (66%) | 34 / 63, 49% (73%) | **40 / 98**, 54% (76%) | 35 / 69, 45% (76%) |
+| 200 | 31 / 65, 58% (67%) | 34 / 65, 52% (79%) | 43 / 121, 59% (83%) | **37 / 80**, 50% (93%) |
+| 240 | **33 / 68**, 62% (75%) | **35 / 91**, 56% (89%) | 46 / 178, 64% (88%) | 38 / 116, 54% (93%) |
+| 320 | 36 / 120, 65% (85%) | 40 / 276, 62% (99%) | 56 / 404, 71% (100%) | 44 / 212, 61% (98%) |
+| 400 | 38 / 92, 66% (82%) | 46 / 352, 68% (100%) | 71 / 532, 79% (100%) | 55 / 821, 69% (100%) |
+| 600 | 49 / 499, 77% (87%) | 105 / 1,316, 85% (100%) | 221 / 1,966, 92% (100%) | 207 / 1,566, 91% (100%) |
+| **Every step up to this had p99 under 100 ms** | 6,000 | 24,000 | 16,000 | 50,000 |
+
+Between the two runs on 100, the same machines ran 0.3.0, with a p99 of 75 ms at 200 a second for each. So what has changed since is smaller than the hosts' drift.
+A network of 25 with about half of its nodes and keepers on 0.3.0 ran the same steps, with no failure and a clean audit.
