@@ -87,9 +87,10 @@ public final class Watchtower {
   public void onStatuses(long height, List<Status> statuses) {
     for (Status status : statuses) {
       Watched dispute = Watched.of(status, height);
+      byte[] key = dispute == null ? Records.keyOf(0, status) : null;
       if (dispute != null) {
         note(dispute);
-      } else if (Records.keyOf(0, status) instanceof byte[] key) {
+      } else if (key != null) {
         Blob subject = Watched.subjectOf(key);
         open.remove(subject);
         further.remove(subject);
@@ -141,7 +142,8 @@ public final class Watchtower {
   public List<Answer> reviewFurther(Holdings holdings, int most) {
     List<Watched> disputes = new ArrayList<>();
     while (disputes.size() < most && !further.isEmpty()) {
-      if (open.get(further.removeFirst()) instanceof Watched dispute) {
+      Watched dispute = open.get(further.removeFirst());
+      if (dispute != null) {
         disputes.add(dispute);
       }
     }
@@ -172,7 +174,8 @@ public final class Watchtower {
     if (dispute == null || value == null || !dispute.isDefendedBy(Records.account(write.key()))) {
       return List.of();
     }
-    if (dispute.answerIn(value) instanceof Answer answer) {
+    Answer answer = dispute.answerIn(value);
+    if (answer != null) {
       if (dispute.isFirst(answer.rank())) {
         return answer(dispute, List.of(value));
       }
