@@ -119,7 +119,8 @@ final class LeaseClaims {
     Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
     if (channel.closedStale()) {
       WriteOffs.endProxy(c, lease, hop, verdict, status.hasPaid(hop));
-    } else if (status.hasPaid(hop) || pays.total() == 0) {
+    } else if (status.hasPaid(hop) || pays.of(lease.sideOn(hop)) == 0) {
+      // A party that it pays nothing books its loss now, and leaves the payout to its neighbour.
       ChannelProxies.paid(c, lease, hop, verdict, 0);
     }
     if (lease.proxy(hop) == null) {
