@@ -1,6 +1,6 @@
 # Many machines: earlier and repeated runs
 
-They were made on builds shortly before 0.1.0. [The manual](../docs/performance-cluster.md) has later ones.
+All but those of the [last section](#runs-from-020-to-040) were made on builds shortly before 0.1.0. [The manual](../docs/performance-cluster.md) has the latest.
 
 On one-core machines the audit stayed clean through every fault tried, but **the speed targets were
 missed**. 250 and 1,000 machines were not run: no more than 186 could be had at once, so the largest

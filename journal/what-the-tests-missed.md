@@ -34,6 +34,11 @@ assumption with what `plan` does, which is to put keepers on other hubs' machine
 beyond the promise. And a simulated node had no disk, so there was nothing to erase. Now nodes in `SimulationTest` start on their own, old or empty disks, and
 `UntrustedKeepersTest` empties or rolls back all three keepers on real disks. `keelrow check` and the drills still have no lying keeper.
 
+**What a review then found.** The liar's simulation had been narrowed after a stall, and so missed a keeper wedged on a copy that was never saved. It again restarts honest keepers
+beside every liar, and demands that the liar is named and that replacing it works. The simulations use stand-ins for bytes and signatures, so they could not see a short wrapped key,
+a frame of empty entries, or the path for unsealed logs. Unit tests and real keepers now try those. The simulations also check that what keepers show is saved, but not that what is
+saved is shown. `LyingPeerTest` checks that for a stalled node. [The review](review-of-storage.md) has each finding.
+
 ## Disks, files and readiness
 
 - Faults in tests and drills were always ones that we caused and so knew of: kill, pause, cut, wipe, roll back. None damaged a file in place, edited a config or key, or took away descriptors. `StatusTest` now does the first three on real processes, and `LinkTest` and `StrangersTest` run JVMs with few descriptors and a small heap.

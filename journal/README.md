@@ -1,0 +1,126 @@
+# The journal
+
+Each entry records one design decision or investigation: the problem, the options with their numbers, and what was chosen or went wrong.
+An entry describes the code as it was then. [The manual](../README.md#documentation) describes it now, and [alternatives](alternatives) has the code of designs that lost.
+
+## Start here
+
+- [before-the-code](before-the-code.md): The decisions that came with the design, and the model that checked them.
+- [what-the-tests-missed](what-the-tests-missed.md): Why a million schedules and the drills missed two dozen faults, and what looks there now.
+
+## The party's protocol
+
+- [facts-then-advance](facts-then-advance.md): A party stores facts, and one function for each kind of record acts on them.
+- [one-sequencer](one-sequencer.md): Who numbers versions when both parties propose.
+- [reserved-numbers](reserved-numbers.md): Whether to save a proposal first, or only reserve its number.
+- [open-as-a-move](open-as-a-move.md): An open is a re-route from nothing.
+- [torn-renewals](torn-renewals.md): The interest on a renewal that never came back.
+- [write-offs](write-offs.md): Telling a party what a stale close really paid.
+- [unanswered-signatures](unanswered-signatures.md): Ending the last signer's option.
+- [accepted-price](accepted-price.md): A hub's price cannot rise past what was accepted.
+- [cheap-harm](cheap-harm.md): Bounding harm that cost its maker nothing.
+- [safe-defaults](safe-defaults.md): What others could take from a party that had set no limits.
+
+## Hand-offs and exits
+
+- [fast-hand-offs](fast-hand-offs.md): Today's design, which funds a pot first and judges it later.
+- [hand-off-size](hand-off-size.md): The first choice of what a hand-off shows, since reversed.
+- [bare-hand-offs](bare-hand-offs.md): A faster form that could lapse under load, and was dropped.
+- [brief-hand-offs](brief-hand-offs.md): Leaving out the sender's signature, since replaced.
+- [merged-signatures](merged-signatures.md): Merging a hand-off's signatures, since replaced.
+- [hand-off-bond](hand-off-bond.md): What proves that a hand-off was stale.
+- [staggering](staggering.md): Spreading hand-offs over hashed slots.
+- [packed-hand-offs](packed-hand-offs.md): Why deadlines were missed on a ledger that had room.
+- [silent-hubs](silent-hubs.md): Leaving a silent hub when nobody gives the word.
+- [exit-costs](exit-costs.md): What nodes do for each lease of a dead hub.
+- [exit-tail](exit-tail.md): What an update waits for during an exit.
+
+## The ledger
+
+- [window-budget](window-budget.md): Booking room for answers in the block where a window ends.
+- [fair-lanes](fair-lanes.md): Sharing a lane between senders, and bounding the queue.
+- [answers-first](answers-first.md): Getting answers in under overload.
+- [ledger-prices](ledger-prices.md): Paying by the item for what stays on the ledger.
+- [editions](editions.md): Changing the rules by an entry in the log.
+- [ledger-freshness](ledger-freshness.md): Knowing that a view of the ledger is fresh.
+- [ledger-old-disks](ledger-old-disks.md): Starting a replica on an old or empty disk.
+- [ratis-faults](ratis-faults.md): Ratis under slow disks and damaged files.
+- [replica-digests](replica-digests.md): How replicas check each other.
+
+## Keepers
+
+- [keeper-log](keeper-log.md): A log with one writer, on two keepers of three.
+- [keeper-pledges](keeper-pledges.md): Restarting a keeper without taking its node's word.
+- [idle-pledges](idle-pledges.md): Restarting a keeper while its node and one peer are down.
+- [sealed-records](sealed-records.md): Sealing a node's records against its keepers.
+- [keeper-disk](keeper-disk.md): An append log with RocksDB behind it.
+- [keeper-merges](keeper-merges.md): What a keeper spends on merges and wake-ups.
+- [keeper-heap](keeper-heap.md): What filled a keeper's heap.
+- [watchtower-reads](watchtower-reads.md): Making the watchtower's work grow with disputes and not with writes.
+- [further-answers](further-answers.md): Keeping repeated answers from delaying first ones.
+
+## Trading and books
+
+- [asks-on-a-state](asks-on-a-state.md): Tying an ask to the state that its maker saw.
+- [trust-limits](trust-limits.md): One limit on all that trust approves.
+- [trading-limits](trading-limits.md): What a stolen trading token can cost.
+- [late-and-wrong-fixings](late-and-wrong-fixings.md): What a forward does when its publisher is late or wrong.
+- [forward-unwind](forward-unwind.md): How an unwind pays out.
+- [blotter-matching](blotter-matching.md): Matching blotters with the messages that already exist.
+- [books-by-trade](books-by-trade.md): Making a statement that can be booked to trades.
+- [archive](archive.md): Keeping old events without filling the keepers.
+
+## The API and command line
+
+- [api-json](api-json.md): Serving JSON from the same schema.
+- [api-command-stream](api-command-stream.md): Taking commands in volume.
+- [api-listings](api-listings.md): Listing a large book without indexes.
+- [api-shares](api-shares.md): Giving each token a share of the node.
+- [request-ids](request-ids.md): Remembering marks, so that a repeat never acts twice.
+- [command-start](command-start.md): How long a command takes to start.
+
+## Running a network
+
+- [readiness](readiness.md): One list of problems behind `status`, `/ready` and the alerts.
+- [upgrading](upgrading.md): Upgrading a running network.
+- [damaged-files](damaged-files.md): Mending damage by a restart with an empty disk.
+- [peer-budget](peer-budget.md): Which connection is closed when a bound is reached.
+- [child-processes](child-processes.md): Leaving no process running after a demo or drill.
+
+## A node's speed
+
+- [node-store](node-store.md): The node's own disk.
+- [node-threads](node-threads.md): The first design of a node's threads, since replaced.
+- [crew](crew.md): A pool of threads in place of one for each shard.
+- [collectors](collectors.md): Choosing a garbage collector.
+- [batched-signatures](batched-signatures.md): Plain or Merkle-batched signatures.
+- [install-cost](install-cost.md): What an install costs on a full channel.
+- [lease-costs](lease-costs.md): What an open, a re-route and a close cost.
+- [update-latency](update-latency.md): Trading wake-ups for latency.
+- [short-waits](short-waits.md): What shorter waits cost in CPU.
+- [disk-stalls](disk-stalls.md): Tracing the slowest updates to the disk.
+- [bursts](bursts.md): The bursts behind four missed goals.
+- [overload](overload.md): Where a backlog should wait.
+- [slow-hubs](slow-hubs.md): Pacing opens through a slow hub.
+- [month-end](month-end.md): Settling 600,000 contracts that mature together.
+- [renewals-at-once](renewals-at-once.md): Renewing a whole book that falls due together.
+- [one-core](one-core.md): The slowest updates on machines with one core.
+
+## Measurements
+
+- [baseline](baseline.md): The build that later ones are timed against.
+- [full-size-runs](full-size-runs.md): Runs of the full market on one machine, with their builds.
+- [many-machines](many-machines.md): What broke at each size of network.
+- [many-machines-runs](many-machines-runs.md): Earlier and repeated runs on many machines.
+
+## Testing and reviews
+
+- [simulator](simulator.md): Simulating the real state machines against cheats.
+- [promise-check](promise-check.md): The promise check, and what it found.
+- [audit-model](audit-model.md): How the drill's audit knows what is owed.
+- [auditing-unjudged-pots](auditing-unjudged-pots.md): Auditing an exit whose pots are not judged yet.
+- [drill-load](drill-load.md): How the drill offers load.
+- [drill-proxy](drill-proxy.md): How the drill cuts and delays traffic.
+- [review](review.md): A model's review before the first release.
+- [review-of-deals](review-of-deals.md): A model's review of promises 8 to 10.
+- [review-of-storage](review-of-storage.md): A model's review of the ledger's log, the keepers and the transport.
