@@ -38,6 +38,7 @@ contracts into `contract list`, which now leaves failed ones out unless asked.
 **Later: too many failed offers.** Twenty unmatched rows made 736 failed contracts in seven minutes on the fast clock, since the buyer kept offering in case the seller had amended.
 Leaving a differing offer standing would bring back the second option's faults. So a seller that amends now says so with a notice, and the buyer otherwise waits four terms.
 A correction no longer waits for the next offer. We did not repeat the seven-minute run.
+That left a race, which a network test met now and then. An offer's request id holds its height, so an offer that answered a notice within the block of the rejected one was taken for a repeat of it, and the row then waited its four terms. Such an offer now waits for the next block.
 
 **Later: trust and references.** Trust approved offers before the blotter saw them. The party now leaves an open alone if a row has its reference, and lets a reference stand for one contract at a time.
 The index is in memory, rebuilt by the scan that each start already makes, so it needs no new record and no migration.

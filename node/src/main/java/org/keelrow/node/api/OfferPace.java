@@ -31,8 +31,12 @@ final class OfferPace {
   /** The height from which the row may be offered, given the seller's latest notice or zero. */
   long nextOffer(TradeNote note, Hash notice) {
     Offer last = offers.get(note.id());
-    if (last == null || !last.notice.equals(notice)) {
+    if (last == null) {
       return 0;
+    }
+    if (!last.notice.equals(notice)) {
+      // An offer's request id holds its height, so one in the same block would be a mere repeat.
+      return last.height + 1;
     }
     boolean rejected = note.state() == State.DIFFERS && note.contract().isZero();
     return last.height + (rejected ? (long) TERMS_AFTER_A_REJECTION * params.lease() : last.pause);
