@@ -16,6 +16,12 @@ so that a cheat who keeps some windows busy cannot starve another. The next batc
 **Not done.** A node still answers each version that it is handed, after checking its signatures and saving it, and `Sentry` answers each status. The promise rests on the keepers. A real keeper's order
 is tested in `WatchTest`, but this attack has not been run at the market's size.
 
+## Claims on contracts
+
+Seed 20191935, one of 200,000, then lost an end its settlement. Cheats claimed 45 contracts in one block, and the slow keeper answered 34 in the window. Claims on contracts had no ration because a stale one
+costs a bond. But a proposer does not revoke the version that it builds on, so the last version but one is free to show. They now share the ration from edition 2 on, and the seed passes unchanged.
+The price is that 600,000 contracts which are all settled alone take about 600 blocks to claim.
+
 ## Checks that had been loosened
 
 The overworked schedules had skipped all of `Exits` for one seed, 115155. They now excuse only a claim on a channel one of whose parties still waits for the verdict on a torn open, three windows after its arm-by.

@@ -38,6 +38,12 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(108315), null)::run).doesNotThrowAnyException();
   }
 
+  /** Cheats claim 45 contracts in one block, at versions that cost them no bond. */
+  @Test
+  void staleClaimsOnContractsComeNoFasterThanASlowKeeperAnswers() {
+    assertThatCode(new Schedule(Plan.of(20191935), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

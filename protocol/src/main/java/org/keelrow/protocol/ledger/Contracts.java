@@ -82,7 +82,9 @@ final class Contracts {
             sender,
             height,
             window -> save(address, terms, version, window))
-        .at(Prices.ofRecord(accounts.directory().edition(), params));
+        .at(Prices.ofRecord(accounts.directory().edition(), params))
+        // The last version but one costs its proposer no bond, and yet needs an answer.
+        .rationedIf(!accounts.directory().edition().isFirst());
   }
 
   void show(Cosigned<ContractVersion> version) {

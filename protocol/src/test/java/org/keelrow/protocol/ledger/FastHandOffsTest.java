@@ -171,6 +171,18 @@ class FastHandOffsTest {
   }
 
   @Test
+  void claimsOnContractsShareThatRation() {
+    Market one = new Market(Market.params(1, WINDOW, Params.AS_MANY_AS_FIT));
+    one.queue(
+        A,
+        IntStream.range(0, 9)
+            .mapToObj(i -> new Item.ClaimContract(Market.contract(i), null))
+            .toArray(Item[]::new));
+    one.ledger.nextBlock(0, 4, true);
+    assertThat(one.ledger.openWindows()).isEqualTo(4);
+  }
+
+  @Test
   void aReplicaThatRestartsWhileItIsJudgedGivesTheSameBlocks() {
     handOffFast();
     m.run(A, claim(null));
