@@ -92,3 +92,24 @@ should fall to a quarter at full size, which we did not run here.
 **Wrong guesses.** We thought that both ends of a hop proposed the same removals. Only the right one does, unless three blocks pass. We also blamed the wait of up to two blocks for a full
 transaction, but a hub's hand-offs leave 4,096 at a time, and the rest when it has read its last lease or taken in that block's statuses.
 Our first test of the channel's height passed with the rule taken out, twice: the lease was still in memory, with a height of its own.
+
+## At full size
+
+390,000 leases on the dead hub, 420,000 contracts, 20,000 updates a second, on 32 cores with nothing else running. Three alternating runs of each, all with clean audits.
+The hub died 45 s after the last open, which was our mistake: the leases of the last 15 s were younger than a window and went in the complete form.
+
+| | repaid, s | blocks with hand-offs | CPU a lease, ms (beyond the updates') | disk a lease, KB | updates' p99 in the exit, s |
+|---|---|---|---|---|---|
+| Fast hand-offs alone (`96b3548`) | 72.9, 77.4, 73.8 | 31, 36, 35 | 3.8 to 4.2 (1.8 to 2.0) | 143 to 147 | 11.5, 6.3, 1.8 |
+| With the party's changes (`debda5c`) | 63.3, 45.1, 50.9 | 25, 20, 24 | 2.7 to 3.4 (1.5 to 1.8) | 96 to 110 | 1.1, 4.3, 12.5 |
+
+One run of `busiest-hub.toml`, where 389,026 went fast, took 51.4 s with a test suite beside it. Its hand-offs were 26 MB, which is six blocks, and yet they took 25.
+So the young leases were not the cause. **The ledger is no longer the limit: hubs send too slowly.** Their threads had about 3 cores between them on a machine that was 25 of 32 busy.
+
+**Updates' tail in the exit is much worse than in 0.4.0**, where it was 0.3 s. In that last run it was 18 s. We do not know why. What we saw:
+
+- It is there without fast hand-offs. Before them, `torn-installs.toml` on 8 cores had a p99 of 15.7 s after its faults, against 0.45 s on 0.4.0. With cheaper sealing it had 1.4 and 4.1 s.
+- In thread dumps a traders' node had no thread at work for three samples in a row, while the keeper's write-behind never rested and its network thread waited for it or for a sync.
+  Sealed values do not compress and hidden keys have no order, so keepers may write and merge more than before. That is a guess.
+- Hubs' threads often wait for `Saver`'s lock, under which an entry is now hashed and signed. The drill runs hubs at a lower priority, so the holder can be kept off its core.
+- Sealing reads and seals the old value of a record that was not rewritten lately, which in an exit is every record. At equal rates a traders' node's thread did 24% more work for an update than in 0.4.0, before sealing was made cheaper.

@@ -84,3 +84,44 @@ so no hub was ever near its reserve. Every hub had a channel with every trader, 
 and their own claims ended a lease long before a plot of sixteen withheld renewals or a hundred torn opens could pay. The drills' acts all try to take money.
 Now `Harms` checks the bounds of promise 11 (`HARM_BOUNDED`), `Harassment` plays each plot, with the other moves held back for the two long ones, and one seed in twelve gives honest hubs
 only a few leases' reserve. Seven `p11-` mutations are caught. Still only in scripted tests: a stranger's unfunded channels, the share of a channel that unarmed leases may hold, and which channel closes after a missed deadline.
+
+## Fast hand-offs
+
+The simulator missed the lapse of bare hand-offs because its parties and keepers worked in no time: any number of answers fitted any window, and the ration was 300,000 claims a block. Now a party takes up to 12 ticks
+for each status and record and a keeper up to 60 for each answer, and about one seed in 120 is overworked: 56 pots are challenged at once, only keepers answer, at under seven a block, and the ration is three.
+Random cheats still seldom time an attack of three or four moves, so `FastPlotsTest` scripts those and `sim/mutate` can run a script under a mutation. Late pots came up in 7 of 6,000 seeds until the cheats aimed for deadlines; `sim/run --situations` now counts how often each situation is reached.
+
+## Silent hubs, and the drill
+
+No test asked what happens when a hub dies and nobody closes a channel: every drill and simulator plot gave the word or waited for a renewal. `SilentHubsTest` and `exit-unprompted.toml` now do; the random schedules still do not.
+`Bulk`'s tests gave each lane one fixed speed, so none had a single quick reply among slow ones, and one test asserted that a request never sent to a healthy node is `UNREACHABLE`. `BulkTest` and `DriverTest` now cover both.
+`repaid_s` rested on the hubs' own totals alone. It is now also held against each lease's events. The audit never checked bonds that are held, only those lost; `PotCheck` does.
+
+## An exit's costs
+
+Nothing counted an exit's reads and writes, and the simulator's disk is free, so nine writes of each lease went unseen. `ExitWorkTest` now holds the counts, and restarts a hub between a status and its removal.
+The records' fuzz test found by chance that a damaged lease which leaves its party off the path crashed the decoder; it is now refused.
+
+## Bookings
+
+The simulator and the judge checked only that a statement's changes add up to the balances, never that a row could be booked to a trade, and the browser check was not part of CI.
+Now every simulated schedule checks that each end's booked stakes return to zero (`Bookkeeping.checkStakes`), `BookingOnNetworkTest` reconciles three trades from the statement alone,
+and `.ci/run` runs the browser check, with a stall, a sign-out and a phone's screen, where Chromium and playwright-core are installed.
+
+## The promise check
+
+The promise check posted each fixing once, trusted nobody, named no seen version, never compared a statement's rows between reads, and gave disks only whole faults (empty or old), one at a time.
+It now races asks with payments, models correction times and long-stops from the posts' heights, bounds trust and hubs' prices, compares rows and block times, flips bits, spoils all three keepers at once and closes a channel with 70 leases.
+It found that post_fixings gave the height at which the node noticed the value and not its block. The simulator never compared that number with the ledger; MaturityTest now does.
+
+## Upgrades
+
+- No simulator run or drill mixes releases, and each change's upgrade step was tested alone in its own module. So nobody saw that `run` could not start keepers and nodes from different releases, that the
+  steps contradicted each other, or that 0.4.0 drops a connection on STALE. `UpgradeCheck` now upgrades a running network, and `KeptMachineTest` starts on a whole folder of 0.4.0.
+- A new identity was tested only between a node's log and its keepers, below the rule that a node hosts only parties listed under its identity. `ProceduresTest` follows the manual on real processes.
+
+## What the review of deals found
+
+The simulator trusts at any price, so it never judged the price that trust and an ask's effect use; rules tests now pin that to the average that has fixed. Its price audit takes any path drafted
+for an owner's open as accepted, so a rise during the open passed. It has no blotter, no strips and no API, which is where an omitted seen_version and a trading token live, and its leases are
+so short that six hours at maturity looked like a few windows. Scripted tests now cover each; the random schedules still do not.
