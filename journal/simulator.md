@@ -228,3 +228,14 @@ loss and no fault of the party. Three schedules failed by faults of the checks. 
 | 21253496 | A hub signed CLOSED while its claim was on its way. The count put that claim after the signature. |
 
 Seeds 22,000,000 to 22,074,999 then passed at `485fecf`.
+
+**Seed 20080035** failed at `8cd1193` with an update that was done and had "acted 0 times". It had acted. Version 26 settled the contract, and the pot
+paid by it in block 53. In block 80 the cheat claimed 52 contracts at version 1. The overworked keeper got 34 answers in, the cheats some more, and nine contracts
+froze at version 1. All nine pots had already paid.
+
+- The audit read the history from the frozen version. It now starts from a settled version if its lease had paid exactly that gain when the claim came.
+  A stale freeze before that still fails it, and so now does a failure reported for a step that was paid (`FreezeAfterSettlementTest`).
+- That test showed the same mistake in the party: an ended contract went back to showing the frozen version beside the right payout. It now keeps the settled one.
+  One that still waits for another of its leases when it freezes shows the frozen version as before.
+- The answers were missed because claims on contracts had no ration, and on contracts that had not paid that could have cost money. `c8b611c` rations them.
+  The seed passed with the mended audit before that commit, and stays in `SchedulesTest`.

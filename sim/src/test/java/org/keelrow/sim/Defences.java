@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
@@ -29,10 +30,12 @@ final class Defences {
   private final Map<Holding, NavigableMap<Long, LeaseVersion.Active>> saved = new HashMap<>();
 
   private final Map<Holding, Long> heldWhenAsked = new HashMap<>();
+  private final Map<Holding, Long> paidWhenClaimed = new HashMap<>();
 
   Defences(World world) {
     this.world = world;
     world.chain.watchers.add(block -> block.statuses().forEach(this::check));
+    world.chain.watchers.add(block -> block.statuses().forEach(this::noteClaim));
     world.chain.watchers.add(block -> block.statuses().forEach(this::waive));
     world.chain.watchers.add(block -> block.statuses().forEach(this::noteTerm));
   }
@@ -60,6 +63,11 @@ final class Defences {
     return heldWhenAsked.getOrDefault(new Holding(account, List.of(contract, ask)), 0L);
   }
 
+  /** The settled version that had already paid an end when its contract was claimed, or 0. */
+  long paidWhenClaimed(int account, Hash contract) {
+    return paidWhenClaimed.getOrDefault(new Holding(account, contract), 0L);
+  }
+
   /** By rank. */
   NavigableMap<Long, Answer> of(int account, Object subject) {
     return held.computeIfAbsent(new Holding(account, subject), _ -> new TreeMap<>());
@@ -84,6 +92,40 @@ final class Defences {
     if (status instanceof Status.Lease lease && lease.shown() instanceof LeaseVersion.Active term) {
       termsShown(lease.address()).put(term.rank(), term);
     }
+  }
+
+  private void noteClaim(Status status) {
+    if (status instanceof Status.Contract contract && contract.window() != null) {
+      for (int end : contract.accounts()) {
+        paidWhenClaimed.computeIfAbsent(
+            new Holding(end, contract.address()), _ -> paidVersion(end, contract.address()));
+      }
+    }
+  }
+
+  private long paidVersion(int end, Hash contract) {
+    var latest = of(end, contract).lastEntry();
+    return latest != null
+            && latest.getValue() instanceof Answer.OnContract(var signed)
+            && signed.body().settled()
+            && hasPaid(end, signed.body())
+        ? latest.getKey()
+        : 0;
+  }
+
+  /** Whether its lease has closed, or its pot has paid, at exactly that version's gain. */
+  private boolean hasPaid(int end, ContractVersion settled) {
+    LeaseTerms terms = world.archive.leases.get(settled.lease());
+    if (terms == null) {
+      return false;
+    }
+    long share = terms.stakes().first() + settled.gain();
+    if (of(end, settled.lease()).get(LeaseVersion.CLOSED_RANK) instanceof Answer.OnLease last
+        && last.version().version() instanceof LeaseVersion.Closed closed) {
+      return closed.leftShare() == share;
+    }
+    Status.Lease status = world.chain.ledger.lease(settled.lease());
+    return status != null && status.potPaid() != null && status.potPaid().first() == share;
   }
 
   /** An end that claims a contract gives up what reached it after it decided to. */

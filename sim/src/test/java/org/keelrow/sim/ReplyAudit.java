@@ -107,12 +107,7 @@ final class ReplyAudit {
    * proposals gave them.
    */
   private List<SequencedSet<List<Step>>> history(Hash contract, long above) {
-    Status.Contract frozen = world.chain.ledger.contract(contract);
-    ContractView view = world.host(account).views().contract(contract);
-    long number =
-        frozen != null && frozen.window() == null
-            ? frozen.shown().number()
-            : view == null ? 0 : view.version().number();
+    long number = stood(contract);
     List<SequencedSet<List<Step>>> steps = new ArrayList<>();
     while (number > above) {
       ContractVersion version = signed(contract, number);
@@ -120,6 +115,20 @@ final class ReplyAudit {
       number = version.base();
     }
     return steps;
+  }
+
+  /** A claim on a contract that has already paid decides nothing, whatever it freezes. */
+  private long stood(Hash contract) {
+    long paid = world.defences.paidWhenClaimed(account, contract);
+    if (paid > 0) {
+      return paid;
+    }
+    Status.Contract frozen = world.chain.ledger.contract(contract);
+    if (frozen != null && frozen.window() == null) {
+      return frozen.shown().number();
+    }
+    ContractView view = world.host(account).views().contract(contract);
+    return view == null ? 0 : view.version().number();
   }
 
   private ContractVersion signed(Hash contract, long number) {

@@ -44,6 +44,12 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(20191935), null)::run).doesNotThrowAnyException();
   }
 
+  /** A cheat claims old versions of 52 contracts at once, after their pots have paid. */
+  @Test
+  void staleClaimsAfterThePotsPaidUndoNoStep() {
+    assertThatCode(new Schedule(Plan.of(20080035), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

@@ -13,7 +13,7 @@ import org.keelrow.protocol.doc.Side;
 /**
  * A contract as one of its ends holds it.
  *
- * @param version the latest complete version or, once frozen, the one that stood
+ * @param version the latest complete version or, if it froze before it paid, the one that stood
  * @param signed the latest complete version with its signatures; null before version 1
  * @param stakes those of the backing lease, which is {@code version.lease()}
  * @param leases all of its leases that still hold money

@@ -281,7 +281,12 @@ final class ContractState extends Stored {
 
   /** The version that stood, or until a freeze the held one. */
   ContractVersion standing() {
-    return status != null && isFrozen() ? status.shown() : versions.held;
+    return status != null && isFrozen() && !wasPaidBeforeItFroze() ? status.shown() : versions.held;
+  }
+
+  /** Such a freeze decides nothing. It is the last thing to set {@link #since}. */
+  private boolean wasPaidBeforeItFroze() {
+    return versions.held.settled() && endedAt != 0 && endedAt < since;
   }
 
   boolean isOpened() {
