@@ -22,6 +22,10 @@ Seed 20191935, one of 200,000, then lost an end its settlement. Cheats claimed 4
 costs a bond. But a proposer does not revoke the version that it builds on, so the last version but one is free to show. They now share the ration from edition 2 on, and the seed passes unchanged.
 The price is that 600,000 contracts which are all settled alone take about 600 blocks to claim.
 
+That price showed at once. In 8 of the next 400,000 seeds an honest end claimed 30 to 46 withheld steps together, against a ration of three, and `OPTIONS_END` found them still queued. No ration can both
+bound the answers and open every claim at once, and a lost settlement is worse than a longer option. So promise 10 now names that wait. The check still demands that the party has claimed in time,
+and lets its claim wait only through blocks that spend their whole ration.
+
 ## Checks that had been loosened
 
 The overworked schedules had skipped all of `Exits` for one seed, 115155. They now excuse only a claim on a channel one of whose parties still waits for the verdict on a torn open, three windows after its arm-by.

@@ -48,6 +48,9 @@ final class Chain {
   int lossPercent;
 
   /** The most places that one block gave to answers that could not wait. */
+  /** Whether the last block opened as many claims as its ration. */
+  boolean rationSpent;
+
   int mostLastAnswers;
 
   private final World world;
@@ -139,10 +142,24 @@ final class Chain {
           fastPots.put(lease.address(), lease);
         }
       }
+      rationSpent =
+          block.statuses().stream().filter(status -> opensRationed(status, block.height())).count()
+              >= world.plan.ration();
       mostLastAnswers = Math.max(mostLastAnswers, block.byLane().get(Lane.LAST_ANSWERS.ordinal()));
       checks.onBlock(block);
       watchers.forEach(watcher -> watcher.accept(block));
     }
     return true;
+  }
+
+  private static boolean opensRationed(Status status, long height) {
+    Status.Window window =
+        switch (status) {
+          case Status.Contract contract -> contract.window();
+          case Status.Lease lease when lease.shown() == null || lease.isBeingJudged() ->
+              lease.window();
+          default -> null;
+        };
+    return window != null && window.opened() == height;
   }
 }

@@ -135,6 +135,14 @@ final class OptionAudit {
   private void checkDecided(Signed step) {
     ContractVersion version = requireNonNull(signed.get(step));
     ContractView contract = world.host(step.account).views().contract(step.contract);
+    // The party has claimed in time. Its claim may wait only while blocks spend their whole ration.
+    if (contract != null
+        && contract.phase() == ContractView.Phase.DISPUTED
+        && world.chain.ledger.contract(step.contract) == null
+        && world.chain.rationSpent) {
+      checkAt(world.height() + 1, () -> checkDecided(step));
+      return;
+    }
     Check.OPTIONS_END.that(
         contract == null
             || world.chain.ledger.contract(step.contract) != null
