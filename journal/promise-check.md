@@ -258,3 +258,24 @@ The judge now holds an ask's first approval to that rule. The same record then h
 - No node is killed at the moment that all its keepers lose their disks. Its own disk can be a quarter of a second behind what it confirmed, and the documents do not promise that much.
 - A flipped bit that nothing read before its disk was next emptied tested nothing, and the runs do not count those.
 - Nobody challenges a fast hand-off's pot, and the check judges no time to repayment.
+
+## After the last fixes for 0.5.0
+
+A model that had written none of the release's code ran the check at bf11f74, once for each seed and with 150 s of faults. The runs went two at a time on each of two virtual machines of 8 cores.
+
+| seeds | rounds of faults | result |
+|---|---|---|
+| 201, 202, 203, 204 | 13, 10, 8, 9 | All 19 promises held in each. |
+| 205, 206, 207, 208 | 10, 9, 11, 11 | All 19 promises held in each. |
+
+It also read the last three changes, and ran nothing for them. It found no way for a party to lose money while its keepers answer.
+
+- **The simulator's reply audit (bf11f74)** is looser in one case, where the old rule was wrong. That is a settled version whose lease had closed, or whose pot had paid, at exactly its gain when the claim came.
+  Any other stale freeze is judged as before, and the audit of payouts is unchanged. An answer that is missed on such a paid contract no longer fails this audit.
+- **The ration on claims on contracts (c8b611c)** delays claims and never answers, and such a claim has no deadline. In a flood the other end's option on an unanswered signature lasts longer,
+  and pots are judged later, since they share the ration. A ledger at edition 1 does not ration these claims.
+- **A party that a closed channel's proxy pays nothing (3292c36)** no longer sends the payout. Its neighbour sends its own, which has no deadline. There is one exception.
+  A neighbour that missed a whole window, with its keepers, may hold a later version than the one that stood, and then cannot prove the proxy. The other party used to send the payout for it
+  a window later. If that party gets nothing, nobody does now, and the neighbour's share stays in the closed channel.
+
+The check sends no stale claims and does not fill the ration, so these runs say little about those three changes.
