@@ -279,3 +279,7 @@ It also read the last three changes, and ran nothing for them. It found no way f
   a window later. If that party gets nothing, nobody does now, and the neighbour's share stays in the closed channel.
 
 The check sends no stale claims and does not fill the ration, so these runs say little about those three changes.
+
+**The wait for the ration in promise 10 (09b1c9f)** came after those runs, and was only read. Its check is looser than the old one, as the promise now is, and is close to as strict as the new wording allows.
+A party that has not decided to claim by the old time still fails, and so does a claim that misses a block with ration to spare. While blocks spend their ration, it does not see
+whether the claim was really sent, and it sets no limit on the wait.
