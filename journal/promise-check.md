@@ -283,3 +283,5 @@ The check sends no stale claims and does not fill the ration, so these runs say 
 **The wait for the ration in promise 10 (09b1c9f)** came after those runs, and was only read. Its check is looser than the old one, as the promise now is, and is close to as strict as the new wording allows.
 A party that has not decided to claim by the old time still fails, and so does a claim that misses a block with ration to spare. While blocks spend their ration, it does not see
 whether the claim was really sent, and it sets no limit on the wait.
+
+The party that gets nothing now sends that payout once, as it books its loss.

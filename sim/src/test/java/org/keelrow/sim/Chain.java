@@ -48,10 +48,10 @@ final class Chain {
   int lossPercent;
 
   /** The most places that one block gave to answers that could not wait. */
+  int mostLastAnswers;
+
   /** Whether the last block opened as many claims as its ration. */
   boolean rationSpent;
-
-  int mostLastAnswers;
 
   private final World world;
   private final Dice dice;

@@ -120,7 +120,11 @@ final class LeaseClaims {
     if (channel.closedStale()) {
       WriteOffs.endProxy(c, lease, hop, verdict, status.hasPaid(hop));
     } else if (status.hasPaid(hop) || pays.of(lease.sideOn(hop)) == 0) {
-      // A party that it pays nothing books its loss now, and leaves the payout to its neighbour.
+      // A party that it pays nothing books that now, and sends the payout once for a neighbour
+      // that may be unable to prove the proxy.
+      if (!status.hasPaid(hop) && pays.total() > 0) {
+        c.submit(new Item.PayProxy(channel.id(), prove(channel, lease, hop)));
+      }
       ChannelProxies.paid(c, lease, hop, verdict, 0);
     }
     if (lease.proxy(hop) == null) {
