@@ -113,3 +113,10 @@ So the young leases were not the cause. **The ledger is no longer the limit: hub
   Sealed values do not compress and hidden keys have no order, so keepers may write and merge more than before. That is a guess.
 - Hubs' threads often wait for `Saver`'s lock, under which an entry is now hashed and signed. The drill runs hubs at a lower priority, so the holder can be kept off its core.
 - Sealing reads and seals the old value of a record that was not rewritten lately, which in an exit is every record. At equal rates a traders' node's thread did 24% more work for an update than in 0.4.0, before sealing was made cheaper.
+
+**The whole peak** (`8cd1193`, one run, with builds and a two-core test suite beside it) repaid 391,514 leases in 63.4 s, the same as 0.4.0. All went fast, and the last was in a block after 48.9 s.
+53,262 updates took over 30 s, where 0.4.0 had none. This time we watched the disk. It was busy all of every second and wrote 0.9 to 1.1 GB a second for the whole exit.
+In 6 of 22 dumps a keeper's network thread was in `Intake.handOver`, waiting for its write-behind, and in 11 it was in a sync. In 9 of 22 no thread of a traders' node had work. So the stalls are the keepers' back-pressure.
+
+The next step is to find why keepers write 112 KB for a lease whose records are about 3 KB at each. Read RocksDB's compaction statistics by column family, for 0.4.0 and for this version. Events and request ids now have wrapped keys, which fall at random among
+the leases in the quiet families, where events used to be appended in order. The book also took 441 s against 197, which points the same way. We did not time 0.4.0 beside this run, so part of each gap may be the host.

@@ -65,3 +65,27 @@ In alternating runs a smaller exit [may be 10% slower](exit-tail.md) on the late
 | `month-end-at-once.toml` and `hour.toml` | shortly before `a6272b1` |
 
 The updates' p99 in `mass-exit.toml` and `pile-up.toml` was 49 and 48 ms. On another day, 0.3.0 had 26 and 27 ms.
+
+## The peak of release 0.4.0
+
+One run on a slow host, with nothing beside it. No request failed, and the audit was clean.
+
+| `peak.toml`: 200 hubs, 30,000 traders, 1.5 million contracts | goal | measured |
+|---|---|---|
+| **The busiest hub, with 391,514 contracts, dies at peak: neighbours repaid** | 150 s | **63 s: met** |
+| The last verdict of that exit | | 151 s |
+| Updates during the exit, p99 | 50 ms | 301 ms: missed |
+| 20,000 updates a second, skewed, p99 | 25 ms | 15 ms: met |
+| The same, even | 25 ms | 21 ms: met |
+| Cores for those | 6 | 9.8: missed |
+| The same with a keeper dying, right after the next row | 25 ms | 54 ms, with that row's backlog: missed |
+| 100,000 updates a second, p99 | 50 ms | 2.4 s: missed |
+| 3,000 opens a second through one hub, beside 20,000 updates, p99 | 150 ms | 281 ms: missed |
+| Opening the book | 150 s | 197 s: missed |
+| Marking every contract at a fixing | 15 s | 19.7 s: missed |
+| Memory at peak, and during the exit | 24 GB | 23.3 and 29.3 GB: met before the exit |
+| Disk | 30 GB | 28.6 GB: met |
+| The busiest hub serving again after a restart | 15 s | 6.4 s: met |
+
+On a slow host the exit is short of cores, and [updates wait for them](exit-tail.md). Otherwise the ledger bounds it: on 0.4.0, 400,000 hand-offs needed 22 blocks.
+One [run on a quiet host](full-size-runs.md#the-peak-on-a-slow-host-and-on-a-quiet-one) also met the goals for cores, opens, the book, the fixing and the dying keeper, but not those for memory or disk.
