@@ -239,3 +239,11 @@ froze at version 1. All nine pots had already paid.
   One that still waits for another of its leases when it freezes shows the frozen version as before.
 - The answers were missed because claims on contracts had no ration, and on contracts that had not paid that could have cost money. `c8b611c` rations them.
   The seed passed with the mended audit before that commit, and stays in `SchedulesTest`.
+
+**Seeds 30172293, 30036219, 30042576 and 30157936** failed at `bf11f74` with a step that was signed after its approval was withdrawn. The audit was right.
+A party kept the id of an ask only if it had shown it to its owner. For one that it had approved by itself, the withdrawal was forgotten a window after the approval would have lapsed.
+
+- In 30172293 nobody cheats. The asker was down, came back while its ask still stood, and repeated it. Trust approved it again, and the contract settled.
+  A withdrawal now keeps the id, as showing does. `SeenDealsTest` scripts this on the default clock: on the scripted scenes' usual one, no ask outlasts that memory.
+- In 30042576 a cheat's change of path came late. That needs no approval, so it passed once the ask was gone. It is now refused under a withdrawn id.
+- A mark is not looked up in this way, since that would add a read to every update. One that is withdrawn can still pass later if the policy then takes it unasked.

@@ -50,6 +50,13 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(20080035), null)::run).doesNotThrowAnyException();
   }
 
+  /** An approval that no person gave is withdrawn, and its step comes after it has lapsed. */
+  @ParameterizedTest
+  @ValueSource(longs = {30172293, 30036219, 30042576, 30157936})
+  void aWithdrawnApprovalStaysWithdrawn(long seed) {
+    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

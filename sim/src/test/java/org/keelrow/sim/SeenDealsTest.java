@@ -175,6 +175,31 @@ class SeenDealsTest {
     scene.audit();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustDoesNotGiveAWithdrawnApprovalAgain(boolean restart) {
+    Scene slow = new Scene(1, false, Params.DEFAULT);
+    Hash contract = slow.open(3000);
+    slow.world.wires.gates.add(letter -> letter.from() != ALICE || letter.to() != BOB);
+    Clients.Request settle =
+        slow.clients.ask(BOB, new Command.Settle(contract, 1L, Ask.Scope.LONGEST));
+    slow.world.run(1);
+    Ask approved = slow.view(ALICE, contract).asks().getFirst();
+    slow.done(slow.clients.withdraw(ALICE, contract, approved.step()));
+    // The approval would have lapsed by now, but the ask stands and is repeated.
+    slow.world.run(approved.expiry() + 2L * Params.DEFAULT.window() - slow.world.height());
+    if (restart) {
+      slow.restart(ALICE);
+    }
+    slow.world.wires.gates.clear();
+    slow.restart(BOB);
+    assertThat(slow.ended(settle).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.REJECTED));
+    assertThat(slow.view(ALICE, contract).version().settled()).isFalse();
+    new ReplyAudit(slow.world, slow.clients, ALICE).run();
+  }
+
   @Test
   void aForwardIsNotSettledAtAMark() {
     Hash contract = scene.openForward(3 * LEASE);

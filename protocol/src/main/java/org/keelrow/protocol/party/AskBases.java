@@ -96,6 +96,12 @@ final class AskBases {
     }
   }
 
+  /** Whether the other end's ask was rejected or withdrawn, which outlasts the ask itself. */
+  static boolean wasRejected(Context c, ContractState contract, long ask) {
+    RequestState used = c.requests.table.get(recordOf(contract, ask));
+    return used != null && used.failed != null && used.failed.code() == Refusal.REJECTED;
+  }
+
   /** A freeze can go back to any version, so then only the one that stood will do. */
   private static boolean isCurrent(ContractState contract, long version) {
     return contract.isFrozen()

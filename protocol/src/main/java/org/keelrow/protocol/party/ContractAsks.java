@@ -159,6 +159,10 @@ final class ContractAsks {
             && contract.overtaken(step) == null
             && !Endings.isByRelease(contract, ask),
         "too late: this end has signed it");
+    if (own == null) {
+      // The ask can outlast its approval, and trust would approve a repeat of it.
+      AskBases.shown(c, contract, id);
+    }
     ContractOutcomes.drop(
         c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, "withdrawn by this end"));
   }

@@ -125,7 +125,10 @@ final class ContractSteps {
       case MOVE ->
           Refusal.REJECTED.unless(
               proposer == Side.FIRST
-                  && (agreed || (step.by() == proposer && isPlainMove(contract, step))),
+                  && (agreed
+                      || (step.by() == proposer
+                          && isPlainMove(contract, step)
+                          && !AskBases.wasRejected(c, contract, step.id()))),
               "not an agreed move");
     }
   }
