@@ -285,3 +285,5 @@ A party that has not decided to claim by the old time still fails, and so does a
 whether the claim was really sent, and it sets no limit on the wait.
 
 The party that gets nothing now sends that payout once, as it books its loss.
+
+Seeds 211, 212 and 216 to 219 then ran once each at d2f8060, which has that change and the last fix to withdrawn approvals. All held.

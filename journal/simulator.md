@@ -247,3 +247,5 @@ A party kept the id of an ask only if it had shown it to its owner. For one that
   A withdrawal now keeps the id, as showing does. `SeenDealsTest` scripts this on the default clock: on the scripted scenes' usual one, no ask outlasts that memory.
 - In 30042576 a cheat's change of path came late. That needs no approval, so it passed once the ask was gone. It is now refused under a withdrawn id.
 - A mark is not looked up in this way, since that would add a read to every update. One that is withdrawn can still pass later if the policy then takes it unasked.
+
+Seeds 40,000,000 to 40,199,999 all held at d2f8060.
