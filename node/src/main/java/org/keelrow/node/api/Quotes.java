@@ -12,7 +12,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Interest;
-import org.keelrow.protocol.party.Paths;
+import org.keelrow.protocol.party.contract.Paths;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardRules;

@@ -19,45 +19,65 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.party.account.Journal;
+import org.keelrow.protocol.party.account.PartyState;
+import org.keelrow.protocol.party.account.Requests;
+import org.keelrow.protocol.party.account.Tally;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.contract.ContractClaims;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.contract.PathFailures;
+import org.keelrow.protocol.party.core.Agenda;
+import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.core.Outbox;
+import org.keelrow.protocol.party.core.Stored;
+import org.keelrow.protocol.party.core.Table;
+import org.keelrow.protocol.party.lease.FastHandOffs;
+import org.keelrow.protocol.party.lease.HandOffsUnderWay;
+import org.keelrow.protocol.party.lease.LeaseClaims;
+import org.keelrow.protocol.party.lease.LeaseExit;
+import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.lease.PotClaims;
+import org.keelrow.protocol.party.lease.Repayments;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.store.Write;
 
 /** Everything that one party's behaviours share. They are static functions of it and a record. */
-final class Context {
+public final class Context {
   /** A proxy's change or a contract's step writes under a kilobyte, and a batch has a limit. */
   private static final int CHANGES_PER_FLUSH = 4096;
 
-  final Setup setup;
-  final int account;
-  final Hash network;
-  final Params params;
-  final Margins margins;
-  final Directory directory;
-  final Outbox outbox;
-  final Journal journal;
-  final Requests requests;
-  final Tally tally;
-  final PartyState self;
-  final Table<Integer, ChannelState> channels;
-  final Table<Hash, LeaseState> leases;
-  final Table<Hash, ContractState> contracts;
-  final PathFailures pathFailures = new PathFailures();
-  final FastHandOffs fastHandOffs = new FastHandOffs();
-  final PotClaims potClaims;
-  final Agenda leaseAgenda = new Agenda();
-  final Agenda contractAgenda = new Agenda();
+  public final Setup setup;
+  public final int account;
+  public final Hash network;
+  public final Params params;
+  public final Margins margins;
+  public final Directory directory;
+  public final Outbox outbox;
+  public final Journal journal;
+  public final Requests requests;
+  public final Tally tally;
+  public final PartyState self;
+  public final Table<Integer, ChannelState> channels;
+  public final Table<Hash, LeaseState> leases;
+  public final Table<Hash, ContractState> contracts;
+  public final PathFailures pathFailures = new PathFailures();
+  public final FastHandOffs fastHandOffs = new FastHandOffs();
+  public final PotClaims potClaims;
+  public final Agenda leaseAgenda = new Agenda();
+  public final Agenda contractAgenda = new Agenda();
 
   /** Records that something has just happened to. */
-  final Set<Hash> stirredLeases = new LinkedHashSet<>();
+  public final Set<Hash> stirredLeases = new LinkedHashSet<>();
 
-  final Set<Hash> stirredContracts = new LinkedHashSet<>();
-  final Set<ChannelState> stirredChannels = new LinkedHashSet<>();
+  public final Set<Hash> stirredContracts = new LinkedHashSet<>();
+  public final Set<ChannelState> stirredChannels = new LinkedHashSet<>();
 
   /** Stirred channels that wait for the next flush, because this one has written enough. */
   final Set<ChannelState> postponedChannels = new LinkedHashSet<>();
 
   /** Channels with something to repeat or to check at each block. */
-  final Set<ChannelState> busyChannels = new LinkedHashSet<>();
+  public final Set<ChannelState> busyChannels = new LinkedHashSet<>();
 
   /** Statuses that their records have not taken in yet. A block may bring many thousands. */
   final Map<Hash, Status.Lease> unseen = new LinkedHashMap<>();
@@ -65,13 +85,13 @@ final class Context {
   final Map<Hash, Status.Contract> unseenContracts = new LinkedHashMap<>();
 
   /** While any wait, the party's view is not whole, and it does nothing else. */
-  final SequencedMap<Integer, Status.Channel> unseenChannels = new LinkedHashMap<>();
+  public final SequencedMap<Integer, Status.Channel> unseenChannels = new LinkedHashMap<>();
 
   /** Channels that others opened, and that this party has put nothing into. */
-  final Set<Integer> unchosenChannels = new HashSet<>();
+  public final Set<Integer> unchosenChannels = new HashSet<>();
 
   /** The height at which each neighbour was last heard from. */
-  final Map<Integer, Long> lastHeard = new HashMap<>();
+  public final Map<Integer, Long> lastHeard = new HashMap<>();
 
   /** Writes of records that no table holds. */
   final List<Write> looseWrites = new ArrayList<>();
@@ -79,24 +99,24 @@ final class Context {
   /** The key of the request at which the sweep goes on. */
   byte @Nullable [] sweptTo;
 
-  int marksSinceSweep;
+  public int marksSinceSweep;
 
   /** Planned anew for what is left after a restart. */
-  LeaseExit.@Nullable Drain drain;
+  public LeaseExit.@Nullable Drain drain;
 
-  long height;
-  long startedAt = -1;
+  public long height;
+  public long startedAt = -1;
 
   /** The last height at which its agenda was far behind, as after a pause or in an overload. */
   long lateAt;
 
   /** The batch that the next flush writes. */
-  long batch = 1;
+  public long batch = 1;
 
-  long savedBatch;
+  public long savedBatch;
 
   /** How many channels, changes to proxies and steps of contracts the batch has so far. */
-  int changesInBatch;
+  public int changesInBatch;
 
   Context(Setup setup) {
     this.setup = setup;
@@ -117,38 +137,38 @@ final class Context {
     requests = new Requests(this);
   }
 
-  Policy policy() {
+  public Policy policy() {
     return self.policy == null ? setup.policy() : self.policy;
   }
 
-  Signature sign(Hash digest) {
+  public Signature sign(Hash digest) {
     return setup.signer().sign(digest);
   }
 
-  boolean isBy(int signer, Signature signature, Hash digest) {
+  public boolean isBy(int signer, Signature signature, Hash digest) {
     return signature.isBy(directory.keyOf(signer), digest);
   }
 
-  void submit(Item item) {
+  public void submit(Item item) {
     outbox.submit(item, margins.expiry(height));
   }
 
   /** Whether the record's newest complete version is on the keepers' disks. */
-  boolean isSaved(Stored record) {
+  public boolean isSaved(Stored record) {
     return record.completedIn <= savedBatch;
   }
 
   /** Input stops at half, so that a stream of it cannot keep the channels from proposing. */
-  boolean hasRoomForInput() {
+  public boolean hasRoomForInput() {
     return changesInBatch < CHANGES_PER_FLUSH / 2;
   }
 
-  boolean isBatchFull() {
+  public boolean isBatchFull() {
     return changesInBatch >= CHANGES_PER_FLUSH;
   }
 
   /** The height by which a silence that began at {@code since} has lasted too long. */
-  long outOfPatience(long since) {
+  public long outOfPatience(long since) {
     return Math.max(since + margins.patience(), startedAt + margins.window());
   }
 
@@ -156,7 +176,7 @@ final class Context {
    * Whether a wait for the other end is over. If not, the record is woken then, and a window before
    * in case this party is held up. A party that was held up first gives the other a window more.
    */
-  boolean hasWaited(Stored record, long until) {
+  public boolean hasWaited(Stored record, long until) {
     long due = Math.max(until, Math.max(startedAt, lateAt) + margins.window());
     if (height < due) {
       record.wakeBy(height < due - margins.window() ? due - margins.window() : due);
@@ -165,7 +185,7 @@ final class Context {
   }
 
   /** A lease, with everything that the blocks so far say about it. */
-  @Nullable LeaseState lease(Hash address) {
+  public @Nullable LeaseState lease(Hash address) {
     LeaseState lease = leases.get(address);
     Status.Lease status = unseen.isEmpty() ? null : unseen.remove(address);
     if (status != null && lease != null) {
@@ -185,7 +205,7 @@ final class Context {
   }
 
   /** A contract, likewise. */
-  @Nullable ContractState contract(Hash address) {
+  public @Nullable ContractState contract(Hash address) {
     Status.Contract status = unseenContracts.isEmpty() ? null : unseenContracts.remove(address);
     if (status != null) {
       ContractClaims.onStatus(this, status);
@@ -193,35 +213,35 @@ final class Context {
     return contracts.get(address);
   }
 
-  boolean hasUnseen() {
+  public boolean hasUnseen() {
     return !unseen.isEmpty() || !unseenContracts.isEmpty() || !unseenChannels.isEmpty();
   }
 
   /** The channel of one of this party's hops. */
-  ChannelState channelOf(LeaseState lease, int hop) {
+  public ChannelState channelOf(LeaseState lease, int hop) {
     return requireNonNull(channels.get(lease.terms.channels().get(hop)));
   }
 
   /** The contract of a lease at whose end this party is, until the lease has paid it. */
-  ContractState contractOf(LeaseState lease) {
+  public ContractState contractOf(LeaseState lease) {
     return requireNonNull(contract(lease.terms.contract()));
   }
 
-  ContractRules rulesOf(ContractState contract) {
+  public ContractRules rulesOf(ContractState contract) {
     return setup.rules().inForce(contract.terms.rules(), directory.edition());
   }
 
-  void changed(LeaseState lease) {
+  public void changed(LeaseState lease) {
     leases.changed(lease);
     stirredLeases.add(lease.address);
   }
 
-  void changed(ContractState contract) {
+  public void changed(ContractState contract) {
     contracts.changed(contract);
     stirredContracts.add(contract.address);
   }
 
-  void changed(ChannelState channel) {
+  public void changed(ChannelState channel) {
     changesInBatch += channel.dirty ? 0 : 1;
     channels.changed(channel);
     stirredChannels.add(channel);
@@ -232,7 +252,7 @@ final class Context {
    * needless visit costs a read. So a record that has just moved keeps a near height to itself, in
    * memory, until it comes to rest or the next block comes.
    */
-  void schedule(Agenda agenda, Stored record, Hash address, boolean justMoved) {
+  public void schedule(Agenda agenda, Stored record, Hash address, boolean justMoved) {
     long wake = Math.max(record.wake, height + 1);
     record.wake = Long.MAX_VALUE;
     if (justMoved && wake <= height + params.window() + 1) {

@@ -8,6 +8,10 @@ import java.util.function.BiConsumer;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.account.Tally;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.lease.LeaseState;
 
 /**
  * Messages that rely on a block which this party has not seen yet. Only those that it deals with

@@ -4,6 +4,12 @@ import java.util.function.BiConsumer;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.party.account.Journal;
+import org.keelrow.protocol.party.account.RequestState;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.channel.Channels;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 

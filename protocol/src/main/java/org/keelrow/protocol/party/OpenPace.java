@@ -48,7 +48,7 @@ public final class OpenPace {
   private long height;
 
   /** If not, the open keeps its place in the line, and should ask again at each block. */
-  synchronized boolean tryBegin(Hash contract, List<Integer> hubs, long now) {
+  public synchronized boolean tryBegin(Hash contract, List<Integer> hubs, long now) {
     moveTo(now);
     if (!begun.containsKey(contract) && (waiting.containsKey(contract) || !admit(contract, hubs))) {
       waiting.put(contract, new Open(hubs, height));
@@ -57,7 +57,7 @@ public final class OpenPace {
   }
 
   /** The contract's lease is armed, or never will be. */
-  synchronized void answered(Hash contract, long now) {
+  public synchronized void answered(Hash contract, long now) {
     moveTo(now);
     waiting.remove(contract);
     Open open = begun.remove(contract);

@@ -14,6 +14,17 @@ import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.account.Bookings;
+import org.keelrow.protocol.party.account.Errands;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.channel.ChannelVersions;
+import org.keelrow.protocol.party.channel.Channels;
+import org.keelrow.protocol.party.channel.SilentHubs;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.contract.Contracts;
+import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.lease.Leases;
+import org.keelrow.protocol.party.lease.Repayments;
 import org.keelrow.protocol.store.Write;
 
 /**

@@ -18,7 +18,7 @@ public final class RoundPace {
   private int endedPromptly;
   private int endedLate;
 
-  synchronized boolean tryBegin(long now) {
+  public synchronized boolean tryBegin(long now) {
     moveTo(now);
     if (begun == allowed) {
       return false;
@@ -28,7 +28,7 @@ public final class RoundPace {
   }
 
   /** For the first end only, so that each counts once. */
-  synchronized void ended(long begunAt, long now) {
+  public synchronized void ended(long begunAt, long now) {
     moveTo(now);
     if (now - begunAt <= 1) {
       endedPromptly++;

@@ -16,6 +16,12 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.account.Journal;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.contract.HubPrices;
+import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 

@@ -5,6 +5,12 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.party.account.Journal;
+import org.keelrow.protocol.party.account.PartyState;
+import org.keelrow.protocol.party.account.RequestState;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 

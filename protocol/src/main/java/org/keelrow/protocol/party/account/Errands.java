@@ -1,0 +1,247 @@
+package org.keelrow.protocol.party.account;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.rules.Refusal;
+
+/** A party's own business on the ledger: deposits, transfers, its listing and its fixings. */
+public final class Errands {
+  private static final int MOST_ERRANDS = 256;
+
+  private Errands() {}
+
+  public static boolean isRunning(Context c, long id) {
+    return c.self.errands.stream().anyMatch(errand -> errand.id() == id);
+  }
+
+  public static void openChannel(Context c, long id, int peer, long deposit) {
+    Refusal.NOT_FOUND.unless(c.directory.listing(peer) != null, "no such party");
+    Refusal.INVALID.unless(peer != c.account, "a channel needs another party");
+    Refusal.WRONG_STATE.unless(
+        !c.directory.neighbours(c.account).containsKey(peer)
+            && !any(c, item -> item instanceof Item.OpenChannel open && open.peer() == peer),
+        "there is a channel with this party already; deposit into it");
+    Item open = new Item.OpenChannel(peer, id >>> 2, deposit);
+    afford(c, deposit, price(c, List.of(open)));
+    start(c, id, List.of(open));
+  }
+
+  public static boolean isDepositing(Context c, ChannelState channel) {
+    return any(
+        c, item -> item instanceof Item.Deposit deposit && deposit.channel() == channel.id());
+  }
+
+  public static void deposit(Context c, ChannelState channel, long id, long amount) {
+    Refusal.DISPUTED.unless(channel.isUsable(), "the channel is closing or closed");
+    Refusal.OVERLOADED.unless(!isDepositing(c, channel), "another deposit is under way");
+    afford(c, amount, 0);
+    long total = channel.status.deposited().of(channel.side) + amount;
+    start(c, id, List.of(new Item.Deposit(channel.id(), total)));
+  }
+
+  public static void transfer(Context c, long id, int to, long amount) {
+    Refusal.NOT_FOUND.unless(c.directory.listing(to) != null, "no such party");
+    Refusal.OVERLOADED.unless(
+        !any(c, Item.Transfer.class::isInstance), "another transfer is under way");
+    afford(c, amount, 0);
+    start(c, id, List.of(new Item.Transfer(c.self.balance.transfers(), to, amount)));
+  }
+
+  public static void sponsor(Context c, long id, Item.Register registration) {
+    if (c.directory.accountWithKey(registration.key()) == null) {
+      String name = registration.profile().name();
+      Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
+      afford(c, registration.funds(), price(c, List.of(registration)));
+    }
+    start(c, id, List.of(registration));
+  }
+
+  public static void publish(Context c, long id, Profile profile) {
+    Status.Listing listing = requireNonNull(c.directory.listing(c.account));
+    Refusal.INVALID.unless(profile.name().equals(listing.profile().name()), "a name never changes");
+    Refusal.OVERLOADED.unless(
+        !any(c, Item.Publish.class::isInstance), "another change is under way");
+    start(c, id, List.of(new Item.Publish(listing.revision() + 1, profile)));
+    Profile.Offer before = listing.profile().offer();
+    if (profile.offer() != null
+        && (before == null || profile.offer().ratePpm() < before.ratePpm())) {
+      c.self.cheaperFrom = c.height;
+    }
+  }
+
+  public static void postFixings(Context c, long id, Command.PostFixings post) {
+    Refusal.INVALID.unless(
+        !post.values().isEmpty() && post.values().size() <= Command.PostFixings.MAX_VALUES,
+        "post 1 to 5,000 values");
+    List<Command.PostFixings.Value> values = FixingPosts.checked(c.directory, c.account, post);
+    // Above every revision that is posted or on its way.
+    long revision = 0;
+    for (PartyState.Errand errand : c.self.errands) {
+      if (errand.items().getLast() instanceof Item.PostFixing fixing) {
+        revision = Math.max(revision, fixing.revision());
+      }
+    }
+    for (Command.PostFixings.Value value : values) {
+      revision = Math.max(revision, revisionOf(c, value.index(), value.date()));
+    }
+    List<Item> items = new ArrayList<>();
+    for (Command.PostFixings.Value value : values) {
+      items.add(
+          new Item.PostFixing(
+              value.index(),
+              value.date(),
+              ++revision,
+              value.value(),
+              value.unit(),
+              value.holiday()));
+    }
+    afford(c, 0, price(c, items));
+    start(c, id, items);
+  }
+
+  /** What the ledger account can spend and still hand off every lease and claim every channel. */
+  public static long spendable(Context c) {
+    long spendable =
+        c.self.balance.free() - c.tally.reserve.total(c) - c.params.fee() - underWay(c);
+    return c.self.errands.size() < MOST_ERRANDS ? spendable : 0;
+  }
+
+  /** What the errands under way will take from the ledger account. */
+  static long underWay(Context c) {
+    long cents = 0;
+    for (PartyState.Errand errand : c.self.errands) {
+      cents += c.params.fee() + price(c, errand.items()) + cost(c, errand.items().getFirst());
+    }
+    return cents;
+  }
+
+  public static void atBlock(Context c) {
+    for (PartyState.Errand errand : List.copyOf(c.self.errands)) {
+      List<Item> left = errand.items().stream().filter(item -> outcome(c, item) < 0).toList();
+      if (left.isEmpty()) {
+        long number =
+            errand.items().stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
+        c.requests.succeed(errand.id(), Reply.Done.with(number));
+      } else if (c.height >= errand.expiry()) {
+        String detail =
+            "the ledger did not take "
+                + left.size()
+                + " of "
+                + errand.items().size()
+                + " items in time";
+        c.requests.resolve(errand.id(), new Reply.Failed(Refusal.EXPIRED, detail));
+      } else {
+        if ((c.height - errand.since()) % 3 == 0) {
+          c.outbox.submitAll(left, errand.expiry());
+        }
+        continue;
+      }
+      c.self.errands.remove(errand);
+      c.self.dirty = true;
+    }
+  }
+
+  private static void start(Context c, long id, List<Item> items) {
+    Refusal.OVERLOADED.unless(
+        c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
+    Refusal.INSUFFICIENT_FUNDS.unless(
+        c.self.balance.free() >= c.params.fee(), "the account cannot pay the fee");
+    // What could not be read back must never be saved.
+    items.forEach(item -> In.decode(item.encode(), Item::read));
+    PartyState.Errand errand =
+        new PartyState.Errand(id, items, c.height, c.margins.expiry(c.height));
+    c.self.errands.add(errand);
+    c.self.dirty = true;
+    c.outbox.submitAll(items, errand.expiry());
+  }
+
+  private static void afford(Context c, long amount, long price) {
+    Refusal.INVALID.unless(amount >= 0 && amount <= In.MAX_CENTS, "the amount is out of range");
+    Refusal.OVERLOADED.unless(
+        c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
+    long spendable = Math.max(0, spendable(c));
+    if (amount + price > spendable) {
+      throw Refusal.INSUFFICIENT_FUNDS.because(
+          "the ledger account has "
+              + Amounts.dollars(spendable)
+              + " beyond its reserve for fees and bonds"
+              + (price == 0
+                  ? ""
+                  : ", and the ledger charges " + Amounts.dollars(price) + " for this"));
+    }
+  }
+
+  /** What the ledger charges for items of one kind, beyond the fee for one place. */
+  private static long price(Context c, List<Item> items) {
+    long each = c.directory.priceOf(items.getFirst(), c.params);
+    return Math.clamp((long) ((double) each * items.size()) - c.params.fee(), 0, In.MAX_CENTS);
+  }
+
+  private static long cost(Context c, Item item) {
+    return switch (item) {
+      case Item.OpenChannel open -> open.deposit();
+      case Item.Deposit deposit -> Math.max(0, deposit.total() - deposited(c, deposit));
+      case Item.Transfer transfer -> transfer.amount();
+      case Item.Register registration -> registration.funds();
+      default -> 0;
+    };
+  }
+
+  /** The reply's number once the ledger shows the item, and until then -1. */
+  private static long outcome(Context c, Item item) {
+    return switch (item) {
+      case Item.OpenChannel open ->
+          c.channels.inMemory().stream()
+              .filter(
+                  ch ->
+                      ch.side == Side.FIRST
+                          && ch.peer() == open.peer()
+                          && ch.status.nonce() == open.nonce())
+              .mapToLong(ChannelState::id)
+              .findAny()
+              .orElse(-1);
+      case Item.Deposit deposit ->
+          deposited(c, deposit) >= deposit.total() ? deposit.channel() : -1;
+      case Item.Transfer transfer ->
+          c.self.balance.transfers() > transfer.sequence() ? c.height : -1;
+      case Item.Register registration ->
+          Objects.requireNonNullElse(c.directory.accountWithKey(registration.key()), -1);
+      case Item.Publish publish ->
+          requireNonNull(c.directory.listing(c.account)).revision() >= publish.revision()
+              ? c.height
+              : -1;
+      case Item.PostFixing fixing ->
+          c.directory
+              .fixings()
+              .heightOf(c.account, fixing.index(), fixing.date(), fixing.revision());
+      default -> throw new IllegalStateException("not an errand: " + item);
+    };
+  }
+
+  private static long deposited(Context c, Item.Deposit deposit) {
+    ChannelState channel = requireNonNull(c.channels.get(deposit.channel()));
+    return channel.status.deposited().of(channel.side);
+  }
+
+  private static long revisionOf(Context c, String index, int date) {
+    return c.directory.fixings().revision(c.account, index, date);
+  }
+
+  private static boolean any(Context c, Predicate<Item> test) {
+    return c.self.errands.stream().anyMatch(errand -> test.test(errand.items().getFirst()));
+  }
+}

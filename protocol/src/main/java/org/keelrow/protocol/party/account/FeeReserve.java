@@ -1,0 +1,89 @@
+package org.keelrow.protocol.party.account;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.lease.LeaseState;
+
+/**
+ * What a party's ledger account needs so that it can leave every lease and every channel at once,
+ * with no help from anyone (promise 4).
+ */
+public final class FeeReserve {
+  /**
+   * Two lease claims, a hand-off and two payouts for a hub. An end has one payout, and also claims
+   * its contract and collects the pot.
+   */
+  private static final int STEPS_PER_LEASE = 6;
+
+  private final Params params;
+  private final Map<Integer, Integer> leasesByChannel = new HashMap<>();
+  private long forLeases;
+  private long potBonds;
+
+  FeeReserve(Params params) {
+    this.params = params;
+  }
+
+  void add(LeaseState lease, int sign) {
+    forLeases += lease.tallied.mayNeedTheLedger() ? sign * forLease(lease) : 0;
+    potBonds += sign * params.bond() * lease.tallied.potBonds();
+    if (lease.tallied.stage() != LeaseView.Stage.ENDED) {
+      for (int hop : lease.hops()) {
+        Tally.count(leasesByChannel, lease.terms.channels().get(hop), sign);
+      }
+    }
+  }
+
+  /** A lease has one window open at a time, and an end may have one on its contract as well. */
+  public long forLease(LeaseState lease) {
+    return STEPS_PER_LEASE * params.fee() + (lease.isHub() ? 1 : 2) * params.bond();
+  }
+
+  public long total(Context c) {
+    return forLeases + forAClaim() * c.channels.inMemory().stream().filter(this::isAtStake).count();
+  }
+
+  /** Whether the account holds the reserve with a new lease in it, and so many cents more. */
+  public boolean hasRoomFor(Context c, LeaseState lease, long more) {
+    long funds = c.self.balance.free() + c.self.balance.bonded() - Errands.underWay(c);
+    long left = funds - forLease(lease) - more;
+    if (left >= forLeases + forAClaim() * c.channels.inMemory().size()) {
+      return true; // Enough for every channel, so none need be looked at.
+    }
+    for (int hop : lease.hops()) {
+      left -= isAtStake(c.channelOf(lease, hop)) ? 0 : forAClaim();
+    }
+    return left >= total(c);
+  }
+
+  long potBonds() {
+    return potBonds;
+  }
+
+  /** The free cents that no exit needs. A pot's bond is its lease's reserve, already in use. */
+  public long spare(Context c) {
+    return c.self.balance.free() + potBonds - total(c);
+  }
+
+  /** Whether it could claim a pot with a bond out on every lease and channel. */
+  public boolean hasASpareBond(Context c) {
+    return c.self.balance.free() + c.self.balance.bonded() - total(c) >= params.bond();
+  }
+
+  private long forAClaim() {
+    return params.fee() + params.bond();
+  }
+
+  /**
+   * Anyone can open a channel with this party, and one that holds nothing of its needs no claim.
+   */
+  private boolean isAtStake(ChannelState channel) {
+    return channel.status.isUsable()
+        && (leasesByChannel.containsKey(channel.id())
+            || channel.free(channel.applied).of(channel.side) > 0);
+  }
+}

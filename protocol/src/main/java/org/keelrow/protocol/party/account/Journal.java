@@ -1,0 +1,121 @@
+package org.keelrow.protocol.party.account;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Booking;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
+
+/** A party's numbered events. Those of one flush share a record, keyed by the last one's number. */
+public final class Journal {
+  /** The party's own record notes the count only this often, and a restart reads on from there. */
+  private static final int NOTE_EVERY = 1024;
+
+  private final Context c;
+  private final List<Event> fresh = new ArrayList<>();
+  private long last;
+
+  public Journal(Context c) {
+    this.c = c;
+  }
+
+  /**
+   * A scan is no snapshot: of two records written while it runs, it may see only the later. So a
+   * gap is believed only when a second scan finds it too.
+   */
+  public static void read(Store store, int account, long after, Predicate<Event> visitor) {
+    var reader =
+        new Predicate<Event>() {
+          long next = after + 1;
+          long doubted = -1;
+          boolean stoppedAtGap;
+
+          @Override
+          public boolean test(Event event) {
+            if (event.number() < next) {
+              return true;
+            }
+            if (event.number() > next && doubted != next) {
+              doubted = next;
+              stoppedAtGap = true;
+              return false;
+            }
+            next = event.number() + 1;
+            return visitor.test(event);
+          }
+        };
+    do {
+      reader.stoppedAtGap = false;
+      if (!store.archive().read(account, reader.next - 1, reader)) {
+        continue;
+      }
+      store.scan(
+          Records.prefix(account, Records.Kind.EVENTS),
+          Records.key(account, Records.Kind.EVENTS, reader.next),
+          (_, value) -> decode(value).stream().allMatch(reader));
+    } while (reader.stoppedAtGap);
+  }
+
+  public static List<Event> decode(byte[] value) {
+    In in = new In(value);
+    Records.answer(in);
+    return in.list(Integer.MAX_VALUE, Event::read);
+  }
+
+  public void restore() {
+    last = c.self.eventsNoted;
+    read(
+        c.setup.store(),
+        c.account,
+        last,
+        event -> {
+          last = event.number();
+          return true;
+        });
+  }
+
+  public long last() {
+    return last;
+  }
+
+  /** Notes something that moved no money. */
+  public void note(Event.Kind kind, Hash subject, long amount, String text) {
+    money(kind, subject, Event.LEDGER, 0, 0, amount, text);
+  }
+
+  public void money(
+      Event.Kind kind,
+      Hash subject,
+      int channel,
+      long change,
+      long interest,
+      long amount,
+      String text) {
+    Booking booking = Bookings.of(c, kind, subject, amount);
+    fresh.add(
+        new Event(
+            ++last, c.height, kind, subject, channel, change, interest, amount, text, booking));
+    if (last % NOTE_EVERY == 0) {
+      noteCount();
+    }
+  }
+
+  public void noteCount() {
+    c.self.eventsNoted = last;
+    c.self.dirty = true;
+  }
+
+  public void flush(List<Write> writes) {
+    if (!fresh.isEmpty()) {
+      byte[] key = Records.key(c.account, Records.Kind.EVENTS, last);
+      writes.add(new Write(key, Records.begin(null).list(fresh).toBytes()));
+      fresh.clear();
+    }
+  }
+}

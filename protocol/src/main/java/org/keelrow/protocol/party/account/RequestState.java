@@ -1,0 +1,87 @@
+package org.keelrow.protocol.party.account;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.party.core.Stored;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+
+/** What a request id was used for and, once that has ended, its reply. */
+public final class RequestState extends Stored {
+  /** In place of the command's digest, for a mark whose price was not kept. */
+  static final long SOME_UPDATE = 0;
+
+  private static final int MAX_DETAIL = 1 << 16;
+
+  // How the reply is written.
+  private static final int NOT_DONE = 0;
+  private static final int WHOLE = 1;
+  private static final int NUMBER_ONLY = 2;
+  private static final int MARK = 3;
+
+  final long id;
+  final long command;
+  public final long height;
+  public Reply.@Nullable Done done;
+  public Reply.@Nullable Failed failed;
+
+  /** Whether it is a mark that is done. Those are many, and so are not kept for long. */
+  public boolean brief;
+
+  RequestState(long id, long command, long height) {
+    this.id = id;
+    this.command = command;
+    this.height = height;
+  }
+
+  public static RequestState decode(long id, byte[] value) {
+    In in = new In(value);
+    Records.answer(in);
+    RequestState request = new RequestState(id, in.i64(), in.count());
+    int kind = in.u8();
+    request.brief = kind == MARK;
+    request.done =
+        switch (kind) {
+          case NOT_DONE -> null;
+          case WHOLE -> new Reply.Done(Hash.read(in), in.count(), in.maybe(ContractVersion::read));
+          case NUMBER_ONLY, MARK -> Reply.Done.with(in.count());
+          default -> throw new Malformed("unknown kind of reply");
+        };
+    request.failed = in.maybe(i -> new Reply.Failed(Refusal.read(i), i.text(MAX_DETAIL)));
+    return request;
+  }
+
+  boolean isFor(Command.Once asked) {
+    return command == SOME_UPDATE
+        ? asked instanceof Command.Update
+        : command == Requests.digestOf(asked);
+  }
+
+  @Override
+  public byte[] key(int account) {
+    return Records.key(account, Records.Kind.REQUEST, id);
+  }
+
+  @Override
+  public byte[] encode() {
+    Out out = Records.begin(null).i64(command).count(height);
+    if (done == null) {
+      out.u8(NOT_DONE);
+    } else if (done.subject().isZero() && done.version() == null) {
+      out.u8(brief ? MARK : NUMBER_ONLY).count(done.number());
+    } else {
+      out.u8(WHOLE).put(done.subject()).count(done.number()).maybe(done.version());
+    }
+    out.flag(failed != null);
+    if (failed != null) {
+      out.choice(failed.code()).text(failed.detail());
+    }
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,184 @@
+package org.keelrow.protocol.party.account;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.doc.Domain;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.core.Table;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+
+/** Makes a repeated request take effect once, and finds who waits for an outcome. */
+public final class Requests {
+  private static final int MOST_WAITERS = 8;
+
+  private final Context c;
+  public final Table<Long, RequestState> table;
+  private final Map<Long, List<Long>> waiters = new HashMap<>();
+
+  /** The requests that wait for one thing, such as a claim. A repeat after a restart joins anew. */
+  private final Map<Long, Set<Long>> followers = new HashMap<>();
+
+  public Requests(Context c) {
+    this.c = c;
+    table =
+        new Table<>(
+            id -> {
+              byte[] value = c.setup.store().get(Records.key(c.account, Records.Kind.REQUEST, id));
+              return value == null ? null : RequestState.decode(id, value);
+            },
+            request -> request.id);
+  }
+
+  public static long idOf(int account, String requestId) {
+    return Domain.REQUEST.address(out -> out.count(account).text(requestId)).w0();
+  }
+
+  /** An id for something that is not a client's request, or that many clients may wait for. */
+  public static long idOf(String purpose, Writable subject) {
+    return Domain.REQUEST.address(out -> out.signed(-1).text(purpose).put(subject)).w1();
+  }
+
+  /**
+   * Ties the id to the command. Returns its reply if it is done, and refuses it if it has failed.
+   */
+  public Reply.@Nullable Done begin(long id, Command.Once command) {
+    RequestState known = tie(id, command);
+    if (known.done == null && known.failed != null) {
+      throw known.failed.code().because(known.failed.detail());
+    }
+    return known.done;
+  }
+
+  /** The id's record, which is made if need be. Refuses an id that is another command's. */
+  public RequestState tie(long id, Command.Once command) {
+    RequestState known = find(id, command);
+    return known != null ? known : add(id, digestOf(command));
+  }
+
+  /** The same, without making one. */
+  public @Nullable RequestState find(long id, Command.Once command) {
+    RequestState known = table.get(id);
+    Refusal.REQUEST_REUSED.unless(
+        known == null || known.isFor(command), "this request id was used for a different request");
+    return known;
+  }
+
+  /** The id's record, whichever command's it is; a new one is this command's. */
+  public RequestState track(long id, Command.Once command) {
+    RequestState known = table.get(id);
+    return known != null ? known : add(id, digestOf(command));
+  }
+
+  /** Saves that a mark is in this version. It reads nothing, and writes as little as will do. */
+  public void file(long id, Command.Once mark, long number) {
+    fileMark(id, digestOf(mark), number);
+  }
+
+  /** The same for a step of which only the id was kept. */
+  public void fileIfNew(long id, long number) {
+    RequestState known = table.get(id);
+    if (known == null) {
+      fileMark(id, RequestState.SOME_UPDATE, number);
+    } else if (known.done == null) {
+      remember(id, Reply.Done.with(number));
+    }
+  }
+
+  static long digestOf(Command.Once command) {
+    return Domain.REQUEST.address(command).w0();
+  }
+
+  /** Saves the outcome, if the id is that of a request which {@link #begin} saw. */
+  public void remember(long id, Reply.Done done) {
+    RequestState request = table.get(id);
+    if (request != null) {
+      request.done = done;
+      table.changed(request);
+    }
+  }
+
+  /**
+   * Makes a failure final. Otherwise a try that was held up on its way could be carried out after
+   * the client was told "failed", and asking after a request that has expired would start it anew.
+   */
+  public void remember(long id, Reply.Failed failed) {
+    RequestState request = failed.code().isTransient() ? null : table.get(id);
+    if (request != null && request.done == null && request.failed == null) {
+      request.failed = failed;
+      table.changed(request);
+    }
+  }
+
+  /** The same for a command that is refused at once, unless its id is another command's. */
+  public void refused(long id, Command.Once command, Reply.Failed failed) {
+    if (failed.code().isTransient()) {
+      return;
+    }
+    RequestState request = track(id, command);
+    if (request.isFor(command)) {
+      remember(id, failed);
+    }
+  }
+
+  public void await(long id, long ticket) {
+    List<Long> tickets = waiters.computeIfAbsent(id, _ -> new ArrayList<>(1));
+    if (tickets.size() == MOST_WAITERS) {
+      c.outbox.reply(
+          tickets.removeFirst(), new Reply.Pending("a later repeat of this request"), true);
+    }
+    tickets.add(ticket);
+  }
+
+  /** Replies once this flush is saved. */
+  public void resolve(long id, Reply reply) {
+    resolve(id, reply, false);
+  }
+
+  public void resolve(long id, Reply reply, boolean alreadySaved) {
+    if (reply instanceof Reply.Failed failed) {
+      remember(id, failed);
+    }
+    List<Long> tickets = waiters.remove(id);
+    if (tickets != null) {
+      tickets.forEach(ticket -> c.outbox.reply(ticket, reply, alreadySaved));
+    }
+  }
+
+  public void succeed(long id, Reply.Done done) {
+    remember(id, done);
+    resolve(id, done);
+  }
+
+  public void follow(long awaited, long id) {
+    followers.computeIfAbsent(awaited, _ -> new LinkedHashSet<>()).add(id);
+  }
+
+  /** Ends the requests that {@link #follow} this. */
+  public void succeedAll(long awaited, Reply.Done done) {
+    requireNonNullElse(followers.remove(awaited), Set.<Long>of()).forEach(id -> succeed(id, done));
+  }
+
+  private void fileMark(long id, long command, long number) {
+    RequestState request = add(id, command);
+    request.done = Reply.Done.with(number);
+    request.brief = true;
+    c.marksSinceSweep++;
+  }
+
+  private RequestState add(long id, long command) {
+    RequestState request = new RequestState(id, command, c.height);
+    table.add(request);
+    return request;
+  }
+}

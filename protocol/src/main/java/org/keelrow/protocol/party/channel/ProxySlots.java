@@ -1,0 +1,71 @@
+package org.keelrow.protocol.party.channel;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.MerkleTree;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.Proposal;
+
+/** Which lease has which slot of a channel's Merkle tree. Rebuilt from the leases at a restart. */
+public final class ProxySlots {
+  public final MerkleTree tree = new MerkleTree();
+  private final BitSet taken = new BitSet(0);
+  private long[] leases = new long[0];
+  private int count;
+  private int lowestFree;
+
+  int count() {
+    return count;
+  }
+
+  int nextFree(int from) {
+    lowestFree = taken.nextClearBit(lowestFree);
+    return taken.nextClearBit(Math.max(from, lowestFree));
+  }
+
+  /** Whether a neighbour may put a proxy here. Low slots keep the tree small. */
+  public boolean mayTake(int slot) {
+    return !taken.get(slot)
+        && slot < count + Proposal.MAX_CHANGES
+        && slot < 1 << MerkleTree.MAX_DEPTH;
+  }
+
+  public void take(int slot, Hash lease) {
+    if (leases.length <= 4 * slot) {
+      leases = Arrays.copyOf(leases, 4 * (slot + slot / 4 + 2));
+    }
+    leases[4 * slot] = lease.w0();
+    leases[4 * slot + 1] = lease.w1();
+    leases[4 * slot + 2] = lease.w2();
+    leases[4 * slot + 3] = lease.w3();
+    taken.set(slot);
+    count++;
+  }
+
+  void free(int slot) {
+    taken.clear(slot);
+    lowestFree = Math.min(lowestFree, slot);
+    count--;
+  }
+
+  public void forEach(Consumer<Hash> visitor) {
+    taken.stream()
+        .mapToObj(
+            s -> new Hash(leases[4 * s], leases[4 * s + 1], leases[4 * s + 2], leases[4 * s + 3]))
+        .forEach(visitor);
+  }
+
+  /** The leaves that these changes set, or empty. */
+  static NavigableMap<Integer, Hash> leaves(List<Change> changes) {
+    NavigableMap<Integer, Hash> leaves = new TreeMap<>();
+    for (Change change : changes) {
+      leaves.put(change.slot(), change.pays() == null ? change.proxy().leaf() : Hash.ZERO);
+    }
+    return leaves;
+  }
+}

@@ -1,0 +1,94 @@
+package org.keelrow.protocol.party.channel;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.keelrow.protocol.party.Context;
+
+/**
+ * A hub claims its channel with a hub that has stayed silent for as long as its policy allows.
+ *
+ * <p>Silence is counted in rounds of pings, and not in blocks, so time in which this party was
+ * down, paused or without a fresh view counts for one round at most. The wait starts again whenever
+ * most other neighbours are silent too, since then the fault may well be in its own network.
+ */
+public final class SilentHubs {
+  private static final int LEAST_ROUNDS = 6;
+
+  /** With fewer hubs than this for neighbours, traders make up the number that it listens to. */
+  private static final int LEAST_WITNESSES = 8;
+
+  /** One that is idle but well is pinged after a quiet round, and is heard in the next. */
+  private static final int MOST_ROUNDS_WHEN_WELL = 1;
+
+  private Map<Integer, Long> quietRounds = Map.of();
+  private long roundsInTouch;
+  private long lastRound;
+  private long gap;
+
+  public boolean isDue(Context c) {
+    return c.policy().lending().silentHubBlocks() > 0
+        && c.height >= lastRound + gapFor(c)
+        && (c.directory.offer(c.account) != null || c.policy().lending().draining());
+  }
+
+  public void atBlock(Context c) {
+    if (!isDue(c)) {
+      return;
+    }
+    // Rounds of another length, or before a time with none, say nothing about the present wait.
+    if (gap != gapFor(c) || c.height > lastRound + LEAST_ROUNDS * gap) {
+      gap = gapFor(c);
+      roundsInTouch = 0;
+    }
+    Map<Integer, List<ChannelState>> hubs = neighbours(c, true);
+    Map<Integer, List<ChannelState>> heeded = new LinkedHashMap<>(hubs);
+    if (!hubs.isEmpty() && hubs.size() < LEAST_WITNESSES) {
+      neighbours(c, false).entrySet().stream()
+          .limit(LEAST_WITNESSES - hubs.size())
+          .forEach(trader -> heeded.put(trader.getKey(), trader.getValue()));
+    }
+    Map<Integer, Long> quiet = new HashMap<>();
+    heeded.forEach(
+        (peer, channels) -> {
+          boolean heard = c.lastHeard.getOrDefault(peer, -1L) >= lastRound;
+          quiet.put(peer, heard ? 0 : quietRounds.getOrDefault(peer, 0L) + 1);
+          if (!heard) {
+            Channels.ping(c, channels.getFirst());
+          }
+        });
+    quietRounds = quiet;
+    lastRound = c.height;
+    long well = quiet.values().stream().filter(rounds -> rounds <= MOST_ROUNDS_WHEN_WELL).count();
+    roundsInTouch = well > 0 && 2 * well >= quiet.size() ? roundsInTouch + 1 : 0;
+    hubs.forEach(
+        (peer, channels) -> {
+          long blocks = gap * Math.min(roundsInTouch - 1, quiet.getOrDefault(peer, 0L));
+          if (blocks >= waitFor(c)) {
+            String reason = "the neighbour was silent for " + blocks + " blocks";
+            channels.forEach(channel -> ChannelClaims.claim(c, channel, reason));
+          }
+        });
+  }
+
+  /** The hubs, or else the traders, with their usable channels that carry a lease. */
+  private static Map<Integer, List<ChannelState>> neighbours(Context c, boolean hubs) {
+    return c.channels.inMemory().stream()
+        .filter(channel -> channel.isUsable() && channel.proxies > 0)
+        .filter(channel -> c.directory.hubNeighbours(c.account).containsKey(channel.peer()) == hubs)
+        .collect(
+            Collectors.groupingBy(
+                ChannelState::peer, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
+  }
+
+  private static long waitFor(Context c) {
+    return Math.max(LEAST_ROUNDS, c.policy().lending().silentHubBlocks());
+  }
+
+  private static long gapFor(Context c) {
+    return waitFor(c) / LEAST_ROUNDS;
+  }
+}

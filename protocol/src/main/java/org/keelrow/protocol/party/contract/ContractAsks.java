@@ -1,0 +1,382 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.List;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+
+/** Approval of steps before anyone signs them, by the other end's owner or its standing policy. */
+public final class ContractAsks {
+  private static final int MOST_PER_END = 16;
+  private static final int MOST_INVITATIONS = 100_000;
+
+  /** Invitations that came to nothing, whose records stay as long as all history. */
+  private static final int MOST_FAILED = 500_000;
+
+  private static final int FAILED_FOR_ANYONE = 256;
+
+  private ContractAsks() {}
+
+  static boolean hasRoom(ContractState contract, Side side) {
+    return contract.asks.stream()
+            .filter(ask -> ask.step().by() == side && ask.stage() != Ask.Stage.REJECTED)
+            .count()
+        < MOST_PER_END;
+  }
+
+  /** The first end pays the hubs, so the second may not choose them or the term unapproved. */
+  static boolean needsApproval(ContractState contract, Ask ask) {
+    return !ContractSteps.isPlainMove(contract, ask.step())
+        || (ask.step().by() == Side.SECOND && !ask.route().equals(Route.ANY));
+  }
+
+  static void ask(Context c, ContractState contract, Step step, Route route) {
+    ask(c, contract, step, route, Ask.Scope.USUAL);
+  }
+
+  static void ask(Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
+    Refusal.OVERLOADED.unless(
+        hasRoom(contract, contract.side), "too many requests wait for the other end");
+    boolean free = contract.side == Side.FIRST && ContractSteps.isPlainMove(contract, step);
+    // A change of path alone gives nobody an option.
+    long lifetimeMs = free && scope.lifetimeMs() == 0 ? Long.MAX_VALUE : scope.lifetimeMs();
+    Ask ask =
+        new Ask(
+            step,
+            route,
+            c.margins.askExpiry(c.height, lifetimeMs),
+            free ? Ask.Stage.GRANTED : Ask.Stage.SENT,
+            AskBases.basisFor(contract, step, scope));
+    contract.asks.add(ask);
+    if (ContractMoves.isOwnersChoice(step) && step.kind() == Step.Kind.MOVE) {
+      HubPrices.onAsked(c, contract, scope);
+    }
+    contract.since = c.height;
+    c.changed(contract);
+    if (!free) {
+      send(c, contract, ask);
+    }
+  }
+
+  static void onRequest(Context c, int from, ContractMessage.Request request) {
+    Ask ask = request.ask();
+    Step step = ask.step();
+    ContractTerms terms = request.terms();
+    if (terms.account(step.by()) != from
+        || terms.account(step.by().other()) != c.account
+        || !step.lease().isZero()) {
+      return;
+    }
+    ContractState contract = c.contract(request.contract());
+    ContractState.StepId id = ContractState.StepId.of(step);
+    Ask known = contract == null ? null : contract.ask(id);
+    if (contract != null && known != null) {
+      reply(c, contract, known);
+    } else if (contract == null
+        || (contract.recent(id) == null
+            && !AskBases.isEarly(contract, ask)
+            && (contract.isFrozen() || !contract.isDisputed()))) {
+      try {
+        take(c, contract != null ? contract : invite(c, request), ask);
+      } catch (Refused refused) {
+        c.outbox.send(from, AskBases.denial(request, refused.code()));
+      }
+    }
+  }
+
+  static void onGrant(Context c, ContractState contract, long id) {
+    Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
+    if (ask != null && ask.stage() != Ask.Stage.GRANTED) {
+      grant(c, contract, ask);
+      Strips.onGranted(c, contract);
+    }
+  }
+
+  static void onDeny(Context c, ContractState contract, ContractMessage.Deny deny) {
+    Ask ask = contract.ask(new ContractState.StepId(deny.by(), deny.id()));
+    if (ask == null || ask.stage() == Ask.Stage.REJECTED || Endings.isByRelease(contract, ask)) {
+      return;
+    }
+    if (deny.code() != Refusal.NEEDS_APPROVAL) {
+      String detail =
+          deny.code() == Refusal.STALE
+              ? AskBases.STALE.detail()
+              : deny.by() == contract.side
+                  ? "the other end refused it"
+                  : "the other end gave it up";
+      detail += deny.reason().isEmpty() ? "" : ": " + deny.reason();
+      ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
+    } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
+      contract.setStage(ask, Ask.Stage.WAITING);
+      c.changed(contract);
+      c.requests.resolve(deny.id(), Reply.Pending.APPROVAL);
+    }
+  }
+
+  /** The owner's decision on what the other end asked for. */
+  public static void decide(
+      Context c, ContractState contract, long id, boolean approve, String reason) {
+    ContractState.StepId step = new ContractState.StepId(contract.side.other(), id);
+    Ask ask = contract.ask(step);
+    if (ask == null) {
+      if (!approve || contract.recent(step) == null) {
+        AskBases.requireUnused(c, contract, id);
+        throw Refusal.NOT_FOUND.because("nothing with this id waits for approval");
+      }
+    } else if (ask.stage() != Ask.Stage.WAITING) {
+      Refusal.WRONG_STATE.unless(
+          approve == (ask.stage() == Ask.Stage.GRANTED),
+          approve
+              ? "that ask has been withdrawn or rejected"
+              : "it has been approved; withdraw the approval instead");
+    } else if (approve) {
+      AskBases.requireCurrent(!AskBases.isStale(contract, ask));
+      AskBases.spend(c, contract, id);
+      grant(c, contract, ask);
+      reply(c, contract, ask.at(Ask.Stage.GRANTED));
+    } else {
+      close(c, contract, ask, new Reply.Failed(Refusal.REJECTED, "rejected by this end"), reason);
+    }
+  }
+
+  /** Only a signature binds, so until this end has given one it may change its mind. */
+  public static void withdraw(Context c, ContractState contract, long id) {
+    Ask own = contract.ask(new ContractState.StepId(contract.side, id));
+    Ask ask = own != null ? own : contract.ask(new ContractState.StepId(contract.side.other(), id));
+    if (ask == null || (own == null && ask.stage() != Ask.Stage.GRANTED)) {
+      throw Refusal.NOT_FOUND.because("this end has no open ask or approval with this id");
+    }
+    ContractState.StepId step = ContractState.StepId.of(ask.step());
+    Refusal.WRONG_STATE.unless(
+        !contract.isPending(step)
+            && contract.overtaken(step) == null
+            && !Endings.isByRelease(contract, ask),
+        "too late: this end has signed it");
+    if (own == null) {
+      // The ask can outlast its approval, and trust would approve a repeat of it.
+      AskBases.shown(c, contract, id);
+    }
+    ContractOutcomes.drop(
+        c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, "withdrawn by this end"));
+  }
+
+  /** Ends asks that are expired or stale, repeats this end's, and queues those that are granted. */
+  static void advance(Context c, ContractState contract, boolean repeat) {
+    for (Ask ask : List.copyOf(contract.asks)) {
+      Step step = ask.step();
+      boolean own = step.by() == contract.side;
+      long expiry =
+          (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
+              + (own ? 0 : c.margins.window());
+      if (c.height > expiry) {
+        if (ask.stage() == Ask.Stage.REJECTED) {
+          contract.asks.remove(ask);
+          c.contracts.changed(contract);
+        } else {
+          ContractOutcomes.drop(
+              c, contract, step, new Reply.Failed(Refusal.EXPIRED, "it was not agreed in time"));
+        }
+        continue;
+      }
+      contract.wakeBy(expiry + 1);
+      if (ask.stage() != Ask.Stage.REJECTED
+          && !Endings.isByRelease(contract, ask)
+          && AskBases.isStale(contract, ask)) {
+        ContractOutcomes.drop(c, contract, step, AskBases.STALE);
+        continue;
+      }
+      boolean move = step.kind() == Step.Kind.MOVE;
+      if (own && (ask.stage() != Ask.Stage.GRANTED || (move && contract.side == Side.SECOND))) {
+        if (repeat) {
+          send(c, contract, ask);
+        }
+        contract.wakeBy(c.margins.retry(contract.since, c.height));
+      } else if (own && !move && !contract.isDisputed()) {
+        contract.queue.putIfAbsent(ContractState.StepId.of(step), step);
+      }
+    }
+  }
+
+  /** Ends an ask that will not be carried out. If it was the open, the contract has failed. */
+  static void close(Context c, ContractState contract, Ask ask, Reply.Failed failed) {
+    close(c, contract, ask, failed, "");
+  }
+
+  private static void close(
+      Context c, ContractState contract, Ask ask, Reply.Failed failed, String reason) {
+    if (ask.stage() == Ask.Stage.REJECTED) {
+      return;
+    }
+    Step step = ask.step();
+    if (ask.equals(ContractMoves.current(contract))) {
+      ContractMoves.finished(contract);
+      contract.leasesBehind = true;
+    }
+    if (step.by() != contract.side) {
+      if (ask.stage() == Ask.Stage.WAITING) {
+        // 0.4.0 kept no record of what it showed.
+        AskBases.shown(c, contract, step.id());
+      }
+      AskBases.ended(c, contract, step.id(), failed);
+    }
+    // The other end's stays, so that a repeat of it is not put to the owner again.
+    if (step.by() == contract.side
+        || failed.code() != Refusal.REJECTED
+        || !hasRoomForRejected(contract)) {
+      contract.asks.remove(ask);
+    } else {
+      contract.setStage(ask, Ask.Stage.REJECTED);
+    }
+    if (!contract.isOpened() && contract.failure == null) {
+      contract.failure = failed.code();
+      contract.reason = failed.detail();
+      c.journal.note(
+          Event.Kind.CONTRACT_FAILED, contract.address, 0, failed.code() + ": " + failed.detail());
+      Strips.onFailed(c, contract, failed);
+    } else if (contract.isOpened() && failed.code() == Refusal.REJECTED) {
+      c.journal.note(Event.Kind.ASK_REJECTED, contract.address, step.id(), failed.detail());
+    }
+    c.changed(contract);
+    c.outbox.send(
+        contract.peer(),
+        new ContractMessage.Deny(contract.address, step.by(), step.id(), failed.code(), reason));
+  }
+
+  /**
+   * A frozen contract's pot has paid: this end's request to settle it is done, if it was by that.
+   */
+  public static void onPaid(Context c, ContractState contract, LeaseTerms lease) {
+    for (Ask ask : List.copyOf(contract.asks)) {
+      if (ask.step().kind() == Step.Kind.SETTLE
+          && lease.splitByGain(ask.step().gain()).of(contract.side) == contract.payout) {
+        contract.asks.remove(ask);
+        if (ask.step().by() == contract.side) {
+          c.requests.succeed(
+              ask.step().id(),
+              new Reply.Done(contract.address, contract.standing().number(), null));
+        }
+      }
+    }
+    ContractOutcomes.dropAll(
+        c, contract, new Reply.Failed(Refusal.CONTRACT_ENDED, "the contract has paid out"));
+  }
+
+  /** Refuses a step that the contract cannot take, whoever asks for it. */
+  static void check(Context c, ContractState contract, Step step) {
+    Refusal.CONTRACT_ENDED.unless(
+        contract.failure == null && contract.endedAt == 0 && !contract.standing().settled(),
+        "the contract has ended");
+    if (contract.isFrozen() && step.kind() == Step.Kind.SETTLE) {
+      return;
+    }
+    Refusal.DISPUTED.unless(
+        !contract.isDisputed() && !c.directory.isClaimed(contract.address),
+        "the contract is claimed on the ledger");
+    Refusal.CONTRACT_ENDED.unless(
+        !ContractSteps.guarded(() -> ContractSteps.isMature(c, contract)),
+        "the contract has matured");
+  }
+
+  /** The same, and a trial of the step on the held state. */
+  static void tryOut(Context c, ContractState contract, Step step) {
+    check(c, contract, step);
+    if (step.kind() == Step.Kind.MOVE) {
+      long total = new ContractSteps(c, contract).needsAfter(step).total();
+      Refusal.INVALID.unless(
+          total > 0 && total <= LeaseTerms.MAX_TOTAL, "the collateral is out of range");
+    } else if (!contract.isFrozen()) {
+      new ContractSteps(c, contract).apply(step);
+    }
+  }
+
+  private static ContractState invite(Context c, ContractMessage.Request request) {
+    Step step = request.ask().step();
+    Refusal.NOT_FOUND.unless(
+        step.by() == Side.FIRST && step.kind() == Step.Kind.MOVE, "no such contract");
+    int sender = request.terms().first();
+    Refusal.OVERLOADED.unless(
+        c.tally.invitations.hasRoomFor(sender, MOST_INVITATIONS, MOST_PER_END)
+            && c.tally.failedInvitations.hasRoomFor(sender, MOST_FAILED, FAILED_FOR_ANYONE),
+        "too many invitations");
+    Refusal.NO_CAPACITY.unless(!c.setup.overQuota().getAsBoolean(), "over the keepers' quota");
+    return ContractState.unopened(request.terms(), Side.SECOND, request.reference());
+  }
+
+  private static void take(Context c, ContractState contract, Ask asked) {
+    Step step = asked.step();
+    Refusal.EXPIRED.unless(
+        asked.expiry() >= c.height
+            && asked.expiry() <= c.margins.askExpiry(c.height) + c.margins.window(),
+        "bad expiry");
+    Refusal.OVERLOADED.unless(hasRoom(contract, step.by()), "too many asks");
+    Refusal.WRONG_STATE.unless(
+        contract.isOpened() || contract.asks.isEmpty(), "the contract is not open yet");
+    check(c, contract, step);
+    AskBases.requireUnused(c, contract, step.id());
+    AskBases.requireCurrent(!AskBases.isStale(contract, asked));
+    tryOut(c, contract, step);
+    if (needsApproval(contract, asked)) {
+      c.tally.pestering.admit(c, contract);
+    }
+    if (c.contract(contract.address) == null) {
+      c.contracts.add(contract);
+    }
+    Ask ask = asked.at(Ask.Stage.WAITING);
+    contract.asks.add(ask);
+    if (!needsApproval(contract, ask)
+        || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step))) {
+      grant(c, contract, ask);
+      ask = ask.at(Ask.Stage.GRANTED);
+    } else {
+      AskBases.shown(c, contract, step.id());
+      c.journal.note(Event.Kind.APPROVAL_NEEDED, contract.address, step.id(), contract.reference);
+      c.changed(contract);
+    }
+    reply(c, contract, ask);
+  }
+
+  private static void grant(Context c, ContractState contract, Ask ask) {
+    long expiry = ask.expiry();
+    if (ask.step().by() != contract.side) {
+      References.claim(c, contract);
+      if (needsApproval(contract, ask)) {
+        boolean slow = ask.step().kind() == Step.Kind.MOVE || contract.isFrozen();
+        expiry = c.margins.approvalExpiry(c.height, slow);
+      }
+    }
+    // To the end, so that granted asks are in the order in which they were granted.
+    contract.asks.remove(ask);
+    contract.asks.add(ask.until(expiry).at(Ask.Stage.GRANTED));
+    contract.since = c.height;
+    contract.leasesBehind |= contract.isFrozen();
+    c.changed(contract);
+  }
+
+  private static boolean hasRoomForRejected(ContractState contract) {
+    return contract.asks.size() < 4 * MOST_PER_END;
+  }
+
+  private static void reply(Context c, ContractState contract, Ask ask) {
+    Step step = ask.step();
+    Refusal code = ask.stage() == Ask.Stage.WAITING ? Refusal.NEEDS_APPROVAL : Refusal.REJECTED;
+    c.outbox.send(
+        contract.peer(),
+        ask.stage() == Ask.Stage.GRANTED
+            ? new ContractMessage.Grant(contract.address, step.id())
+            : new ContractMessage.Deny(contract.address, step.by(), step.id(), code));
+  }
+
+  private static void send(Context c, ContractState contract, Ask ask) {
+    c.outbox.send(
+        contract.peer(), new ContractMessage.Request(contract.terms, contract.reference, ask));
+  }
+}

@@ -1,0 +1,159 @@
+package org.keelrow.protocol.party.contract;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.account.RequestState;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Refusal;
+
+/** An end's commands on contracts. Each returns its reply, or null if that is still to come. */
+public final class ContractCommands {
+  private static final int MOST_QUEUED = 10_000;
+
+  private ContractCommands() {}
+
+  public static @Nullable Reply open(Context c, long id, String requestId, Command.Open open) {
+    Refusal.NOT_FOUND.unless(c.directory.listing(open.peer()) != null, "no such party");
+    Refusal.INVALID.unless(
+        open.reference().getBytes(StandardCharsets.UTF_8).length <= Command.Open.MAX_REFERENCE,
+        "a reference is at most 120 bytes");
+    ContractState fresh =
+        ContractState.unopened(open.terms(c.account, requestId), Side.FIRST, open.reference());
+    ContractState known = c.contract(fresh.address);
+    if (known == null) {
+      c.requests.begin(id, open);
+      Step step = ContractMoves.plainMove(Side.FIRST, id);
+      ContractAsks.tryOut(c, fresh, step);
+      String doubt =
+          open.confirmed() ? "" : c.rulesOf(fresh).doubt(open.params(), c.directory.fixings());
+      Refusal.INVALID.unless(
+          doubt.isEmpty(),
+          doubt + ". If the terms are right, confirm them (--confirm on the command line)");
+      References.claim(c, fresh);
+      fresh.stay = open.route().stay();
+      c.contracts.add(fresh);
+      ContractAsks.ask(c, fresh, step, open.route(), open.scope());
+    } else if (isRepeat(c, known, id, open)) {
+      return underWay(known, id);
+    } else if (known.failure != null) {
+      return new Reply.Failed(known.failure, known.reason);
+    } else if (known.isOpened()) {
+      ContractRepeats.repeatDone(c, known, id, 1, null);
+    }
+    return null;
+  }
+
+  public static @Nullable Reply update(Context c, long id, Command.Update update) {
+    ContractState contract = find(c, update.contract());
+    ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
+    Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
+    RequestState request =
+        manner == ContractRules.Manner.MARK
+            ? c.requests.find(id, update)
+            : c.requests.tie(id, update);
+    if (ContractRepeats.isRepeat(c, contract, id, request)) {
+      return underWay(contract, id);
+    }
+    Refusal.TOO_OLD.unless(
+        request != null || !contract.filesMarks || update.ageMs() <= c.margins.oldestRepeatMs(),
+        "too old to tell whether this mark was applied; read the contract, and mark it under a new id");
+    requireOpen(c, contract, step);
+    if (manner != ContractRules.Manner.NEGOTIATED) {
+      Refusal.OVERLOADED.unless(
+          contract.queue.size() < MOST_QUEUED, "too many updates wait for the other end");
+      contract.queue.put(ContractState.StepId.of(step), step);
+      c.stirredContracts.add(contract.address);
+    } else if (!needsMore(c, contract, step)) {
+      ask(c, contract, step, Route.ANY, update.scope());
+    } else {
+      ask(
+          c,
+          contract,
+          new Step(contract.side, id, Step.Kind.MOVE, update.operation(), 0, Hash.ZERO),
+          Route.ANY,
+          update.scope());
+    }
+    return null;
+  }
+
+  public static @Nullable Reply settle(Context c, long id, Command.Settle settle) {
+    ContractState contract = find(c, settle.contract());
+    if (isRepeat(c, contract, id, settle)) {
+      return underWay(contract, id);
+    }
+    Refusal.WRONG_STATE.unless(!contract.standing().lease().isZero(), "the contract is not open");
+    Refusal.INVALID.unless(
+        settle.gain() != null || c.rulesOf(contract).settlesWithNoPrice(),
+        "name the price, or the gain, to settle at: a mark never sets a payout");
+    long gain =
+        settle.gain() != null
+            ? settle.gain()
+            : Math.clamp(
+                c.rulesOf(contract).value(contract.terms.params(), contract.standing().state()),
+                -contract.stakes.first(),
+                contract.stakes.second());
+    ask(
+        c,
+        contract,
+        new Step(contract.side, id, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO),
+        Route.ANY,
+        settle.scope());
+    return null;
+  }
+
+  public static @Nullable Reply reroute(Context c, long id, Command.Reroute reroute) {
+    ContractState contract = find(c, reroute.contract());
+    if (isRepeat(c, contract, id, reroute)) {
+      return underWay(contract, id);
+    }
+    Step step = ContractMoves.plainMove(contract.side, id);
+    requireOpen(c, contract, step);
+    ask(c, contract, step, reroute.route(), reroute.scope());
+    return null;
+  }
+
+  public static ContractState find(Context c, Hash address) {
+    ContractState contract = c.contract(address);
+    if (contract == null) {
+      throw Refusal.NOT_FOUND.because("no such contract");
+    }
+    return contract;
+  }
+
+  private static void ask(
+      Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
+    ContractAsks.tryOut(c, contract, step);
+    ContractAsks.ask(c, contract, step, route, scope);
+  }
+
+  /** Not measured against the lease's stakes: a move to a smaller lease may be under way. */
+  private static boolean needsMore(Context c, ContractState contract, Step step) {
+    ContractSteps held = new ContractSteps(c, contract);
+    return !held.needsAfter(ContractMoves.plainMove(contract.side, 0))
+        .covers(held.needsAfter(step));
+  }
+
+  private static void requireOpen(Context c, ContractState contract, Step step) {
+    ContractAsks.check(c, contract, step);
+    Refusal.WRONG_STATE.unless(contract.isOpened(), "the contract is not open yet");
+  }
+
+  private static boolean isRepeat(
+      Context c, ContractState contract, long id, Command.Once command) {
+    return ContractRepeats.isRepeat(c, contract, id, c.requests.tie(id, command));
+  }
+
+  private static @Nullable Reply underWay(ContractState contract, long id) {
+    Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
+    return ask != null && ask.stage() == Ask.Stage.WAITING ? Reply.Pending.APPROVAL : null;
+  }
+}

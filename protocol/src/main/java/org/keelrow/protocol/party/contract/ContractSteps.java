@@ -1,0 +1,192 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.function.Supplier;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.lease.Grounds;
+import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Refusal;
+
+/** Works a contract's state through steps, the same way for the proposer and the acceptor. */
+public final class ContractSteps {
+  private final Context c;
+  private final ContractState contract;
+  private final ContractRules rules;
+  private Hash lease;
+  private Amounts stakes;
+  private Blob state;
+  private boolean settled;
+  private long gain;
+
+  /** Whether a step so far has changed the state that the open asks were made on. */
+  private boolean changed;
+
+  /** Starts from the held version. */
+  ContractSteps(Context c, ContractState contract) {
+    this.c = c;
+    this.contract = contract;
+    rules = c.rulesOf(contract);
+    ContractVersion held = contract.versions.held;
+    lease = held.lease();
+    stakes = contract.stakes;
+    state = held.state();
+    settled = held.settled();
+    gain = held.gain();
+  }
+
+  public static boolean isMature(Context c, ContractState contract) {
+    return c.height >= Maturities.of(c, contract);
+  }
+
+  /** Applies a step, or refuses it and stays as it was. */
+  void apply(Step step) {
+    Refusal.CONTRACT_ENDED.unless(!settled, "the contract is settled");
+    Refusal.WRONG_STATE.unless(
+        !lease.isZero() || step.kind() == Step.Kind.MOVE, "the contract is not open yet");
+    Ask ask = step.isPathOnly() ? null : contract.ask(ContractState.StepId.of(step));
+    AskBases.requireCurrent(ask == null || !(changed || AskBases.isStale(contract, ask)));
+    switch (step.kind()) {
+      case APPLY -> {
+        Blob next = stateAfter(step);
+        Refusal.NO_CAPACITY.unless(
+            stakes.covers(needs(next)), "the collateral does not cover this");
+        state = next;
+      }
+      case SETTLE -> {
+        Refusal.INVALID.unless(
+            step.gain() >= -stakes.first() && step.gain() <= stakes.second(),
+            "the collateral does not cover this");
+        settled = true;
+        gain = step.gain();
+      }
+      case MOVE -> {
+        LeaseState target = contract.leases.contains(step.lease()) ? c.lease(step.lease()) : null;
+        if (target == null || Grounds.isSpent(target)) {
+          throw Refusal.WRONG_STATE.because("the new lease has ended");
+        }
+        Refusal.NOT_READY.unless(Grounds.mayBack(c, target), "the new lease does not count yet");
+        Blob next = stateAfter(step);
+        Refusal.NO_CAPACITY.unless(
+            target.terms.stakes().covers(needs(next)), "the new lease is too small");
+        lease = step.lease();
+        stakes = target.terms.stakes();
+        state = next;
+      }
+    }
+    changed |= !contract.asks.isEmpty() && AskBases.isChange(c, contract, step);
+  }
+
+  /** The stakes that the contract needs after an APPLY or a MOVE. */
+  Amounts needsAfter(Step step) {
+    return needs(stateAfter(step));
+  }
+
+  /** Refuses a step of the other end's unless this end's owner or policy has consented to it. */
+  void requireConsent(Step step) {
+    Ask ask = contract.ask(ContractState.StepId.of(step));
+    boolean agreed = ask != null && step.fulfils(ask.step()) && isAgreed(contract, ask);
+    // Standing policy does not overrule the owner.
+    Refusal.REJECTED.unless(
+        ask == null || ask.stage() != Ask.Stage.REJECTED, "rejected by this end");
+    Side proposer = contract.side.other();
+    Blob params = contract.terms.params();
+    Refusal.CONTRACT_ENDED.unless(
+        step.kind() == Step.Kind.SETTLE || !isMature(c, contract), "the contract has matured");
+    switch (step.kind()) {
+      case APPLY ->
+          Refusal.NEEDS_APPROVAL.unless(
+              step.by() == proposer
+                  && (agreed
+                      || guarded(
+                          () ->
+                              rules.manner(step.operation()) != ContractRules.Manner.NEGOTIATED
+                                  && (Trust.takesAnyPrice(c, contract)
+                                      || rules.isAcceptable(
+                                          params,
+                                          state,
+                                          step.operation(),
+                                          c.directory.fixings(),
+                                          c.policy().trading().markBandPpm())))),
+              "the other end must approve this");
+      case SETTLE ->
+          Refusal.REJECTED.unless(
+              step.by() == proposer
+                  && (agreed
+                      || (Contracts.isAtMaturity(step)
+                          && !lease.isZero()
+                          && isMature(c, contract)
+                          && step.gain() == outcome())),
+              "not an agreed settlement, nor the outcome at maturity");
+      case MOVE ->
+          Refusal.REJECTED.unless(
+              proposer == Side.FIRST
+                  && (agreed
+                      || (step.by() == proposer
+                          && isPlainMove(contract, step)
+                          && !AskBases.wasRejected(c, contract, step.id()))),
+              "not an agreed move");
+    }
+  }
+
+  /** Whether this end has asked for it, or has granted it. */
+  static boolean isAgreed(ContractState contract, Ask ask) {
+    return ask.stage() == Ask.Stage.GRANTED || ask.step().by() == contract.side;
+  }
+
+  /**
+   * A change of path alone needs no approval: it changes nothing that either end can win or lose.
+   */
+  static boolean isPlainMove(ContractState contract, Step step) {
+    return step.isPathOnly() && contract.isOpened();
+  }
+
+  /** The gain at maturity, as far as the stakes go. */
+  long outcome() {
+    long outcome = rules.outcome(contract.terms.params(), state, c.directory.fixings());
+    return Math.clamp(outcome, -stakes.first(), stakes.second());
+  }
+
+  Amounts stakes() {
+    return stakes;
+  }
+
+  ContractVersion version(long number) {
+    return new ContractVersion(
+        contract.address, number, contract.versions.held.number(), lease, settled, gain, state);
+  }
+
+  private Blob stateAfter(Step step) {
+    Blob params = contract.terms.params();
+    if (lease.isZero()) {
+      Refusal.INVALID.unless(step.operation().size() == 0, "an open has no operation");
+      return guarded(() -> rules.start(params));
+    }
+    if (step.isPathOnly()) {
+      return state;
+    }
+    Blob next = guarded(() -> rules.apply(params, state, step.by(), step.operation()));
+    Refusal.INVALID.unless(next.size() <= ContractVersion.MAX_STATE, "the state would be too long");
+    return next;
+  }
+
+  private Amounts needs(Blob of) {
+    return guarded(() -> rules.stakes(contract.terms.params(), of));
+  }
+
+  /** Runs something on bytes from outside, so that a malformed value is only a refusal. */
+  public static <T> T guarded(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (Malformed malformed) {
+      throw Refusal.INVALID.because(String.valueOf(malformed.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.Objection;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.core.Versions;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+
+/** Agrees on a contract's next version, which carries every step that has queued up. */
+final class ContractVersions {
+  private ContractVersions() {}
+
+  static void onProposal(
+      Context c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+    ContractVersion version = proposal.version();
+    Versions.Reception reception = contract.versions.receive(version);
+    if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
+      sendAcceptance(c, contract);
+    } else if (reception == Versions.Reception.KEEP) {
+      contract.parked = proposal;
+    } else if (reception != Versions.Reception.IGNORE
+        && maySign(contract)
+        && c.isBy(contract.peer(), proposal.signature(), version.digest(c.network))) {
+      consider(c, contract, proposal, reception == Versions.Reception.CONSIDER);
+    }
+  }
+
+  static void onAccept(Context c, ContractState contract, ContractMessage.Accept accept) {
+    Proposal<ContractVersion, Step> mine = contract.versions.awaited(accept.version().number());
+    // After a claim it cannot count. Left pending, its steps are decided by the version that
+    // stands.
+    if (mine != null
+        && !contract.isDisputed()
+        && c.isBy(contract.peer(), accept.signature(), mine.version().digest(c.network))) {
+      ContractVersion before = contract.versions.held;
+      contract.complete(c.batch, mine.version(), mine.signature(), accept.signature());
+      ContractOutcomes.completed(c, contract, before, mine.changes());
+    }
+  }
+
+  static void onRefuse(Context c, ContractState contract, ContractMessage.Refuse refusal) {
+    Proposal<ContractVersion, Step> mine = contract.versions.awaited(refusal.number());
+    if (mine == null) {
+      return;
+    }
+    contract.versions.awaiting = false;
+    for (Objection objection : refusal.objections()) {
+      if (objection.index() < mine.changes().size()) {
+        Reply.Failed failed = new Reply.Failed(objection.code(), "the other end refused it");
+        ContractOutcomes.drop(c, contract, mine.changes().get(objection.index()), failed);
+      }
+    }
+    c.changed(contract);
+  }
+
+  /** Considers a parked proposal again, repeats one that is overdue, or proposes the next. */
+  static void advance(Context c, ContractState contract) {
+    Proposal<ContractVersion, Step> parked = contract.parked;
+    contract.parked = null;
+    if (!maySign(contract)) {
+      return;
+    }
+    if (parked != null) {
+      onProposal(c, contract, parked);
+    }
+    Proposal<ContractVersion, Step> overdue = contract.versions.takeOverdue(c);
+    if (overdue != null) {
+      send(c, contract, overdue);
+    } else if (maySign(contract)
+        && contract.versions.mayPropose()
+        && !(contract.queue.isEmpty() && contract.versions.pending.isEmpty())
+        && !Unanswered.holdsBack(c, contract)) {
+      propose(c, contract);
+    }
+  }
+
+  /** Rules 6 and 7. */
+  private static boolean maySign(ContractState contract) {
+    return !contract.isDisputed() && !contract.versions.held.settled();
+  }
+
+  private static void propose(Context c, ContractState contract) {
+    Versions<ContractVersion, Step> versions = contract.versions;
+    ContractSteps next = new ContractSteps(c, contract);
+    List<Step> steps = new ArrayList<>();
+    List<Step> queued = contract.queue.values().stream().limit(Proposal.MAX_CHANGES).toList();
+    for (Step step : versions.mustProposeNothing() ? List.<Step>of() : queued) {
+      try {
+        if (!contract.doomed.containsKey(ContractState.StepId.of(step))) {
+          Step priced = Maturities.repriced(step, next);
+          next.apply(priced);
+          steps.add(priced);
+        }
+      } catch (Refused refused) {
+        ContractOutcomes.drop(c, contract, step, Reply.Failed.of(refused));
+      }
+    }
+    if (!steps.isEmpty() || !versions.pending.isEmpty()) {
+      send(c, contract, versions.propose(c, next.version(versions.nextNumber()), steps));
+      c.contracts.changed(contract);
+    } else if (!contract.queue.isEmpty()) {
+      c.stirredContracts.add(contract.address);
+    }
+  }
+
+  private static void consider(
+      Context c,
+      ContractState contract,
+      Proposal<ContractVersion, Step> proposal,
+      boolean mayAccept) {
+    ContractSteps next = new ContractSteps(c, contract);
+    List<Objection> objections = new ArrayList<>();
+    Set<Long> agreed = new HashSet<>();
+    for (int i = 0; i < proposal.changes().size(); i++) {
+      Step step = proposal.changes().get(i);
+      try {
+        // One approval is good for one step.
+        Refusal.INVALID.unless(contract.asks.isEmpty() || agreed.add(step.id()), "repeated");
+        next.requireConsent(step);
+        next.apply(step);
+      } catch (Refused refused) {
+        if (refused.code() == Refusal.NOT_READY && mayAccept) {
+          contract.parked = proposal;
+          return;
+        }
+        objections.add(new Objection(i, refused.code()));
+      }
+    }
+    ContractVersion version = proposal.version();
+    if (mayAccept && objections.isEmpty() && version.equals(next.version(version.number()))) {
+      ContractVersion before = contract.versions.held;
+      contract.complete(c.batch, version, c.sign(version.digest(c.network)), proposal.signature());
+      ContractOutcomes.completed(c, contract, before, proposal.changes());
+      sendAcceptance(c, contract);
+    } else {
+      contract.versions.refuse(version);
+      c.changed(contract);
+      c.outbox.send(
+          contract.peer(),
+          new ContractMessage.Refuse(contract.address, version.number(), objections));
+    }
+  }
+
+  private static void send(
+      Context c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+    // Only a settlement at maturity relies on the ledger; a mark must not wait for a block.
+    long height = proposal.version().settled() ? c.height : 0;
+    c.outbox.send(contract.peer(), new ContractMessage.Propose(height, proposal));
+  }
+
+  private static void sendAcceptance(Context c, ContractState contract) {
+    c.outbox.send(
+        contract.peer(),
+        new ContractMessage.Accept(contract.versions.held, contract.versions.ownSignature()));
+  }
+}

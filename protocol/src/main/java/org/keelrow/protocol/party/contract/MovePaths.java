@@ -1,0 +1,77 @@
+package org.keelrow.protocol.party.contract;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.lease.LeaseState;
+
+/** The paths that a first end's node tries when its owner has named none. */
+final class MovePaths {
+  private MovePaths() {}
+
+  /**
+   * In order of preference, each found only when it is needed. A resize stays on its path if it
+   * can; a re-route leaves all its hubs, or else at least one.
+   */
+  static Stream<List<Integer>> find(Context c, ContractState contract, Amounts stakes) {
+    return find(c, contract, stakes, _ -> false);
+  }
+
+  /** The same, but a new path has none of the barred hubs. */
+  static Stream<List<Integer>> find(
+      Context c, ContractState contract, Amounts stakes, IntPredicate barred) {
+    LeaseState backing = contract.isOpened() ? c.lease(contract.versions.held.lease()) : null;
+    List<Integer> old = backing == null ? List.of() : hubsOf(backing);
+    boolean resize = !stakes.equals(contract.stakes);
+    boolean stays = backing != null && resize && contract.attempts == 0 && backing.pot() == null;
+    List<List<Integer>> shunned = new ArrayList<>();
+    if (backing != null && !resize && contract.avoid.isEmpty()) {
+      shunned.add(old);
+      old.forEach(hub -> shunned.add(List.of(hub)));
+    }
+    if (shunned.isEmpty() || requireNonNull(backing).pot() != null) {
+      shunned.add(List.of());
+    }
+    Stream<List<Integer>> others =
+        shunned.stream().flatMap(shun -> without(c, contract, stakes, barred.or(shun::contains)));
+    return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
+        .filter(hubs -> !hubs.isEmpty());
+  }
+
+  private static Stream<List<Integer>> without(
+      Context c, ContractState contract, Amounts stakes, IntPredicate shunned) {
+    return c.pathFailures.untried(
+        c,
+        contract.address,
+        doubts ->
+            Paths.cheapest(
+                c.directory,
+                c.account,
+                contract.peer(),
+                stakes,
+                c.policy().trading().maxRatePpm(),
+                hub -> shunned.test(hub) || contract.avoid.contains(hub),
+                hub -> hasRoomWith(c, hub, stakes),
+                doubts));
+  }
+
+  static List<Integer> hubsOf(LeaseState lease) {
+    return lease.terms.parties().subList(1, lease.terms.hubs() + 1);
+  }
+
+  private static boolean hasRoomWith(Context c, int hub, Amounts stakes) {
+    Integer id = c.directory.neighbours(c.account).get(hub);
+    ChannelState channel = id == null ? null : c.channels.get(id);
+    return channel != null
+        && channel.isUsable()
+        && channel
+            .free(channel.versions.held)
+            .covers(Amounts.seenBy(channel.side, stakes.first(), stakes.second()));
+  }
+}

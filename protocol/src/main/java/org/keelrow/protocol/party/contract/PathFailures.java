@@ -1,0 +1,113 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * The paths on which a first end's leases did not arm. Nobody can tell which hub kept silent, and a
+ * hub can name any later one as having declined. So a failure bars no hub. It casts doubt on all of
+ * the path, and the next path keeps of it only what it must. Not saved.
+ */
+public final class PathFailures {
+  /** For so many windows a contract's failures count for it. That outlasts all its tries. */
+  private static final int WINDOWS_FOR_A_CONTRACT = 10;
+
+  /** For so many a silence, which costs a window each time, counts for other contracts too. */
+  private static final int WINDOWS_FOR_A_SILENCE = 60;
+
+  private record Failure(Hash lease, List<Integer> hubs, int blamed, long height) {}
+
+  private record Doubts(
+      List<Failure> failures, Map<Integer, Long> silentUntil, long height, boolean trustDeposits)
+      implements Paths.Doubts {
+    @Override
+    public int about(int from, int hub) {
+      int doubts = !silentUntil.isEmpty() && height < silentUntil.getOrDefault(hub, 0L) ? 1 : 0;
+      for (Failure failure : failures) {
+        int at = failure.hubs.indexOf(hub);
+        boolean sameHop = at > 0 && failure.hubs.get(at - 1) == from;
+        doubts += (at >= 0 ? 2 : 0) + (sameHop ? 2 : 0);
+        // The hub that is named weighs more than all the others of a path.
+        doubts += hub == failure.blamed ? 4 * LeaseTerms.MAX_HUBS : 0;
+      }
+      return doubts;
+    }
+  }
+
+  /** Oldest first. */
+  private final SequencedMap<Hash, List<Failure>> byContract = new LinkedHashMap<>();
+
+  private final Map<Integer, Long> silentUntil = new HashMap<>();
+
+  /** The hub that is said to have declined the lease, or -1. */
+  static int blamedFor(LeaseState failed) {
+    boolean named = failed.declinedBy >= 1 && failed.declinedBy <= failed.terms.hubs();
+    return named && !isSilence(failed) ? failed.partyAt(failed.declinedBy) : -1;
+  }
+
+  void failed(Context c, LeaseState lease) {
+    while (!byContract.isEmpty() && !isRecent(c, byContract.firstEntry().getValue().getLast())) {
+      byContract.pollFirstEntry();
+    }
+    List<Failure> failures = new ArrayList<>(of(c, lease.terms.contract()));
+    if (failures.stream().noneMatch(failure -> failure.lease.equals(lease.address))) {
+
+      failures.add(new Failure(lease.address, MovePaths.hubsOf(lease), blamedFor(lease), c.height));
+      byContract.putLast(lease.terms.contract(), failures);
+      if (isSilence(lease)) {
+        long until = c.height + (long) WINDOWS_FOR_A_SILENCE * c.margins.window();
+        MovePaths.hubsOf(lease).forEach(hub -> silentUntil.put(hub, until));
+      }
+    }
+  }
+
+  /** A lease has armed, which clears its hubs. */
+  void armed(LeaseState lease) {
+    MovePaths.hubsOf(lease).forEach(silentUntil::remove);
+  }
+
+  /** The contract's next move starts afresh. */
+  void forget(Hash contract) {
+    byContract.remove(contract);
+  }
+
+  /**
+   * The paths that a contract has not tried, the safest first: by all that is known, then whatever
+   * the deposits, and then whatever befell other contracts. Each is found only when it is needed.
+   */
+  Stream<List<Integer>> untried(
+      Context c, Hash contract, Function<Paths.Doubts, List<Integer>> search) {
+    List<Failure> failures = of(c, contract);
+    return Stream.of(
+            new Doubts(failures, silentUntil, c.height, true),
+            new Doubts(failures, silentUntil, c.height, false),
+            new Doubts(failures, Map.of(), c.height, false))
+        .map(search)
+        .filter(hubs -> failures.stream().noneMatch(failure -> failure.hubs.equals(hubs)));
+  }
+
+  private List<Failure> of(Context c, Hash contract) {
+    return byContract.getOrDefault(contract, List.of()).stream()
+        .filter(failure -> isRecent(c, failure))
+        .toList();
+  }
+
+  private static boolean isRecent(Context c, Failure failure) {
+    return c.height - failure.height <= (long) WINDOWS_FOR_A_CONTRACT * c.margins.window();
+  }
+
+  private static boolean isSilence(LeaseState failed) {
+    return failed.declinedBy == LeaseState.NOBODY || failed.declinedFor == Refusal.EXPIRED;
+  }
+}

@@ -1,0 +1,144 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.Side;
+
+/**
+ * Finds the hubs between two parties. Any thread may use it.
+ *
+ * <p>Anyone can publish a price and open channels, so price decides last. First come the paths on
+ * which each party has itself deposited what it must lock: no stranger can do that for an honest
+ * one. Others may still work, since the ledger does not show what has moved within a channel.
+ */
+public final class Paths {
+  /** How much speaks against going from one party on to a hub. */
+  interface Doubts {
+    int about(int from, int hub);
+
+    /** Whether deposits still tell which paths to try first. */
+    default boolean trustDeposits() {
+      return true;
+    }
+  }
+
+  private record Cost(int unfundedHops, int doubts, long ratePpm) implements Comparable<Cost> {
+    private static final Comparator<Cost> ORDER =
+        Comparator.comparingInt(Cost::unfundedHops)
+            .thenComparingInt(Cost::doubts)
+            .thenComparingLong(Cost::ratePpm);
+
+    Cost plus(boolean funded, int moreDoubts, long moreRate) {
+      return new Cost(unfundedHops + (funded ? 0 : 1), doubts + moreDoubts, ratePpm + moreRate);
+    }
+
+    @Override
+    public int compareTo(Cost other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /** A whole path's cost includes its last hop, to the other end. */
+  private record Partial(Cost cost, List<Integer> hubs, boolean whole) {}
+
+  private Paths() {}
+
+  /** The hubs of the cheapest path that seems able to carry the stakes, or an empty list. */
+  public static List<Integer> cheapest(
+      Directory directory, int from, int to, Amounts stakes, long maxRatePpm, IntPredicate avoid) {
+    return cheapest(directory, from, to, stakes, maxRatePpm, avoid, _ -> true, (_, _) -> 0);
+  }
+
+  /** The same for a party that knows which first hubs it has room with, and what has failed. */
+  static List<Integer> cheapest(
+      Directory directory,
+      int from,
+      int to,
+      Amounts stakes,
+      long maxRatePpm,
+      IntPredicate avoid,
+      IntPredicate mayBeFirst,
+      Doubts doubts) {
+    PriorityQueue<Partial> queue =
+        new PriorityQueue<>(
+            Comparator.comparing(Partial::cost)
+                .thenComparingInt(p -> p.hubs.size())
+                .thenComparing(p -> !p.whole));
+    queue.add(new Partial(new Cost(0, 0, 0), List.of(), false));
+    Map<Integer, List<Partial>> reached = new HashMap<>();
+    while (!queue.isEmpty()) {
+      Partial partial = queue.remove();
+      if (partial.whole) {
+        return partial.hubs;
+      }
+      int last = partial.hubs.isEmpty() ? from : partial.hubs.getLast();
+      Status.Channel home = holding(directory, directory.neighbours(to).get(last), stakes);
+      if (last != from && home != null) {
+        Cost cost =
+            partial.cost.plus(!doubts.trustDeposits() || isFunded(home, last, stakes), 0, 0);
+        queue.add(new Partial(cost, partial.hubs, true));
+      }
+      if (partial.hubs.size() == LeaseTerms.MAX_HUBS) {
+        continue;
+      }
+      for (Map.Entry<Integer, Integer> link : directory.hubNeighbours(last).entrySet()) {
+        int hub = link.getKey();
+        Profile.Offer offer = hub == from || hub == to ? null : directory.offer(hub);
+        Status.Channel channel = holding(directory, link.getValue(), stakes);
+        if (offer != null
+            && channel != null
+            && offer.lends(stakes.total())
+            && offer.ratePpm() <= maxRatePpm
+            && !avoid.test(hub)
+            && (last != from || mayBeFirst.test(hub))) {
+          boolean funded =
+              last == from || !doubts.trustDeposits() || isFunded(channel, last, stakes);
+          Cost cost = partial.cost.plus(funded, doubts.about(last, hub), offer.ratePpm());
+          List<Partial> rivals = reached.computeIfAbsent(hub, _ -> new ArrayList<>());
+          if (!isBeaten(cost, partial.hubs.size() + 1, rivals)) {
+            List<Integer> hubs = new ArrayList<>(partial.hubs);
+            hubs.add(hub);
+            rivals.add(new Partial(cost, hubs, false));
+            queue.add(rivals.getLast());
+          }
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** A dearer way to a hub counts if it is shorter, since it may go on where others cannot. */
+  private static boolean isBeaten(Cost cost, int length, List<Partial> rivals) {
+    for (Partial rival : rivals) {
+      if (rival.hubs.size() <= length && rival.cost.compareTo(cost) <= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Status.@Nullable Channel holding(
+      Directory directory, @Nullable Integer id, Amounts stakes) {
+    Status.Channel channel = id == null ? null : directory.channel(id);
+    return channel != null && channel.holds() >= stakes.total() ? channel : null;
+  }
+
+  private static boolean isFunded(Status.Channel channel, int left, Amounts stakes) {
+    Side side = channel.sideOf(left);
+    return channel
+        .deposited()
+        .minus(channel.withdrawn())
+        .covers(Amounts.seenBy(side, stakes.first(), stakes.second()));
+  }
+}

@@ -1,0 +1,25 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.keelrow.protocol.party.account.Tally;
+
+/** Counts the records that other accounts have had a party keep, so that none takes all room. */
+public final class Places {
+  private final Map<Integer, Integer> bySender = new HashMap<>();
+  private int taken;
+
+  public void add(int sender, int sign) {
+    taken += sign;
+    Tally.count(bySender, sender, sign);
+  }
+
+  public int taken() {
+    return taken;
+  }
+
+  /** Each sender may have a quarter of the places that are left, and a few even if none are. */
+  boolean hasRoomFor(int sender, int places, int few) {
+    return bySender.getOrDefault(sender, 0) < Math.max(few, (places - taken) / 4);
+  }
+}

@@ -1,0 +1,100 @@
+package org.keelrow.protocol.party.contract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.account.Requests;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+
+/**
+ * Lets a trade id stand for one contract at a time. A contract holds its reference from when this
+ * party offers or approves it until it fails or is settled. Different counterparties may happen to
+ * use one id, so their offers do not meet each other; this party's own opens all do.
+ */
+public final class References {
+  private static final int ANY_PEER = -1;
+
+  private final Long2ObjectMap<Hash> holders = new Long2ObjectOpenHashMap<>(0);
+
+  /**
+   * Whether standing policy must leave this open alone: its reference is taken, or the owner's
+   * blotter has a row under it, which approves the offer only if the two agree.
+   */
+  static boolean isSpokenFor(Context c, ContractState contract) {
+    if (contract.isOpened() || contract.reference.isEmpty()) {
+      return false;
+    }
+    byte[] row = Records.key(c.account, Records.Kind.NOTE, contract.reference.getBytes(UTF_8));
+    return c.tally.references.holder(c, contract) != null || c.setup.store().get(row) != null;
+  }
+
+  /** For an open that this party is about to offer or approve. Refuses a reference in use. */
+  static void claim(Context c, ContractState contract) {
+    if (contract.isOpened() || contract.reference.isEmpty()) {
+      return;
+    }
+    Hash holder = c.tally.references.holder(c, contract);
+    if (holder != null) {
+      throw Refusal.ALREADY_DONE.because(
+          "the reference '%s' is in use by contract %s".formatted(contract.reference, holder));
+    }
+    c.tally.references.set(contract, true);
+  }
+
+  public static boolean holds(Phase phase) {
+    return switch (phase) {
+      case OPENING, LIVE, DISPUTED, FROZEN -> true;
+      case INVITED, SETTLED, ENDED, FAILED -> false;
+    };
+  }
+
+  /** The contract with the same counterparty that holds another reference. */
+  @Nullable ContractState beside(Context c, ContractState contract, String reference) {
+    Hash address = holders.get(keyOf(contract.peer(), reference));
+    ContractState other = address == null ? null : c.contract(address);
+    return other != null && holds(other.phase()) ? other : null;
+  }
+
+  public void set(ContractState contract, boolean held) {
+    for (long key : keysOf(contract)) {
+      if (held) {
+        holders.put(key, contract.address);
+      } else {
+        holders.remove(key, contract.address);
+      }
+    }
+  }
+
+  private @Nullable Hash holder(Context c, ContractState contract) {
+    for (long key : keysOf(contract)) {
+      Hash address = holders.get(key);
+      ContractState other =
+          address == null || address.equals(contract.address) ? null : c.contract(address);
+      if (other != null && holds(other.phase())) {
+        return address;
+      }
+    }
+    return null;
+  }
+
+  private static long[] keysOf(ContractState contract) {
+    if (contract.reference.isEmpty()) {
+      return new long[0];
+    }
+    long withPeer = keyOf(contract.peer(), contract.reference);
+    return contract.side == Side.FIRST
+        ? new long[] {withPeer, keyOf(ANY_PEER, contract.reference)}
+        : new long[] {withPeer};
+  }
+
+  private static long keyOf(int peer, String reference) {
+    return Requests.idOf("reference", out -> out.signed(peer).text(reference));
+  }
+}

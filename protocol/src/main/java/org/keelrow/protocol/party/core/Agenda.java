@@ -1,0 +1,82 @@
+package org.keelrow.protocol.party.core;
+
+import java.util.Arrays;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * Addresses by the height at which they need attention: a binary heap in one array, as there is an
+ * entry for every lease or contract. Entries are never cancelled; a needless visit does nothing.
+ */
+public final class Agenda {
+  private static final int WIDTH = 5;
+
+  private long[] entries = new long[0];
+  private int size;
+
+  public void add(long height, Hash address) {
+    if (entries.length < WIDTH * (size + 1)) {
+      entries = Arrays.copyOf(entries, WIDTH * (size + size / 4 + 4));
+    }
+    long[] entry = {height, address.w0(), address.w1(), address.w2(), address.w3()};
+    int at = size++;
+    while (at > 0 && compare((at - 1) / 2, entry) > 0) {
+      move((at - 1) / 2, at);
+      at = (at - 1) / 2;
+    }
+    System.arraycopy(entry, 0, entries, WIDTH * at, WIDTH);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The height of the earliest entry. There must be one. */
+  public long first() {
+    return entries[0];
+  }
+
+  public boolean hasDue(long height) {
+    return size > 0 && entries[0] <= height;
+  }
+
+  /** Removes the earliest entry, and its repeats. */
+  public Hash take() {
+    long[] first = Arrays.copyOf(entries, WIDTH);
+    while (size > 0 && compare(0, first) == 0) {
+      removeFirst();
+    }
+    if (entries.length > WIDTH * (2 * size + 64)) {
+      entries = Arrays.copyOf(entries, WIDTH * (size + size / 4));
+    }
+    return new Hash(first[1], first[2], first[3], first[4]);
+  }
+
+  private void removeFirst() {
+    size--;
+    long[] last = Arrays.copyOfRange(entries, WIDTH * size, WIDTH * (size + 1));
+    int at = 0;
+    for (int child = 1; child < size; child = 2 * at + 1) {
+      int start = WIDTH * child;
+      if (child + 1 < size
+          && Arrays.compare(
+                  entries, start + WIDTH, start + 2 * WIDTH, entries, start, start + WIDTH)
+              < 0) {
+        child++;
+      }
+      if (compare(child, last) >= 0) {
+        break;
+      }
+      move(child, at);
+      at = child;
+    }
+    System.arraycopy(last, 0, entries, WIDTH * at, WIDTH);
+  }
+
+  private int compare(int at, long[] entry) {
+    return Arrays.compare(entries, WIDTH * at, WIDTH * (at + 1), entry, 0, WIDTH);
+  }
+
+  private void move(int from, int to) {
+    System.arraycopy(entries, WIDTH * from, entries, WIDTH * to, WIDTH);
+  }
+}

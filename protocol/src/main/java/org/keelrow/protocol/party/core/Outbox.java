@@ -1,0 +1,115 @@
+package org.keelrow.protocol.party.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.chain.Tx;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.store.Write;
+
+/** Collects a party's sends, submissions and replies until the next flush. */
+public final class Outbox {
+  /** Items wait for company while more is on the way, so that transactions leave full. */
+  private static final int MOST_WAITING_ITEMS = 4096;
+
+  /** An overloaded party always has more on the way, and its items have deadlines. */
+  private static final int MOST_WAITING_BLOCKS = 2;
+
+  private final Setup setup;
+  private final List<Effects.Send> sends = new ArrayList<>();
+  private final List<Submission> submissions = new ArrayList<>();
+  private final List<Effects.Answered> replies = new ArrayList<>();
+  private final List<Effects.Answered> confirmations = new ArrayList<>();
+  private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
+  private int waiting;
+  private long waitingSince = Long.MAX_VALUE;
+  private long expiry = Long.MAX_VALUE;
+
+  public Outbox(Setup setup) {
+    this.setup = setup;
+  }
+
+  public void send(int to, Message message) {
+    sends.add(new Effects.Send(to, message));
+  }
+
+  public void answer(Answer answer) {
+    submissions.add(answer);
+  }
+
+  /** Submits an item in a transaction that expires no later than given. */
+  public void submit(Item item, long latestExpiry) {
+    items.computeIfAbsent(item.getClass(), _ -> new ArrayList<>()).add(item);
+    waiting++;
+    expiry = Math.min(expiry, latestExpiry);
+  }
+
+  /** Submits items at once, in transactions of their own. */
+  public void submitAll(List<? extends Item> all, long exactExpiry) {
+    submissions.addAll(Tx.pack(setup.network(), setup.account(), setup.signer(), exactExpiry, all));
+  }
+
+  public void reply(long ticket, Reply reply, boolean alreadySaved) {
+    (alreadySaved ? confirmations : replies).add(new Effects.Answered(ticket, reply));
+  }
+
+  public boolean hasReplies() {
+    return replies.size() + confirmations.size() > 0;
+  }
+
+  public boolean isEmpty() {
+    return waiting + sends.size() + submissions.size() + replies.size() + confirmations.size() == 0;
+  }
+
+  /** Signs the waiting items into transactions, unless they are few, new and more may come. */
+  public void pack(long height, boolean moreMayCome) {
+    if (waiting == 0) {
+      return;
+    }
+    waitingSince = Math.min(waitingSince, height);
+    if (moreMayCome
+        && waiting < MOST_WAITING_ITEMS
+        && height - waitingSince < MOST_WAITING_BLOCKS) {
+      return;
+    }
+    // The ledger orders transactions by their earliest deadline, so the urgent go together.
+    List<Item> handOffs = items.get(Item.HandOff.class);
+    if (handOffs != null) {
+      handOffs.sort(Comparator.comparingLong(item -> ((Item.HandOff) item).due(expiry)));
+    }
+    items.values().forEach(sameClass -> submitAll(sameClass, expiry));
+    items.clear();
+    waiting = 0;
+    waitingSince = Long.MAX_VALUE;
+    expiry = Long.MAX_VALUE;
+  }
+
+  public Effects drain(long batch, List<Write> writes, long lastEvent) {
+    return new Effects(
+        batch,
+        writes,
+        take(sends),
+        take(submissions),
+        take(replies),
+        take(confirmations),
+        lastEvent);
+  }
+
+  /** Keeps the list, since a new one in each of many idle parties is work for the collector. */
+  private static <T> List<T> take(List<T> list) {
+    if (list.isEmpty()) {
+      return List.of();
+    }
+    List<T> taken = new ArrayList<>(list);
+    list.clear();
+    return taken;
+  }
+}

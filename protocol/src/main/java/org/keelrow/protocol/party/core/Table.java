@@ -1,0 +1,138 @@
+package org.keelrow.protocol.party.core;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * Records of one kind. They are read from the store when needed and dropped from memory once saved,
+ * so that a party's heap does not grow with its book.
+ */
+public final class Table<K, R extends Stored> {
+  private record Written<R>(long batch, R record) {}
+
+  private final Function<K, @Nullable R> loader;
+  private final Function<R, K> identify;
+  private final Map<K, R> cache = new LinkedHashMap<>();
+  private final Deque<Written<R>> unsaved = new ArrayDeque<>(2);
+  private final List<R> used = new ArrayList<>();
+
+  public Table(Function<K, @Nullable R> loader, Function<R, K> identify) {
+    this.loader = loader;
+    this.identify = identify;
+  }
+
+  public @Nullable R get(K id) {
+    R record = cache.computeIfAbsent(id, loader);
+    if (record == null || record.deleted) {
+      return null;
+    }
+    list(record);
+    return record;
+  }
+
+  public void add(R record) {
+    cache.put(identify.apply(record), record);
+    changed(record);
+  }
+
+  /** Takes in a record that was just read from the store. */
+  public void hold(R record) {
+    cache.put(identify.apply(record), record);
+  }
+
+  public void changed(R record) {
+    record.dirty = true;
+    list(record);
+  }
+
+  /** Leaves what has changed since the last write for the next one. */
+  public void defer(R record) {
+    record.dirty = false;
+    record.deferred = true;
+  }
+
+  public void delete(R record) {
+    record.deleted = true;
+    changed(record);
+  }
+
+  public Collection<R> inMemory() {
+    return cache.values();
+  }
+
+  public void forEachHolding(Consumer<R> action) {
+    for (R record : cache.values()) {
+      if (record.holdsAWake()) {
+        action.accept(record);
+        list(record);
+      }
+    }
+  }
+
+  public boolean hasChanges() {
+    return !used.isEmpty();
+  }
+
+  /** Writes what has changed, and first shows the listener each such or deferred record. */
+  public void flush(int account, long batch, List<Write> writes, Consumer<R> listener) {
+    if (used.isEmpty()) {
+      return;
+    }
+    List<R> records = new ArrayList<>(used);
+    used.clear();
+    for (R record : records) {
+      record.listed = false;
+      if (record.dirty) {
+        listener.accept(record);
+        writes.add(new Write(record.key(account), record.deleted ? null : record.encode()));
+        record.dirty = false;
+        record.deferred = false;
+        record.writtenIn = batch;
+        unsaved.add(new Written<>(batch, record));
+      } else if (record.deferred) {
+        listener.accept(record);
+      } else if (record.writtenIn == 0) {
+        release(record);
+      }
+    }
+  }
+
+  /** Tells the listener of each record whose complete version was saved by these batches. */
+  public void saved(long batch, Consumer<R> listener) {
+    while (!unsaved.isEmpty() && unsaved.peek().batch <= batch) {
+      Written<R> written = unsaved.remove();
+      R record = written.record;
+      if (record.completedIn >= written.batch && !record.deleted) {
+        list(record);
+        listener.accept(record);
+      }
+      if (record.writtenIn == written.batch) {
+        record.writtenIn = 0;
+        release(record);
+      }
+    }
+  }
+
+  private void list(R record) {
+    if (!record.listed) {
+      record.listed = true;
+      used.add(record);
+    }
+  }
+
+  private void release(R record) {
+    boolean kept = record.deferred || record.isPinned() || record.holdsAWake();
+    if (!record.listed && (record.deleted || !kept)) {
+      cache.remove(identify.apply(record), record);
+    }
+  }
+}

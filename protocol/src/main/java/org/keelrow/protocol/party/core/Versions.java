@@ -1,0 +1,209 @@
+package org.keelrow.protocol.party.core;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.Context;
+
+/**
+ * How two parties agree on the versions of a channel or a contract (rules 1 and 2). Each has at
+ * most one proposal out. The first party's numbers are odd and the second's even, so when proposals
+ * cross the higher wins with no further message. A refusal is saved, and so is final.
+ */
+public final class Versions<V extends Cosigned.Version, C extends Writable> {
+  /** A party that is refused this often in a row stops signing. */
+  private static final int MOST_PENDING = 16;
+
+  /** So that a neighbour cannot use up the numbers. */
+  private static final int LONGEST_JUMP = 4 * MOST_PENDING;
+
+  /** What to do with the other party's proposal. */
+  public enum Reception {
+    CONSIDER,
+    /** It builds on this party's own proposal, and has overtaken the acceptance of that. */
+    KEEP,
+    REPEAT_ACCEPTANCE,
+    REPEAT_REFUSAL,
+    IGNORE
+  }
+
+  public final Side side;
+
+  /** The highest complete version. */
+  public V held;
+
+  /** The same with its signatures, unless it is version 0 or was learnt from the ledger. */
+  public @Nullable Cosigned<V> complete;
+
+  /** Signed by this party since {@code held} and built on it. Any of them could still stand. */
+  public List<Proposal<V, C>> pending = new ArrayList<>();
+
+  /** Whether the last pending proposal has had no answer. */
+  public boolean awaiting;
+
+  private long refused;
+
+  /**
+   * Whether the held version beat this party's own. It then skips a number, to win the next
+   * crossing; otherwise a busy neighbour would win them all. Not saved.
+   */
+  private boolean lostCrossing;
+
+  /** When the proposal that is out was made, and when to send it again. Not saved. */
+  long proposedAt;
+
+  public long resendAt;
+
+  public Versions(Side side, V held, @Nullable Cosigned<V> complete) {
+    this.side = side;
+    this.held = held;
+    this.complete = complete;
+  }
+
+  public static <V extends Cosigned.Version, C extends Writable> Versions<V, C> read(
+      In in,
+      Side side,
+      @Nullable Cosigned<V> complete,
+      Function<In, V> version,
+      Function<In, C> change) {
+    Versions<V, C> versions =
+        new Versions<>(side, complete == null ? version.apply(in) : complete.body(), complete);
+    versions.pending = in.list(MOST_PENDING, i -> Proposal.read(i, version, change));
+    versions.awaiting = in.flag();
+    versions.refused = in.count();
+    return versions;
+  }
+
+  /** Leaves out the complete version, which starts the record as its answer. */
+  public void write(Out out) {
+    if (complete == null) {
+      out.put(held);
+    }
+    out.list(pending).flag(awaiting).count(refused);
+  }
+
+  public boolean mayPropose() {
+    return !awaiting && pending.size() < MOST_PENDING;
+  }
+
+  /**
+   * After two refusals only an unchanged state is proposed, to make sure that those two are dead.
+   */
+  public boolean mustProposeNothing() {
+    return pending.size() >= 2;
+  }
+
+  /** This party had changes to propose when it accepted the held version, as in a lost crossing. */
+  public void passedOver() {
+    lostCrossing = true;
+  }
+
+  public boolean isOwedATurn() {
+    return lostCrossing && pending.isEmpty();
+  }
+
+  public long nextNumber() {
+    long next = passed() + (lostCrossing && pending.isEmpty() ? 3 : 1);
+    return Side.proposerOf(next) == side ? next : next + 1;
+  }
+
+  public Proposal<V, C> propose(Context c, V version, List<C> changes) {
+    Proposal<V, C> proposal = new Proposal<>(version, changes, c.sign(version.digest(c.network)));
+    pending.add(proposal);
+    c.changesInBatch += changes.size();
+    awaiting = true;
+    proposedAt = c.height;
+    resendAt = c.margins.resend(proposedAt, c.height);
+    return proposal;
+  }
+
+  /** The proposal that is out, if it is time to send it again. */
+  public @Nullable Proposal<V, C> takeOverdue(Context c) {
+    if (!awaiting || c.height < resendAt) {
+      return null;
+    }
+    proposedAt = Math.max(proposedAt, c.startedAt);
+    resendAt = c.margins.resend(proposedAt, c.height);
+    return pending.getLast();
+  }
+
+  public Reception receive(V version) {
+    long number = version.number();
+    if (Side.proposerOf(number) == side) {
+      return Reception.IGNORE;
+    }
+    if (complete != null && version.equals(held)) {
+      return Reception.REPEAT_ACCEPTANCE;
+    }
+    if (version.base() != held.number()) {
+      return awaited(version.base()) == null ? Reception.IGNORE : Reception.KEEP;
+    }
+    if (number == refused && number > held.number()) {
+      return Reception.REPEAT_REFUSAL;
+    }
+    return number > passed() && number <= passed() + LONGEST_JUMP
+        ? Reception.CONSIDER
+        : Reception.IGNORE;
+  }
+
+  public void refuse(V version) {
+    refused = version.number();
+  }
+
+  /** This party's signature on the held version. */
+  public Signature ownSignature() {
+    return requireNonNull(complete).by(side);
+  }
+
+  /** The proposal that is out, if it has this number. */
+  public @Nullable Proposal<V, C> awaited(long number) {
+    return awaiting && pending.getLast().version().number() == number ? pending.getLast() : null;
+  }
+
+  /** The pending proposal with this number, refused or not. */
+  public @Nullable Proposal<V, C> signed(long number) {
+    return pending.stream().filter(p -> p.version().number() == number).findAny().orElse(null);
+  }
+
+  /** Holds a complete version, which kills everything pending. */
+  public void complete(V version, Signature own, Signature others) {
+    lostCrossing = awaiting && Side.proposerOf(version.number()) != side;
+    adopt(version);
+    complete = Cosigned.of(version, side, own, others);
+  }
+
+  /** Holds a version whose signatures only the ledger has. */
+  public void adopt(V version) {
+    held = version;
+    complete = null;
+    pending = new ArrayList<>();
+    awaiting = false;
+  }
+
+  public boolean anyPending(Predicate<C> test) {
+    for (Proposal<V, C> proposal : pending) {
+      for (C change : proposal.changes()) {
+        if (test.test(change)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private long passed() {
+    long signed = pending.isEmpty() ? held.number() : pending.getLast().version().number();
+    return Math.max(signed, refused);
+  }
+}

@@ -1,0 +1,53 @@
+package org.keelrow.protocol.party.lease;
+
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.channel.ChannelState;
+
+/**
+ * Which form a hand-off takes. The fast form is a fifth of the size and needs no signature check,
+ * but its pot takes a claim later. So it is used only when there are many.
+ */
+public final class FastHandOffs {
+  /** About as many complete hand-offs as one transaction holds. */
+  static final int MANY = 48;
+
+  private long height = -1;
+  private int inThisBlock;
+  private boolean canPayForAClaim;
+
+  /** Whether the latest block was busy with hand-offs. */
+  public static boolean isRush(Context c) {
+    return c.directory.handOffPlaces() > c.params.blockCap() / 10;
+  }
+
+  /** Counts a hand-off, and says whether it is to be a fast one. */
+  boolean choose(Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
+    if (c.params.itemsPerTx() <= MANY || c.directory.edition().isFirst()) {
+      return false;
+    }
+    if (height != c.height) {
+      height = c.height;
+      inThisBlock = 0;
+      canPayForAClaim = c.tally.reserve.hasASpareBond(c);
+    }
+    boolean many =
+        ++inThisBlock > MANY || isRush(c) || (!channel.isUsable() && channel.proxies > MANY);
+    return many && canPayForAClaim && isSafe(c, lease, term, channel) && canWait(lease, term);
+  }
+
+  /** The ledger will take it, and the pot will stand. */
+  private static boolean isSafe(
+      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
+    return c.height > lease.terms.armBy()
+        && c.height + c.margins.window() <= term.deadline()
+        && Grounds.counts(c, lease)
+        && !channel.status.bars(c.account)
+        && (lease.status == null || !lease.status.potReturned());
+  }
+
+  /** A verdict that is needed anyway comes sooner by the complete form. */
+  private static boolean canWait(LeaseState lease, LeaseVersion.Active term) {
+    return Grounds.isHighestSigned(lease, term) && !PotClaims.isWantedByAnEnd(lease);
+  }
+}

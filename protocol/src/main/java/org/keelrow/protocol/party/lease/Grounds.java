@@ -1,0 +1,70 @@
+package org.keelrow.protocol.party.lease;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.Context;
+
+/** When a party may rely on a lease's version (rule 3), and remove its proxies (rule 4). */
+public final class Grounds {
+  private Grounds() {}
+
+  /** Rule 3: its newest complete version is saved, and no window or verdict is to be seen. */
+  static boolean counts(Context c, LeaseState lease) {
+    return c.isSaved(lease) && lease.window() == null && lease.verdict() == null;
+  }
+
+  /** Rule 6: whether a contract version may name this lease. */
+  public static boolean mayBack(Context c, LeaseState lease) {
+    boolean shown = lease.status != null && lease.status.shown() instanceof LeaseVersion.Active;
+    return lease.term != null && (counts(c, lease) || shown) && !isSpent(lease);
+  }
+
+  /** Whether this lease will never back a contract. */
+  public static boolean isSpent(LeaseState lease) {
+    Verdict verdict = lease.verdict();
+    return lease.abandoned
+        || lease.hasSignedClose()
+        || lease.released
+        || lease.collected
+        || (verdict != null && !(verdict instanceof Verdict.HandedOff));
+  }
+
+  /** Rule 4: the verdict that nothing can overturn, or null while there is none. */
+  static @Nullable Verdict toRemove(Context c, LeaseState lease) {
+    if (lease.verdict() != null) {
+      return lease.verdict();
+    }
+    if (lease.abandoned) {
+      return new Verdict.Voided();
+    }
+    if (lease.closed != null) {
+      // Signing a removal while its own hand-off could still land, or is unjudged, would cost this
+      // party its bond.
+      boolean safe = counts(c, lease) && c.height >= lease.handOffUntil && !lease.isDrawnOn();
+      return safe ? ((LeaseVersion.Closed) lease.closed.version()).verdict() : null;
+    }
+    return byPendingHandOff(c, lease);
+  }
+
+  /** Whether this party has signed nothing that outranks the term. */
+  static boolean isHighestSigned(LeaseState lease, LeaseVersion.Active term) {
+    return term.number() == lease.signedNumber && !lease.hasSignedClose();
+  }
+
+  private static @Nullable Verdict byPendingHandOff(Context c, LeaseState lease) {
+    Status.Lease status = lease.status;
+    Status.Pot pot = lease.pot();
+    LeaseVersion.Active term = lease.active();
+    if (status == null || pot == null || term == null) {
+      return null;
+    }
+    // In an open window, the interest would depend on an answer still getting there in time.
+    boolean proven =
+        status.shownRank() == term.number() || (status.unjudged() != null && counts(c, lease));
+    return isHighestSigned(lease, term) && proven && pot.height() <= term.deadline()
+        ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
+        : null;
+  }
+}

@@ -1,0 +1,153 @@
+package org.keelrow.protocol.party.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.contract.Endings;
+import org.keelrow.protocol.party.contract.HubPrices;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * The first end's part: it drafts every version, prices it from the hubs' offers, and repeats it.
+ */
+public final class LeaseDrafts {
+  private LeaseDrafts() {}
+
+  /** Starts a lease for a contract through the given hubs. */
+  public static LeaseState open(
+      Context c, ContractState contract, List<Integer> hubs, Amounts stakes, Route route) {
+    List<Integer> parties = new ArrayList<>(hubs);
+    parties.addFirst(c.account);
+    parties.add(contract.peer());
+    List<Integer> channels = new ArrayList<>();
+    for (int hop = 0; hop <= hubs.size(); hop++) {
+      Integer channel = c.directory.neighbours(parties.get(hop)).get(parties.get(hop + 1));
+      if (channel == null) {
+        throw Refusal.NO_PATH.because(
+            "parties "
+                + parties.get(hop)
+                + " and "
+                + parties.get(hop + 1)
+                + " have no open channel");
+      }
+      channels.add(channel);
+    }
+    LeaseTerms terms =
+        new LeaseTerms(
+            contract.address,
+            parties,
+            channels,
+            stakes,
+            c.margins.armBy(c.height),
+            contract.leasesMade);
+    LeaseState lease = new LeaseState(terms.address(), terms, c.account);
+    List<LeaseVersion.Loan> loans = new ArrayList<>();
+    for (int hub : hubs) {
+      long rate = rateOf(c, hub);
+      Refusal.DECLINED.unless(
+          rate >= 0,
+          "party " + hub + " does not lend, or asks more than the policy's highest rate");
+      loans.add(new LeaseVersion.Loan(0, rate));
+    }
+    long deadline =
+        route.deadline() > 0 ? route.deadline() : c.margins.deadline(c.height, lease.address);
+    LeaseVersion.Active draft = new LeaseVersion.Active(1, c.height, deadline, loans);
+    LeaseChecks.admit(c, lease, draft);
+    contract.leasesMade++;
+    LeaseRounds.begin(c, lease, draft, route.renewAt());
+    return lease;
+  }
+
+  /** When the first end starts to renew the held term. */
+  public static long renewAt(LeaseState lease, LeaseVersion.Active term) {
+    return lease.renewAt > 0 ? lease.renewAt : (term.from() + term.deadline()) / 2;
+  }
+
+  static void advance(Context c, LeaseState lease, boolean repeat) {
+    if (!LeaseChecks.isOpenToSigning(c, lease)) {
+      return;
+    }
+    LeaseVersion.Active term = lease.active();
+    LeaseVersion next = lease.draft;
+    if (term != null) {
+      Long share = Endings.leftShare(c, lease);
+      if (share != null) {
+        next = closing(c, lease, term, share);
+      } else if (c.height < renewAt(lease, term)) {
+        lease.wakeBy(renewAt(lease, term));
+      } else if (lease.declinedBy == LeaseState.NOBODY && !(next instanceof LeaseVersion.Closed)) {
+        boolean renews =
+            HubPrices.allowsRenewal(c, lease, term)
+                && (next != null || mayBeginRenewal(c, lease, term));
+        next = renews ? renewal(c, lease, term) : null;
+      }
+    }
+    if (next != null) {
+      if (repeat || !next.equals(lease.draft)) {
+        LeaseRounds.pass(c, lease, next);
+      }
+      lease.wakeBy(c.margins.retry(lease.since, c.height));
+    }
+  }
+
+  private static boolean mayBeginRenewal(Context c, LeaseState lease, LeaseVersion.Active term) {
+    long latest = c.margins.renewalUnpaced(renewAt(lease, term), term.deadline(), c.startedAt);
+    if (c.height >= latest || c.setup.pace().tryBegin(c.height)) {
+      return true;
+    }
+    lease.wakeBy(Math.min(latest, c.margins.nextTurn(c.height, lease.address)));
+    return false;
+  }
+
+  private static LeaseVersion closing(
+      Context c, LeaseState lease, LeaseVersion.Active term, long share) {
+    if (lease.draft instanceof LeaseVersion.Closed draft
+        && draft.leftShare() == share
+        && draft.asOf() > c.height - c.margins.window() / 2) {
+      return draft;
+    }
+    lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
+    return new LeaseVersion.Closed(
+        share, c.height, LeaseInterest.centsOwed(c, lease, term, c.height));
+  }
+
+  /** The draft under way or, if prices have changed or it has grown old, a new one. */
+  private static @Nullable LeaseVersion renewal(
+      Context c, LeaseState lease, LeaseVersion.Active term) {
+    LeaseVersion.Active draft = (LeaseVersion.Active) lease.draft;
+    boolean current = draft != null && draft.deadline() > c.height + c.params.lease() / 2;
+    int number = (draft == null ? lease.signedNumber : draft.number()) + 1;
+    long from = Math.min(c.height, term.deadline());
+    List<LeaseVersion.Loan> loans = new ArrayList<>();
+    for (int hub = 0; hub < lease.terms.hubs(); hub++) {
+      long rate = rateOf(c, lease.partyAt(hub + 1));
+      if (rate < 0) {
+        LeaseRounds.decline(c, lease, number, hub + 1, Refusal.RATE_TOO_LOW);
+        return null;
+      }
+      current = current && requireNonNull(draft).loans().get(hub).ratePpm() == rate;
+      loans.add(new LeaseVersion.Loan(LeaseInterest.owed(c, lease, term, hub, from), rate));
+    }
+    long deadline = Math.max(lease.greatestDeadline, c.margins.deadline(c.height, lease.address));
+    return current || !lease.hasRoomForARenewal()
+        ? draft
+        : new LeaseVersion.Active(number, from, deadline, loans);
+  }
+
+  /** A hub's published rate, or -1 if it has none that this party will pay. */
+  private static long rateOf(Context c, int hub) {
+    Profile.Offer offer = c.directory.offer(hub);
+    return offer == null || offer.ratePpm() > c.policy().trading().maxRatePpm()
+        ? -1
+        : offer.ratePpm();
+  }
+}

@@ -1,0 +1,159 @@
+package org.keelrow.protocol.party.lease;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.channel.ChannelClaims;
+import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * What a lease wants of its proxies, and what it lets a neighbour do to them. A hop's left party
+ * adds and tops up, since the reserve is its money. Either party removes.
+ */
+public final class LeaseProxies {
+  private LeaseProxies() {}
+
+  /** Asks each channel for the change that is due, and closes one whose neighbour never agrees. */
+  static void advance(Context c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
+    for (int hop : lease.hops()) {
+      ChannelState channel = c.channelOf(lease, hop);
+      Proxy proxy = lease.proxy(hop);
+      if (verdict != null
+          && proxy == null
+          && c.height >= c.outOfPatience(lease.since)
+          && channel.mayChange(lease.address)) {
+        ChannelClaims.claim(c, channel, "the neighbour left a proxy half signed: " + lease.address);
+      }
+      boolean due =
+          verdict != null ? proxy != null : hop == lease.position && wanted(c, lease) != null;
+      if (!due || !channel.isUsable()) {
+        continue;
+      }
+      // CLOSED travels rightwards, so the right party is the one that knows that both have it.
+      if (verdict == null || hop < lease.position || repeat) {
+        channel.wishes.add(lease.address);
+        c.stirredChannels.add(channel);
+      }
+      // Others may have kept CLOSED from an honest neighbour, which then has to refuse.
+      if (repeat && lease.closed != null) {
+        c.outbox.send(channel.peer(), new LeaseMessage.Complete(lease.terms, lease.closed));
+      }
+      lease.wakeBy(c.margins.retry(lease.since, c.height));
+      if (verdict != null
+          && proxy != null
+          && c.height >= Math.max(c.outOfPatience(lease.since), refundableFrom(c, lease))
+          && proxy.pays(lease.terms, hop, verdict).of(lease.sideOn(hop)) > 0) {
+        ChannelClaims.claim(c, channel, "the neighbour would not pay out lease " + lease.address);
+      }
+    }
+  }
+
+  /** The change to propose now, if any. A new proxy takes the given slot. */
+  public static @Nullable Change wish(
+      Context c, LeaseState lease, ChannelState channel, int freeSlot) {
+    int hop = lease.hopIn(channel.id());
+    LeaseState.Placed placed = lease.placed(hop);
+    Verdict verdict = Grounds.toRemove(c, lease);
+    if (verdict == null) {
+      Proxy wanted = hop == lease.position ? wanted(c, lease) : null;
+      return wanted == null
+          ? null
+          : new Change(placed == null ? freeSlot : placed.slot(), wanted, null, null);
+    }
+    if (placed == null) {
+      return null;
+    }
+    Signature removal =
+        verdict instanceof Verdict.Closed
+            ? c.sign(SignedLease.removalDigest(c.network, lease.address))
+            : null;
+    return new Change(
+        placed.slot(), placed.proxy(), placed.proxy().pays(lease.terms, hop, verdict), removal);
+  }
+
+  /** Refuses a neighbour's change unless this party is content with it. */
+  public static void check(Context c, LeaseState lease, ChannelState channel, Change change) {
+    int hop = lease.hopIn(channel.id());
+    Refusal.INVALID.unless(hop >= 0, "the lease does not use this channel");
+    LeaseState.Placed placed = lease.placed(hop);
+    Refusal.INVALID.unless(
+        placed == null ? channel.slots.mayTake(change.slot()) : change.slot() == placed.slot(),
+        "wrong slot");
+    if (change.pays() != null) {
+      checkRemoval(c, lease, hop, change);
+      return;
+    }
+    Refusal.INVALID.unless(hop < lease.position && change.removal() == null, "not the left party");
+    if (placed == null) {
+      Refusal.EXPIRED.unless(mayAdd(c, lease), "the lease takes no more proxies");
+    } else {
+      Refusal.INVALID.unless(
+          change.proxy().funded() >= placed.proxy().funded()
+              && change.proxy().paid() >= placed.proxy().paid(),
+          "interest is only ever added");
+    }
+  }
+
+  private static void checkRemoval(Context c, LeaseState lease, int hop, Change change) {
+    Refusal.INVALID.unless(change.proxy().equals(lease.proxy(hop)), "not the proxy in place");
+    Verdict verdict = lease.signedNumber == 0 ? new Verdict.Voided() : Grounds.toRemove(c, lease);
+    if (verdict == null) {
+      throw Refusal.NOT_READY.because("nothing says yet how the lease ends");
+    }
+    Refusal.INVALID.unless(
+        change.proxy().pays(lease.terms, hop, verdict).equals(change.pays())
+            && (change.removal() != null) == (verdict instanceof Verdict.Closed),
+        "not what the lease's end pays");
+  }
+
+  /** The proxy that this party wants on its right, if that differs from the one in place. */
+  private static @Nullable Proxy wanted(Context c, LeaseState lease) {
+    int hop = lease.position;
+    Proxy proxy = lease.proxy(hop);
+    if (lease.sawHandOff
+        || lease.hasSignedClose()
+        || (proxy == null && (!mayAdd(c, lease) || c.tally.unarmed.isHeldBack(lease)))) {
+      return null;
+    }
+    long funded = proxy == null ? 0 : proxy.funded();
+    long paid = proxy == null ? 0 : proxy.paid();
+    if (lease.draft instanceof LeaseVersion.Active draft) {
+      funded = Math.max(funded, lease.reserveFor(draft, hop, c.params));
+    } else if (lease.draft instanceof LeaseVersion.Closed draft) {
+      funded = Math.max(funded, draft.verdict().interestOn(hop));
+    }
+    // Only what the held term starts from moves, because every version signed from now on owes at
+    // least that. A higher one that is signed already may not.
+    LeaseVersion.Active term = lease.active();
+    if (term != null
+        && term.number() > 1
+        && term.number() == lease.signedNumber
+        && Grounds.counts(c, lease)) {
+      long earned =
+          Interest.onHop(term.earnedBy(term.from(), lease.terms.total(), c.params.blockMs()), hop);
+      paid = Math.clamp(earned, paid, funded);
+    }
+    Proxy wanted = new Proxy(lease.address, funded, paid);
+    return wanted.equals(proxy) ? null : wanted;
+  }
+
+  /** Rule 5. */
+  private static boolean mayAdd(Context c, LeaseState lease) {
+    return !lease.abandoned && lease.signedNumber == 0 && c.height <= lease.terms.armBy();
+  }
+
+  /** A neighbour that signed a lease which never armed can refund only after the verdict VOID. */
+  private static long refundableFrom(Context c, LeaseState lease) {
+    return lease.verdict() == null && lease.abandoned
+        ? lease.terms.armBy() + c.margins.patience()
+        : 0;
+  }
+}

@@ -1,0 +1,364 @@
+package org.keelrow.protocol.party.lease;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.SignedLease;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.contract.ContractMoves;
+import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+
+/**
+ * The round that makes every lease version: an unsigned offer goes right, signatures come back
+ * left, and the complete version goes right again. Opening, renewing and closing differ only in
+ * {@link LeaseChecks}.
+ */
+public final class LeaseRounds {
+  private LeaseRounds() {}
+
+  static void onOffer(Context c, int from, LeaseMessage.Offer offer) {
+    int position = offer.terms().parties().indexOf(c.account);
+    if (position < 1
+        || offer.terms().parties().get(position - 1) != from
+        || !offer.draft().fits(offer.terms())) {
+      return;
+    }
+    Hash address = offer.terms().address();
+    LeaseState lease = c.lease(address);
+    if (lease == null) {
+      join(c, new LeaseState(address, offer.terms(), c.account), offer);
+    } else if (lease.abandoned) {
+      sendDecline(c, lease, 1, lease.position - 1);
+    } else if (lease.signedClose != null) {
+      sendSignatures(c, lease, lease.signedClose);
+    } else if (LeaseChecks.isOpenToSigning(c, lease) && offer.draft().rank() > lease.heldRank()) {
+      switch (offer.draft()) {
+        case LeaseVersion.Active draft -> onTermOffer(c, lease, draft);
+        case LeaseVersion.Closed draft -> onCloseOffer(c, lease, draft);
+      }
+    }
+  }
+
+  static void onSignatures(Context c, int from, LeaseState lease, SignedLease signed) {
+    int count = lease.terms.parties().size() - 1 - lease.position;
+    if (lease.isLast()
+        || lease.partyAt(lease.position + 1) != from
+        || signed.signatures().size() != count) {
+      return;
+    }
+    SignedLease best = lease.best();
+    if (best != null && best.version().rank() >= signed.version().rank()) {
+      c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
+    } else if (LeaseChecks.isOpenToSigning(c, lease)
+        && signed.version().rank() > lease.signedNumber
+        && !signed.equals(lease.offered)
+        && signed.isSigned(c.network, c.directory, lease.terms, count)) {
+      lease.offered = signed;
+      c.changed(lease);
+    }
+  }
+
+  static void onComplete(Context c, LeaseState lease, SignedLease signed) {
+    List<Signature> all = signed.signatures();
+    if (signed.version().rank() <= lease.heldRank() || all.size() != lease.terms.parties().size()) {
+      return;
+    }
+    // The signatures from this party rightwards were checked on their way left.
+    SignedLease mine =
+        signed.version() instanceof LeaseVersion.Closed ? lease.signedClose : lease.signedTerm;
+    boolean known =
+        new SignedLease(signed.version(), all.subList(lease.position, all.size())).equals(mine);
+    if (signed.isSigned(c.network, c.directory, lease.terms, known ? lease.position : all.size())) {
+      complete(c, lease, signed);
+    }
+  }
+
+  static void onDecline(Context c, int from, LeaseState lease, LeaseMessage.Decline decline) {
+    int sender = lease.terms.parties().indexOf(from);
+    // What comes from the right cannot put the blame on this party or one before it.
+    int by = sender > lease.position ? Math.max(sender, decline.by()) : decline.by();
+    if (sender >= 0
+        && Math.abs(sender - lease.position) == 1
+        && decline.by() < lease.terms.parties().size()
+        && note(c, lease, decline.rank(), by, decline.code())) {
+      sendDecline(c, lease, decline.rank(), 2 * lease.position - sender);
+    }
+  }
+
+  /** Gives up the draft under way, if it is a term, and tells both neighbours. */
+  public static void declineDraft(Context c, LeaseState lease, int by, Refusal code) {
+    if (lease.draft instanceof LeaseVersion.Active draft) {
+      decline(c, lease, draft.number(), by, code);
+    }
+  }
+
+  public static void decline(Context c, LeaseState lease, long rank, int by, Refusal code) {
+    if (note(c, lease, rank, by, code)) {
+      sendDecline(c, lease, rank, lease.position - 1);
+      sendDecline(c, lease, rank, lease.position + 1);
+    }
+  }
+
+  /** Rule 4's first ground: from now on this party never signs the lease. */
+  public static void abandonIfUnsigned(Context c, LeaseState lease, String reason) {
+    if (lease.signedNumber == 0 && !lease.abandoned) {
+      lease.abandoned = true;
+      lease.draft = null;
+      lease.offered = null;
+      lease.reason = reason;
+      lease.since = c.height;
+      c.changed(lease);
+    }
+  }
+
+  /** Signs what has come from the right once that is allowed, and repeats what went unanswered. */
+  static void advance(Context c, LeaseState lease, boolean repeat) {
+    SignedLease waiting = lease.signedClose != null ? lease.signedClose : lease.signedTerm;
+    SignedLease offered = lease.offered;
+    if (offered != null && LeaseChecks.maySign(c, lease, offered.version())) {
+      sign(c, lease, offered);
+    } else if (offered != null
+        && offered.version() instanceof LeaseVersion.Closed closed
+        && LeaseChecks.isTooOld(c, lease, closed)
+        && lease.term != null
+        && LeaseChecks.isOpenToSigning(c, lease)) {
+      // Those who signed it sign nothing else, so only a hand-off can end the lease now.
+      LeaseExit.now(c, lease, "the close came back too late to be signed");
+    } else if (repeat && waiting != null && !lease.sawHandOff) {
+      sendSignatures(c, lease, waiting);
+    }
+    if ((lease.signedClose != null || lease.signedTerm != null) && !lease.sawHandOff) {
+      lease.wakeBy(c.margins.retry(lease.since, c.height));
+    }
+  }
+
+  /** Makes a draft the one under way and passes it on. At the right end it turns round. */
+  static void pass(Context c, LeaseState lease, LeaseVersion draft) {
+    if (!draft.equals(lease.draft)) {
+      lease.draft = draft;
+      if (lease.position == 0) {
+        lease.leaveUnfinished(draft);
+      }
+      lease.offered = lease.isLast() ? new SignedLease(draft, List.of()) : lease.offered;
+      lease.since = c.height;
+      c.changed(lease);
+    }
+    if (!lease.isLast() && !c.tally.unarmed.isHeldBack(lease)) {
+      long renewAt = draft.rank() == 1 ? lease.renewAt : 0;
+      c.outbox.send(
+          lease.partyAt(lease.position + 1),
+          new LeaseMessage.Offer(c.height, lease.terms, draft, renewAt));
+    }
+  }
+
+  /** The left neighbour has signed its proxy, so an offer that waited for that goes on. */
+  public static void onProxySigned(Context c, LeaseState lease) {
+    if (c.tally.unarmed.release(lease) && lease.draft != null) {
+      pass(c, lease, lease.draft);
+      c.stirredLeases.add(lease.address);
+    }
+  }
+
+  /** Starts to keep a lease that has been admitted. */
+  static void begin(Context c, LeaseState lease, LeaseVersion.Active draft, long renewAt) {
+    lease.renewAt = Math.min(renewAt, c.margins.latestRenewal(draft.deadline()));
+    c.leases.add(lease);
+    c.tally.update(lease, c.params);
+    if (!lease.isHub()) {
+      ContractState contract = c.contractOf(lease);
+      contract.leases.add(lease.address);
+      c.changed(contract);
+    }
+    pass(c, lease, renewAt > 0 ? draft : LeaseChecks.flatten(c, lease, draft));
+  }
+
+  /** Holds a complete term. Its signatures are missing if it comes from the ledger. */
+  static void holdTerm(Context c, LeaseState lease, SignedLease signed) {
+    LeaseVersion.Active term = (LeaseVersion.Active) signed.version();
+    LeaseVersion.Active before = lease.active();
+    if (term.number() == lease.signedNumber) {
+      lease.signedTerm = null;
+    }
+    if (term.number() > 1) {
+      lease.renewAt = 0;
+      lease.reason = "";
+      String late = before != null && c.height > before.deadline() ? Event.LATE : "";
+      c.journal.note(Event.Kind.LEASE_RENEWED, lease.address, term.deadline(), late);
+    }
+    // Only now, since the event carries the term that this one replaces.
+    lease.term = signed;
+    // A term that was withheld until its own renewal had failed must not put off the hand-off.
+    if (c.height < c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline())) {
+      lease.failedAt = 0;
+    }
+    lease.closingSince =
+        lease.hasSignedClose() || SpareLeases.isWaitedOut(c, lease) ? lease.closingSince : 0;
+    lease.declinedBy = LeaseState.NOBODY;
+    dropPassed(lease);
+  }
+
+  private static void join(Context c, LeaseState lease, LeaseMessage.Offer offer) {
+    if (offer.draft() instanceof LeaseVersion.Active draft && draft.number() == 1) {
+      try {
+        LeaseChecks.admit(c, lease, draft);
+      } catch (Refused refused) {
+        lease.declinedBy = lease.position;
+        lease.declinedFor = refused.code();
+        sendDecline(c, lease, 1, lease.position - 1);
+        return;
+      }
+      begin(c, lease, draft, offer.renewAt());
+    }
+  }
+
+  private static void onTermOffer(Context c, LeaseState lease, LeaseVersion.Active draft) {
+    if (lease.signedTerm != null) {
+      sendSignatures(c, lease, lease.signedTerm);
+    }
+    if (draft.number() <= lease.signedNumber) {
+      return;
+    }
+    if (lease.draft instanceof LeaseVersion.Active known && LeaseChecks.isSameRound(known, draft)) {
+      pass(c, lease, known);
+    } else if (lease.term != null && LeaseChecks.declinesRenewal(c, lease)) {
+      decline(c, lease, draft.number(), lease.position, Refusal.DECLINED);
+    } else if (LeaseChecks.continues(c, lease, draft) && LeaseChecks.paysEnough(c, lease, draft)) {
+      // A price that is out of date gets no reply: the first end's next try has the new one.
+      pass(c, lease, LeaseChecks.flatten(c, lease, draft));
+    }
+  }
+
+  private static void onCloseOffer(Context c, LeaseState lease, LeaseVersion.Closed draft) {
+    // The right end's contract may not count yet, so it keeps the draft and decides when it signs.
+    boolean fresh = draft.asOf() >= c.height - c.margins.window();
+    if (lease.isLast() ? lease.term != null : fresh && LeaseChecks.agreesToClose(c, lease, draft)) {
+      lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
+      pass(c, lease, draft);
+    }
+  }
+
+  /** Takes note that a version was declined, and says whether that is news. */
+  private static boolean note(Context c, LeaseState lease, long rank, int by, Refusal code) {
+    if (rank <= lease.heldRank() || lease.abandoned || lease.declinedBy != LeaseState.NOBODY) {
+      return false;
+    }
+    Status.Listing listing = c.directory.listing(lease.partyAt(by));
+    String who = listing == null ? "party " + lease.partyAt(by) : listing.profile().name();
+    lease.declinedBy = by;
+    lease.declinedFor = code;
+    lease.reason =
+        (lease.term == null ? "not opened" : "not renewed") + " by " + who + ": " + inWords(code);
+    lease.draft = lease.draft instanceof LeaseVersion.Closed ? lease.draft : null;
+    abandonIfUnsigned(c, lease, lease.reason);
+    if (lease.term != null) {
+      lease.failedAt = lease.failedAt > 0 ? lease.failedAt : Math.max(1, c.height);
+      c.journal.note(Event.Kind.LEASE_DECLINED, lease.address, lease.partyAt(by), lease.reason);
+      if (lease.position == 0 && by > 0 && by <= lease.terms.hubs()) {
+        ContractMoves.leave(c, lease, lease.partyAt(by));
+      }
+    }
+    c.changed(lease);
+    return true;
+  }
+
+  /** Only the code travels along the path, so a hub's limits stay its own. */
+  private static String inWords(Refusal code) {
+    return switch (code) {
+      case NO_CAPACITY -> "it is at one of its limits, or a channel has too little free";
+      case DECLINED -> "its policy declines it";
+      case RATE_TOO_LOW -> "its rate has gone up";
+      case OVERLOADED -> "it is too busy";
+      case EXPIRED -> "the time ran out";
+      case DISPUTED -> "a channel is closing";
+      case INSUFFICIENT_FUNDS -> "its ledger account could not pay for leaving alone";
+      default -> code.name();
+    };
+  }
+
+  private static void sign(Context c, LeaseState lease, SignedLease offered) {
+    List<Signature> signatures = new ArrayList<>(offered.signatures());
+    signatures.addFirst(c.sign(offered.version().digest(c.network, lease.address)));
+    SignedLease signed = new SignedLease(offered.version(), signatures);
+    if (signed.version() instanceof LeaseVersion.Active term) {
+      lease.signedTerm = signed;
+      lease.signedNumber = term.number();
+      lease.greatestDeadline = term.deadline();
+      if (lease.isHub()) {
+        lease.leaveUnfinished(term);
+      }
+    } else {
+      lease.signedClose = signed;
+      lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
+    }
+    long draftedAt = lease.since;
+    lease.offered = null;
+    lease.since = c.height;
+    c.changed(lease);
+    if (lease.position > 0) {
+      sendSignatures(c, lease, signed);
+      return;
+    }
+    complete(c, lease, signed);
+    if (signed.version().rank() == 1) {
+      // The open waits for the other end to have it, and not for the hubs.
+      c.outbox.send(
+          lease.terms.parties().getLast(), new LeaseMessage.Complete(lease.terms, signed));
+    } else if (signed.version() instanceof LeaseVersion.Active) {
+      c.tally.renewals++;
+      c.setup.pace().ended(draftedAt, c.height);
+    }
+  }
+
+  private static void complete(Context c, LeaseState lease, SignedLease signed) {
+    if (signed.version() instanceof LeaseVersion.Active) {
+      holdTerm(c, lease, signed);
+    } else {
+      lease.closed = signed;
+      lease.signedClose = null;
+      lease.signedTerm = null;
+      lease.term = lease.term == null ? null : new SignedLease(lease.term.version(), List.of());
+      dropPassed(lease);
+    }
+    lease.since = c.height;
+    lease.completedIn = c.batch;
+    c.changed(lease);
+    LeaseClaims.answer(c, lease);
+    boolean lastHopOfOpen = signed.version().rank() == 1 && lease.position == lease.terms.hubs();
+    if (!lease.isLast() && !lastHopOfOpen) {
+      c.outbox.send(
+          lease.partyAt(lease.position + 1), new LeaseMessage.Complete(lease.terms, signed));
+    }
+  }
+
+  private static void dropPassed(LeaseState lease) {
+    lease.unfinished =
+        List.copyOf(
+            lease.unfinished.stream().filter(term -> term.rank() > lease.heldRank()).toList());
+    if (lease.draft != null && lease.draft.rank() <= lease.heldRank()) {
+      lease.draft = null;
+    }
+    if (lease.offered != null && lease.offered.version().rank() <= lease.heldRank()) {
+      lease.offered = null;
+    }
+  }
+
+  private static void sendSignatures(Context c, LeaseState lease, SignedLease signed) {
+    c.outbox.send(
+        lease.partyAt(lease.position - 1), new LeaseMessage.Signatures(lease.terms, signed));
+  }
+
+  private static void sendDecline(Context c, LeaseState lease, long rank, int to) {
+    if (to >= 0 && to < lease.terms.parties().size()) {
+      int by = lease.declinedBy == LeaseState.NOBODY ? lease.position : lease.declinedBy;
+      c.outbox.send(
+          lease.partyAt(to), new LeaseMessage.Decline(lease.address, rank, by, lease.declinedFor));
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package org.keelrow.protocol.party.lease;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.account.Tally;
+import org.keelrow.protocol.rules.Refusal;
+
+/**
+ * Limits the fees, records and reserve that a hub spends on leases which do not pay for them. Each
+ * counts against the neighbour that the lease came from. A restart forgets the costs so far.
+ */
+public final class UnpaidWork {
+  /** Costs are counted in these parts of a fee. A lease's record and events cost one. */
+  private static final int PARTS_PER_FEE = 256;
+
+  private static final int FEES_FOR_ANYONE = 64;
+
+  /** A neighbour may cost a cent more for so many that it borrows: three hours' interest at 6%. */
+  private static final long CENTS_LENT_PER_CENT = 50_000;
+
+  /** A lease under this many fees is small: its interest may never pay for its hand-off. */
+  private static final long SMALL_IN_FEES = 10_000;
+
+  /** Handing off so many costs less than an account and a channel do. */
+  private static final int SMALL_FOR_ANYONE = 256;
+
+  /** What one neighbour has cost in the lease length that began at {@code since}. */
+  private static final class Costs {
+    long since;
+    long parts;
+  }
+
+  private final Params params;
+  private final long fee;
+  private final Map<Integer, Costs> costs = new HashMap<>();
+  private final Map<Integer, Integer> smallFrom = new HashMap<>();
+  private long small;
+
+  public UnpaidWork(Params params) {
+    this.params = params;
+    fee = Math.max(1, params.fee());
+  }
+
+  /** Only for a hub's lease. */
+  public void add(LeaseState lease, int sign) {
+    if (isSmall(lease) && lease.tallied.stage() != LeaseView.Stage.ENDED) {
+      Tally.count(smallFrom, neighbour(lease), sign);
+      small += sign;
+    }
+  }
+
+  /** Refuses a new lease whose neighbour has cost too much. */
+  void check(Context c, LeaseState lease) {
+    long credit = c.tally.unarmed.creditOf(neighbour(lease));
+    if (isSmall(lease)) {
+      long fit = c.channelOf(lease, lease.position - 1).status.holds() / fee / SMALL_IN_FEES;
+      long held = small * c.tally.reserve.forLease(lease);
+      Refusal.NO_CAPACITY.unless(
+          smallFrom.getOrDefault(neighbour(lease), 0) < SMALL_FOR_ANYONE + fit
+              && c.tally.reserve.hasRoomFor(c, lease, held),
+          "too many small leases");
+    }
+    long earned = (credit + lease.terms.total()) / CENTS_LENT_PER_CENT / fee;
+    Refusal.DECLINED.unless(
+        costsOf(c, lease).parts / PARTS_PER_FEE < FEES_FOR_ANYONE + earned,
+        "this neighbour's leases have cost more than they pay");
+  }
+
+  void admitted(Context c, LeaseState lease) {
+    costsOf(c, lease).parts++;
+  }
+
+  /** The ledger took this hub's claim or hand-off of the lease in the block at a height. */
+  void paidFor(Context c, LeaseState lease, long height) {
+    LeaseVersion.Active term = lease.active();
+    long earned =
+        term == null
+            ? 0
+            : term.fineBy(lease.position - 1, height, lease.terms.total(), params.blockMs());
+    if (earned / Interest.FINE_PER_CENT < params.fee()) {
+      costsOf(c, lease).parts += PARTS_PER_FEE;
+    }
+  }
+
+  private Costs costsOf(Context c, LeaseState lease) {
+    Costs so = costs.computeIfAbsent(neighbour(lease), _ -> new Costs());
+    if (so.parts == 0 || c.height >= so.since + params.lease()) {
+      so.since = c.height;
+      so.parts = 0;
+    }
+    return so;
+  }
+
+  private boolean isSmall(LeaseState lease) {
+    return lease.terms.total() / fee < SMALL_IN_FEES;
+  }
+
+  private static int neighbour(LeaseState lease) {
+    return lease.partyAt(lease.position - 1);
+  }
+}

@@ -1,0 +1,56 @@
+package org.keelrow.protocol.party.account;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+
+class JournalTest {
+  @Test
+  void anEventThatAScanMissesIsNotSkipped() {
+    assertThat(read(List.of(List.of(1, 3), List.of(1, 2, 3)))).containsExactly(1L, 2L, 3L);
+    assertThat(read(List.of(List.of(2), List.of(1, 2, 4), List.of(1, 2, 3, 4))))
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void eventsThatWereSweptStayGone() {
+    assertThat(read(List.of(List.of(7, 8), List.of(7, 8)))).containsExactly(7L, 8L);
+  }
+
+  /** Reads from a store whose scans see these events, in turn. */
+  private static List<Long> read(List<List<Integer>> scans) {
+    Iterator<List<Integer>> seen = scans.iterator();
+    Store store =
+        new Store() {
+          @Override
+          public byte @Nullable [] get(byte[] key) {
+            return null;
+          }
+
+          @Override
+          public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+            for (long number : seen.next()) {
+              byte[] key = Records.key(0, Records.Kind.EVENTS, number);
+              Event event = new Event(number, 1, Event.Kind.DEPOSITED, Hash.ZERO, 0, 1, 0, 1, "");
+              if (Arrays.compareUnsigned(key, from) >= 0
+                  && !visitor.test(key, Records.begin(null).list(List.of(event)).toBytes())) {
+                return;
+              }
+            }
+          }
+        };
+    List<Long> numbers = new ArrayList<>();
+    Journal.read(store, 0, 0, event -> numbers.add(event.number()));
+    return numbers;
+  }
+}
