@@ -3,7 +3,6 @@ package org.keelrow.node;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -49,12 +48,10 @@ final class Callers {
     }
   }
 
-  void answer(int account, List<Effects.Answered> replies) {
-    for (Effects.Answered answered : replies) {
-      byAccount.addTo(account, -1);
-      admitted.decrementAndGet();
-      byTicket.remove(answered.ticket()).accept(answered.reply());
-    }
+  void answer(int account, Effects.Answered answered) {
+    byAccount.addTo(account, -1);
+    admitted.decrementAndGet();
+    byTicket.remove(answered.ticket()).accept(answered.reply());
   }
 
   int waiting() {

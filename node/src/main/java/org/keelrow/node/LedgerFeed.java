@@ -24,6 +24,7 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Store;
 import org.slf4j.Logger;

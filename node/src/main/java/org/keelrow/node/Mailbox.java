@@ -3,6 +3,7 @@ package org.keelrow.node;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Mail that waits for a shard. When it is full, senders stop reading until there is room. */
@@ -18,12 +19,13 @@ final class Mailbox {
   private final AtomicLong bytes = new AtomicLong();
 
   /** The weight of the mail that parties have been given and have not read. */
-  private long unread;
+  private final LongSupplier unread;
 
   /**
    * @param checks whether mail comes out checked, which pays only if other threads can help
    */
-  Mailbox(boolean checks) {
+  Mailbox(boolean checks, LongSupplier unread) {
+    this.unread = unread;
     this.checks = checks;
   }
 
@@ -53,13 +55,8 @@ final class Mailbox {
     return next;
   }
 
-  /** From the shard's turns, as is {@link #poll}. Negative for what has been read. */
-  void addUnread(int weight) {
-    unread += weight;
-  }
-
   boolean waitsForReaders() {
-    return !checks && unread >= MOST_UNREAD;
+    return !checks && unread.getAsLong() >= MOST_UNREAD;
   }
 
   private void resumeIfRoom() {

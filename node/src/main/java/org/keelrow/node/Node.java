@@ -33,6 +33,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.party.OpenPace;
 import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
@@ -291,8 +292,8 @@ public final class Node implements Host, AutoCloseable {
     }
   }
 
-  private void onSaved() {
-    shards.forEach(Shard::onSaved);
+  private void onSaved(long ticket) {
+    shards.forEach(shard -> shard.onSaved(ticket));
     crew.call();
   }
 

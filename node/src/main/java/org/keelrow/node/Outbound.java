@@ -14,6 +14,7 @@ import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.engine.Ports;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 
@@ -40,11 +41,12 @@ final class Outbound {
   }
 
   /** Mail that leaves together, encoded into frames for each node. One thread at a time. */
-  final class Parcel {
+  final class Parcel implements Ports.Parcel {
     private final Map<Peer, Frame> filling = new HashMap<>();
     private final List<Frame> frames = new ArrayList<>();
 
-    void add(int from, List<Effects.Send> sends) {
+    @Override
+    public void add(int from, List<Effects.Send> sends) {
       for (Effects.Send send : sends) {
         Peer peer = peerOf(send.to());
         if (peer == null) {
@@ -62,14 +64,12 @@ final class Outbound {
       }
     }
 
-    /** Sends what it holds, and is then empty. */
-    void send() {
+    @Override
+    public void send() {
       for (Frame frame : frames) {
         boolean taken = frame.peer.send(frame.bytes.toBytes());
         (taken ? tally.messagesSent : tally.messagesDropped).add(frame.count);
       }
-      frames.clear();
-      filling.clear();
     }
   }
 

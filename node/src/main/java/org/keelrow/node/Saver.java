@@ -30,7 +30,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
 
   private final WriteBehindStore store;
   private final Tally tally;
-  private final Runnable whenSaved;
+  private final LongConsumer whenSaved;
   private final Runnable whenFenced;
   private final LongConsumer turnIn;
   private final Beat beat = Beat.forCores(Runtime.getRuntime().availableProcessors());
@@ -56,7 +56,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   Saver(
       WriteBehindStore store,
       Tally tally,
-      Runnable whenSaved,
+      LongConsumer whenSaved,
       Runnable whenFenced,
       LongConsumer turnIn) {
     this.turnIn = turnIn;
@@ -119,11 +119,6 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     }
   }
 
-  /** The ticket up to which all batches are saved, and readable in the store. */
-  long saved() {
-    return saved;
-  }
-
   /** Whether a group is on its way to the keepers or waits for its beat. A turn follows either. */
   boolean isSaving() {
     return awaitsBeat || !unsaved.isEmpty();
@@ -164,7 +159,7 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     }
     store.put(writes, watermark);
     saved = ticket;
-    whenSaved.run();
+    whenSaved.accept(ticket);
   }
 
   @Override
@@ -178,13 +173,5 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     if (open != null) {
       open.close();
     }
-  }
-
-  static long size(List<Write> writes) {
-    long bytes = 0;
-    for (Write write : writes) {
-      bytes += write.key().length + (write.value() == null ? 0 : write.value().length);
-    }
-    return bytes;
   }
 }

@@ -30,7 +30,7 @@ class CallersTest {
   void aReplyReachesItsCallerAndMakesRoom() {
     send(1, Callers.MOST / 2);
     Reply done = Reply.Done.with(7);
-    callers.answer(1, List.of(new Effects.Answered(tickets.getFirst(), done)));
+    callers.answer(1, new Effects.Answered(tickets.getFirst(), done));
     send(1, 1);
 
     assertThat(replies).containsExactly(done);

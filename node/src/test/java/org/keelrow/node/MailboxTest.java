@@ -12,8 +12,7 @@ class MailboxTest {
 
   @Test
   void mailComesOutCheckedHoweverMuchIsUnread() {
-    Mailbox mailbox = new Mailbox(true);
-    mailbox.addUnread(Mailbox.MOST_UNREAD);
+    Mailbox mailbox = new Mailbox(true, () -> Mailbox.MOST_UNREAD);
     mailbox.add(delivery());
 
     assertThat(mailbox.poll()).isNotNull();
@@ -22,20 +21,20 @@ class MailboxTest {
 
   @Test
   void uncheckedMailStaysUntilThePartiesHaveReadWhatTheyWereGiven() {
-    Mailbox mailbox = new Mailbox(false);
-    mailbox.addUnread(Mailbox.MOST_UNREAD);
+    AtomicInteger unread = new AtomicInteger(Mailbox.MOST_UNREAD);
+    Mailbox mailbox = new Mailbox(false, unread::get);
     mailbox.add(delivery());
     assertThat(mailbox.poll()).isNull();
     assertThat(mailbox.waitsForReaders()).isTrue();
 
-    mailbox.addUnread(-1);
+    unread.decrementAndGet();
     assertThat(mailbox.poll()).isNotNull();
     assertThat(checks).hasValue(0);
   }
 
   @Test
   void aSenderThatFillsItIsResumedOnceWhenThereIsRoom() {
-    Mailbox mailbox = new Mailbox(true);
+    Mailbox mailbox = new Mailbox(true, () -> 0);
     int added = 1;
     while (mailbox.add(new Delivery(List.of(), 1 << 16, _ -> {}))) {
       assertThat(++added).isLessThan(1000);

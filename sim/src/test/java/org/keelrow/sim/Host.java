@@ -151,11 +151,11 @@ final class Host {
   }
 
   void receive(int from, Message message) {
-    each(process -> process.give(party -> party.onMessage(from, message)));
+    each(process -> process.give(engine -> engine.onMessage(from, account, message)));
   }
 
   void command(long ticket, String requestId, Command command) {
-    each(process -> process.give(party -> party.onCommand(ticket, requestId, command)));
+    each(process -> process.give(engine -> engine.onCommand(account, ticket, requestId, command)));
   }
 
   /** The party's saved records. */

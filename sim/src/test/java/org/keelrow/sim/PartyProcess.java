@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,37 +15,53 @@ import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.engine.Engine;
+import org.keelrow.protocol.engine.Ports;
+import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.OpenPace;
-import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.StandardRules;
 
-/** One life of a production {@link Party}, hosted by the same contract as in a node. */
+/**
+ * One life of a node with one party: the production {@link Engine} and {@link Sentry}, on a
+ * simulated clock, network and disk.
+ */
 final class PartyProcess {
+  /** Each look at the clock takes this long, so that a turn ends as it would in a node. */
+  private static final long NANOS_A_READING = 200_000;
+
+  private static final long NANOS_A_TICK = Plan.BLOCK_MS * 1_000_000L / Clock.BLOCK;
+
   final Directory directory;
 
   private final World world;
   private final Host host;
   private final Dice dice;
-  private final Party party;
+  private final Engine engine;
+  private final Sentry sentry;
 
   /** Null if its keepers are simulated as one. */
   private final @Nullable NodeLog log;
 
-  /** Flushes whose outputs wait for their own or earlier writes. */
-  private final Deque<Effects> held = new ArrayDeque<>();
+  /** What the turn under way has put out. None of it leaves before its work is done. */
+  private final List<Runnable> output = new ArrayList<>();
 
   /** When each block that has not arrived yet was made. */
   private final Deque<Long> unseen = new ArrayDeque<>();
 
   private Disk disk;
-  private boolean inputOnly;
+  private boolean inTurn;
+  private int written;
+  private long lastTicket;
+  private long nanos;
   private boolean alive = true;
   private boolean fenced;
-  private boolean flushDue;
+  private boolean turnDue;
+  private boolean stirred;
   private long height;
 
   private long lastBlockAt;
@@ -73,19 +90,20 @@ final class PartyProcess {
           }
         };
     Signer key = Stamps.keyOf(host.account);
-    party =
-        new Party(
-            new Setup(
-                host.account,
-                key,
-                world.network,
-                directory,
-                StandardRules.BOOK,
-                store,
-                host.policy,
-                () -> host.overQuota,
-                new RoundPace(),
-                new OpenPace()));
+    engine = new Engine(world.plan.params(), new SimulatedPorts());
+    sentry = new Sentry(store, this::submit);
+    engine.load(
+        new Setup(
+            host.account,
+            key,
+            world.network,
+            directory,
+            StandardRules.BOOK,
+            store,
+            host.policy,
+            () -> host.overQuota,
+            new RoundPace(),
+            new OpenPace()));
     show(snapshot);
   }
 
@@ -104,11 +122,12 @@ final class PartyProcess {
     }
   }
 
-  void give(Consumer<Party> event) {
-    guarded(() -> event.accept(party));
-    if (alive && !flushDue && party.hasWork()) {
-      flushDue = true;
-      world.clock.after(dice.between(0, 4), () -> guarded(this::flush));
+  void give(Consumer<Engine> event) {
+    guarded(() -> event.accept(engine));
+    stirred = true;
+    if (alive && !turnDue) {
+      turnDue = true;
+      world.clock.after(dice.between(0, 4), () -> guarded(this::turn));
     }
   }
 
@@ -147,60 +166,46 @@ final class PartyProcess {
         block.statuses().stream()
             .filter(status -> status.accounts().contains(host.account))
             .toList();
-    give(_ -> party.onBlock(block.height(), own));
+    guarded(() -> sentry.onBlock(block, account -> account == host.account));
+    give(_ -> engine.onBlock(block.height(), Map.of(host.account, own)));
   }
 
-  /**
-   * The boldest reading that rule 7 allows: stale only once a third of a window has been missed.
-   */
-  private boolean isFresh() {
-    return unseen.isEmpty()
-        || world.clock.now() - unseen.element() < world.window() * Clock.BLOCK / 3;
-  }
-
-  private void flush() {
-    flushDue = false;
-    boolean fresh = isFresh();
-    // As a node does, it takes turns with flushes that leave the backlog alone.
-    inputOnly = !inputOnly && party.hasInput();
-    int statuses = party.statusesWaiting();
-    Effects effects = inputOnly ? party.flushInput(fresh) : party.flush(fresh);
-    int work = statuses - party.statusesWaiting() + effects.writes().size();
-    long ticks = work * world.plan.partyTicks();
+  private void turn() {
+    // The boldest reading that rule 7 allows: current until the first block that it has not seen.
+    engine.onCurrent(unseen.isEmpty() ? nanos() : unseen.element() * NANOS_A_TICK);
+    stirred = false;
+    written = 0;
+    int statuses = engine.statusesWaiting();
+    inTurn = true;
+    Engine.Next next = engine.turn(dice.percent(50));
+    inTurn = false;
+    long ticks = (statuses - engine.statusesWaiting() + written) * world.plan.partyTicks();
+    List<Runnable> effects = List.copyOf(output);
+    output.clear();
     if (ticks == 0) {
-      finish(effects, fresh);
+      finish(effects, next);
     } else {
-      flushDue = true;
-      world.clock.after(
-          ticks,
-          () ->
-              guarded(
-                  () -> {
-                    flushDue = false;
-                    finish(effects, true);
-                  }));
+      world.clock.after(ticks, () -> guarded(() -> finish(effects, next)));
     }
   }
 
-  /** Nothing of a flush leaves before its work is done. */
-  private void finish(Effects effects, boolean goesOn) {
-    effects.confirmations().forEach(this::reply);
-    if (!effects.writes().isEmpty()) {
-      effect(() -> save(effects));
-    }
-    held.add(effects);
-    release();
-    if (goesOn) {
+  private void finish(List<Runnable> effects, Engine.Next next) {
+    turnDue = false;
+    effects.forEach(this::effect);
+    if (stirred || next != Engine.Next.NEVER) {
       give(_ -> {});
     }
   }
 
-  private void save(Effects effects) {
-    effects
-        .writes()
-        .forEach(write -> world.trace.mix(write.value() == null ? write.key() : write.value()));
+  private long nanos() {
+    nanos = Math.max(nanos + NANOS_A_READING, world.clock.now() * NANOS_A_TICK);
+    return nanos;
+  }
+
+  private void save(List<Write> writes, long ticket) {
+    writes.forEach(write -> world.trace.mix(write.value() == null ? write.key() : write.value()));
     if (log != null) {
-      log.save(effects.writes(), () -> saved(effects));
+      log.save(writes, () -> saved(ticket));
       return;
     }
     long sent = Math.max(world.clock.now(), host.savesStalledUntil);
@@ -211,48 +216,32 @@ final class PartyProcess {
                 + dice.between(1, host.saveTicks));
     lastSavedAt =
         Math.max(lastSavedAt, Math.max(sent, lastReceivedAt) + dice.between(1, host.saveTicks));
-    world.clock.at(
-        lastReceivedAt, () -> whileCurrent(() -> host.keepers.receive(effects.writes())));
+    world.clock.at(lastReceivedAt, () -> whileCurrent(() -> host.keepers.receive(writes)));
     world.clock.at(
         lastSavedAt,
         () ->
             whileCurrent(
                 () -> {
                   host.keepers.saveOldest();
-                  saved(effects);
+                  saved(ticket);
                 }));
   }
 
-  private void saved(Effects effects) {
-    held.remove();
-    emit(effects);
-    release();
-    give(_ -> party.onSaved(effects.batch()));
+  private void saved(long ticket) {
+    give(_ -> engine.onSaved(ticket));
   }
 
-  private void release() {
-    while (!held.isEmpty() && held.element().writes().isEmpty()) {
-      emit(held.remove());
+  private void submit(Submission submission) {
+    if (host.answers || !(submission instanceof Answer)) {
+      effect(() -> world.chain.send(host, submission, true));
     }
-  }
-
-  private void emit(Effects effects) {
-    for (Effects.Send send : effects.sends()) {
-      effect(() -> world.wires.send(new Wires.Letter(host.account, send.to(), send.message())));
-    }
-    for (Submission submission : effects.submissions()) {
-      if (host.answers || !(submission instanceof Answer)) {
-        effect(() -> world.chain.send(host, submission, true));
-      }
-    }
-    effects.replies().forEach(this::reply);
-  }
-
-  private void reply(Effects.Answered answered) {
-    effect(() -> host.onReply.accept(answered.ticket(), answered.reply()));
   }
 
   private void effect(Runnable effect) {
+    if (inTurn) {
+      output.add(effect);
+      return;
+    }
     if (alive) {
       host.beforeEffect();
     }
@@ -280,5 +269,49 @@ final class PartyProcess {
       world.trace.log(host, "fails", failure);
       host.kill();
     }
+  }
+
+  private final class SimulatedPorts implements Ports {
+    @Override
+    public long nanos() {
+      return PartyProcess.this.nanos();
+    }
+
+    @Override
+    public long save(List<Write> batch) {
+      long ticket = ++lastTicket;
+      written += batch.size();
+      effect(() -> PartyProcess.this.save(batch, ticket));
+      return ticket;
+    }
+
+    @Override
+    public Parcel parcel() {
+      List<Wires.Letter> letters = new ArrayList<>();
+      return new Parcel() {
+        @Override
+        public void add(int from, List<Effects.Send> sends) {
+          sends.forEach(send -> letters.add(new Wires.Letter(from, send.to(), send.message())));
+        }
+
+        @Override
+        public void send() {
+          letters.forEach(letter -> effect(() -> world.wires.send(letter)));
+        }
+      };
+    }
+
+    @Override
+    public void submit(Submission submission) {
+      PartyProcess.this.submit(submission);
+    }
+
+    @Override
+    public void reply(int account, Effects.Answered answered) {
+      effect(() -> host.onReply.accept(answered.ticket(), answered.reply()));
+    }
+
+    @Override
+    public void onEvents(int account, long last) {}
   }
 }

@@ -1,4 +1,4 @@
-package org.keelrow.node;
+package org.keelrow.protocol.engine;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.keelrow.protocol.watch.Watchtower;
  * too, but only when it has worked its way to the status, and has saved that: under overload, too
  * late.
  */
-final class Sentry {
+public final class Sentry {
   private static final int REPEAT_BLOCKS = 3;
 
   private final Store store;
@@ -27,12 +27,12 @@ final class Sentry {
   /** The statuses that have been answered, until the ledger shows another. */
   private final Map<Blob, Status> answered = new LinkedHashMap<>();
 
-  Sentry(Store store, Consumer<? super Answer> submit) {
+  public Sentry(Store store, Consumer<? super Answer> submit) {
     this.store = store;
     this.submit = submit;
   }
 
-  void onBlock(Block block, IntPredicate hosted) {
+  public void onBlock(Block block, IntPredicate hosted) {
     Map<Blob, Status> due = new LinkedHashMap<>();
     if (block.height() % REPEAT_BLOCKS == 0) {
       due.putAll(answered);

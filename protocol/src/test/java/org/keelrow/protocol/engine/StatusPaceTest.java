@@ -1,4 +1,4 @@
-package org.keelrow.node;
+package org.keelrow.protocol.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

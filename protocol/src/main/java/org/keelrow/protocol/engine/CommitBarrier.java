@@ -1,0 +1,154 @@
+package org.keelrow.protocol.engine;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * The only way out of a party: nothing is sent, submitted or replied before the writes of its flush
+ * and all of that party's earlier writes are saved. Only {@link #onSaved} may be called outside the
+ * engine's turns.
+ */
+final class CommitBarrier {
+  private static final long BATCH_BYTES = 1 << 20;
+
+  private record Held(Hosted hosted, Effects effects) {}
+
+  private record Batch<V>(long ticket, V content) {}
+
+  private final Ports ports;
+  private final BiConsumer<Hosted, Effects> whenSaved;
+  private final Queue<Batch<List<Held>>> batches = new ArrayDeque<>();
+
+  // Guarded by this.
+  private final Queue<Batch<Ports.Parcel>> parcels = new ArrayDeque<>();
+
+  private volatile long saved;
+  private long lastTicket;
+
+  // The batch that is being filled.
+  private List<Held> held = new ArrayList<>();
+  private List<Write> writes = new ArrayList<>();
+  private Ports.Parcel heldMail;
+  private long bytes;
+
+  /** Mail that depends on nothing unsaved, and leaves at the end of the turn. */
+  private Ports.@Nullable Parcel freeMail;
+
+  /**
+   * @param whenSaved hears of each flush with writes, once they are saved and its effects have left
+   */
+  CommitBarrier(Ports ports, BiConsumer<Hosted, Effects> whenSaved) {
+    this.ports = ports;
+    this.whenSaved = whenSaved;
+    this.heldMail = ports.parcel();
+  }
+
+  void add(Hosted hosted, Effects effects) {
+    effects.confirmations().forEach(answered -> ports.reply(hosted.account, answered));
+    if (effects.writes().isEmpty() && hosted.unsavedFlushes == 0) {
+      sendFreely(hosted.account, effects.sends());
+      release(hosted, effects);
+      return;
+    }
+    long size = sizeOf(effects.writes());
+    if (bytes + size > BATCH_BYTES) {
+      endBatch();
+    }
+    hosted.unsavedFlushes++;
+    held.add(new Held(hosted, effects));
+    writes.addAll(effects.writes());
+    heldMail.add(hosted.account, effects.sends());
+    bytes += size;
+  }
+
+  /** Hands the turn's writes to the log, and sends the mail that needs no save. */
+  void endTurn() {
+    endBatch();
+    if (freeMail != null) {
+      freeMail.send();
+      freeMail = null;
+    }
+  }
+
+  /**
+   * Sends the mail that waited for this ticket, on the caller's thread. In a node that thread also
+   * writes the sockets, so no other is woken for it.
+   *
+   * @return whether any batch is newly saved
+   */
+  synchronized boolean onSaved(long ticket) {
+    saved = Math.max(saved, ticket);
+    boolean any = false;
+    while (!parcels.isEmpty() && parcels.element().ticket <= saved) {
+      parcels.remove().content.send();
+      any = true;
+    }
+    return any;
+  }
+
+  boolean hasSaved() {
+    return !batches.isEmpty() && batches.element().ticket <= saved;
+  }
+
+  /** Lets the other effects of the saved batches go, after their mail. */
+  void releaseSaved() {
+    while (hasSaved()) {
+      onSaved(saved); // The save may have been heard of before its batch was in the queue.
+      for (Held one : batches.remove().content) {
+        one.hosted.unsavedFlushes--;
+        release(one.hosted, one.effects);
+        if (!one.effects.writes().isEmpty()) {
+          whenSaved.accept(one.hosted, one.effects);
+        }
+      }
+    }
+  }
+
+  private void sendFreely(int from, List<Effects.Send> sends) {
+    if (!sends.isEmpty()) {
+      freeMail = freeMail == null ? ports.parcel() : freeMail;
+      freeMail.add(from, sends);
+    }
+  }
+
+  /** A batch with no writes of its own waits for the one before it. */
+  private void endBatch() {
+    if (held.isEmpty()) {
+      return;
+    }
+    if (!writes.isEmpty()) {
+      lastTicket = ports.save(writes);
+      writes = new ArrayList<>();
+      bytes = 0;
+    }
+    batches.add(new Batch<>(lastTicket, held));
+    held = new ArrayList<>();
+    synchronized (this) {
+      parcels.add(new Batch<>(lastTicket, heldMail));
+    }
+    heldMail = ports.parcel();
+  }
+
+  private void release(Hosted hosted, Effects effects) {
+    effects.submissions().forEach(ports::submit);
+    effects.replies().forEach(answered -> ports.reply(hosted.account, answered));
+    if (effects.lastEvent() > hosted.lastEvent) {
+      hosted.lastEvent = effects.lastEvent();
+      ports.onEvents(hosted.account, hosted.lastEvent);
+    }
+  }
+
+  private static long sizeOf(List<Write> writes) {
+    long size = 0;
+    for (Write write : writes) {
+      size += write.key().length + (write.value() == null ? 0 : write.value().length);
+    }
+    return size;
+  }
+}

@@ -1,0 +1,37 @@
+package org.keelrow.protocol.engine;
+
+import java.util.List;
+import org.keelrow.protocol.chain.Submission;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.store.Write;
+
+/** All that an {@link Engine} asks of the process that runs it. None of these calls may wait. */
+public interface Ports {
+  /** The time in nanoseconds, from any origin. It never goes back. */
+  long nanos();
+
+  /**
+   * Adds a batch to the log, to be saved whole or not at all, and after all earlier ones.
+   *
+   * @return a ticket for {@link Engine#onSaved}: positive, and no less than the one before
+   */
+  long save(List<Write> batch);
+
+  /** An empty parcel. */
+  Parcel parcel();
+
+  void submit(Submission submission);
+
+  /** The one reply to the command that came with this ticket. */
+  void reply(int account, Effects.Answered answered);
+
+  /** The party's events up to this number are saved. */
+  void onEvents(int account, long last);
+
+  /** Mail that leaves together. It can be made ready while its save is under way. */
+  interface Parcel {
+    void add(int from, List<Effects.Send> sends);
+
+    void send();
+  }
+}
