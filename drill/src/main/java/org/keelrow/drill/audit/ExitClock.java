@@ -1,6 +1,11 @@
 package org.keelrow.drill.audit;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,10 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Result;
@@ -119,7 +122,8 @@ final class ExitClock implements Observer {
             .orElse(0);
     leases.clear();
     long unrepaid = 0;
-    NavigableSet<Long> funded = new TreeSet<>();
+    SortedMultiset<Long> funded = TreeMultiset.create();
+    Multiset<Long> repaidIn = HashMultiset.create();
     long byEvents = from;
     long survivors = from;
     for (LeasePapers lease : book.armedThrough(hub)) {
@@ -136,6 +140,7 @@ final class ExitClock implements Observer {
         byEvents = Math.max(byEvents, repayments.last(lease, Set.of(hub)));
         long repaid = repayments.last(lease, exit.left());
         survivors = Math.max(survivors, repaid);
+        repaidIn.add(repaid);
         unrepaid += repaid == Repayments.NEVER ? 1 : 0;
       }
     }
@@ -144,15 +149,25 @@ final class ExitClock implements Observer {
       entry.put("repaid_s", 0);
       return;
     }
-    fundedAt = funded.last();
+    fundedAt = funded.elementSet().last();
     entry.put("unrepaid", unrepaid);
-    Map.Entry<Long, Long> lastPot = blockAt.ceilingEntry(funded.last());
+    ArrayNode blocks = entry.putArray("blocks");
+    blockAt
+        .subMap(from, false, Math.max(fundedAt, survivors), true)
+        .forEach(
+            (height, at) ->
+                blocks
+                    .addObject()
+                    .put("at_s", seconds(at - started))
+                    .put("funded", funded.count(height))
+                    .put("repaid", repaidIn.count(height)));
+    Map.Entry<Long, Long> lastPot = blockAt.ceilingEntry(fundedAt);
     if (lastPot == null) {
       return;
     }
     entry.put("funded_s", seconds(lastPot.getValue() - started));
-    entry.put("handoff_blocks", funded.last() - funded.first() + 1);
-    Map.Entry<Long, Long> bySummaries = repaidAt.ceilingEntry(funded.last());
+    entry.put("handoff_blocks", fundedAt - funded.elementSet().first() + 1);
+    Map.Entry<Long, Long> bySummaries = repaidAt.ceilingEntry(fundedAt);
     Map.Entry<Long, Long> lastEvent = blockAt.ceilingEntry(byEvents);
     if (bySummaries != null && lastEvent != null) {
       long repaid = Math.max(bySummaries.getValue() - started, lastEvent.getValue() - started);
@@ -163,7 +178,7 @@ final class ExitClock implements Observer {
       }
       costs.report(entry, started, started + repaid, leases.size());
     }
-    Map.Entry<Long, Long> next = blockAt.higherEntry(Math.max(survivors, funded.last()));
+    Map.Entry<Long, Long> next = blockAt.higherEntry(Math.max(survivors, fundedAt));
     if (exit.left().size() > 1 && next != null) {
       entry.put("survivors_repaid_s", seconds(next.getValue() - started));
     }
