@@ -1,6 +1,7 @@
 package org.keelrow.drill.scenario;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -17,24 +18,28 @@ import org.jspecify.annotations.Nullable;
  */
 public record Exit(int hub, double atS, @Nullable Double deathAtS, Set<Integer> left) {
   /**
-   * From the first {@code dispute_all}. With none, and with {@code silent_hub_s} set, it is from
-   * the first fault on a hub that lasts to the end.
+   * From the first {@code dispute_all}. With {@code silent_hub_s} set, it is from the first fault
+   * on a hub that lasts to the end, if that wait is over before any such act.
    */
   public static Optional<Exit> of(Scenario scenario) {
     Set<Integer> disputed = disputes(scenario).map(Act::hub).collect(Collectors.toSet());
-    return disputes(scenario)
-        .min(Comparator.comparingDouble(Act::atS))
-        .map(act -> after(scenario, Objects.requireNonNull(act.hub()), act.atS(), disputed))
-        .or(
-            () ->
-                onHubs(scenario)
-                    .filter(fault -> fault.forS() == null && scenario.network().silentHubS() > 0)
-                    .min(Comparator.comparingDouble(Fault::atS))
-                    .map(
-                        fault -> {
-                          int hub = fault.target().number();
-                          return after(scenario, hub, fault.atS(), Set.of(hub));
-                        }));
+    Optional<Exit> prompted =
+        disputes(scenario)
+            .min(Comparator.comparingDouble(Act::atS))
+            .map(act -> after(scenario, Objects.requireNonNull(act.hub()), act.atS(), disputed));
+    double word = prompted.map(Exit::atS).orElse(Double.POSITIVE_INFINITY);
+    int silence = scenario.network().silentHubS();
+    return onHubs(scenario)
+        .filter(fault -> fault.forS() == null && silence > 0 && fault.atS() + silence < word)
+        .min(Comparator.comparingDouble(Fault::atS))
+        .map(
+            fault -> {
+              int hub = fault.target().number();
+              Set<Integer> left = new HashSet<>(disputed);
+              left.add(hub);
+              return after(scenario, hub, fault.atS(), left);
+            })
+        .or(() -> prompted);
   }
 
   private static Exit after(Scenario scenario, int hub, double atS, Set<Integer> left) {
