@@ -23,7 +23,6 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Route;
-import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -73,9 +72,9 @@ class FastExitTest {
     assertThat(scene.world.host(NEAR).leases()).hasSize(60).allMatch(lease -> lease.left() == null);
     scene.done(scene.pay(ALICE, contract, 7));
     assertThat(statuses()).allMatch(lease -> lease.unjudged() != null && lease.window() == null);
-    assertThat(summary(NEAR).potBonds()).isEqualTo(60 * BOND);
-    assertThat(summary(NEAR).feeReserve()).isGreaterThan(60 * BOND);
-    assertThat(summary(BOB).unjudgedPots()).isEqualTo(60);
+    assertThat(scene.summary(NEAR).potBonds()).isEqualTo(60 * BOND);
+    assertThat(scene.summary(NEAR).feeReserve()).isGreaterThan(60 * BOND);
+    assertThat(scene.summary(BOB).unjudgedPots()).isEqualTo(60);
     List<Event> events = new ArrayList<>();
     scene.world.host(BOB).views().events(0, events::add);
     assertThat(events)
@@ -129,14 +128,14 @@ class FastExitTest {
   }
 
   @Test
-  void aHubWithOneSpareBondStillHasEveryPotJudged() {
+  void aHubWithOnlyItsReserveGoesFastAndHasEveryPotJudged() {
     openOld(60);
-    long spare = scene.world.chain.balance(NEAR).free() - summary(NEAR).feeReserve();
-    scene.done(scene.clients.ask(NEAR, new Command.Transfer(BOB, spare - BOND - 10)));
+    long spare = scene.world.chain.balance(NEAR).free() - scene.summary(NEAR).feeReserve();
+    scene.done(scene.clients.ask(NEAR, new Command.Transfer(BOB, spare - 10)));
     scene.world.host(ALICE).kill();
     scene.world.host(BOB).kill();
     leaveTheDeadHub();
-    scene.world.run(6L * WINDOW);
+    scene.world.run(3L * WINDOW);
     assertThat(items(Item.FastHandOff.class)).hasSize(60);
     assertThat(statuses()).allMatch(FastExitTest::stands);
   }
@@ -255,17 +254,6 @@ class FastExitTest {
   private void finish() {
     scene.world.host(DEAD).start();
     scene.audit();
-  }
-
-  private Summary summary(int account) {
-    List<Summary> found = new ArrayList<>();
-    Host host = scene.world.host(account);
-    var others = host.onReply;
-    host.onReply = (_, reply) -> found.add((Summary) reply);
-    host.command(-1, "", new Command.Summarise(false));
-    scene.world.clock.after(50, () -> host.onReply = others);
-    scene.world.run(1);
-    return found.getFirst();
   }
 
   private <I> List<I> items(Class<I> kind) {

@@ -3,6 +3,7 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Params;
@@ -12,6 +13,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
@@ -147,6 +149,17 @@ final class Scene {
   /** How many transactions the ledger has had. */
   int transactions() {
     return transactions;
+  }
+
+  Summary summary(int account) {
+    List<Summary> found = new ArrayList<>();
+    Host host = world.host(account);
+    var others = host.onReply;
+    host.onReply = (_, reply) -> found.add((Summary) reply);
+    host.command(-1, "", new Command.Summarise(false));
+    world.clock.after(50, () -> host.onReply = others);
+    world.run(1);
+    return found.getFirst();
   }
 
   void restart(int account) {

@@ -131,10 +131,13 @@ public final class LedgerRecord implements Observer {
     return bonded;
   }
 
-  Stream<Status.Window> windows() {
+  /** All but those that judge a pot. */
+  Stream<Status.Window> bondedWindows() {
     return Stream.of(
             channels.values().stream().map(Status.Channel::window),
-            leases.values().stream().map(Status.Lease::window),
+            leases.values().stream()
+                .filter(lease -> !lease.isBeingJudged())
+                .map(Status.Lease::window),
             contracts.values().stream().map(Status.Contract::window))
         .flatMap(windows -> windows)
         .filter(Objects::nonNull);

@@ -33,11 +33,11 @@ record PotCheck(Evidence evidence, LeaseBook book, Consumer<Finding> found) {
     }
   }
 
-  /** A bond is held for each open window and each unjudged pot, and for nothing else. */
+  /** A bond is held for each unjudged pot and each window but a pot's, and for nothing else. */
   private void checkBonds(LedgerRecord ledger) {
     Map<Integer, Long> bonds = new HashMap<>();
     Map<Integer, Integer> byChannel = new HashMap<>();
-    ledger.windows().forEach(window -> bonds.merge(window.sender(), 1L, Long::sum));
+    ledger.bondedWindows().forEach(window -> bonds.merge(window.sender(), 1L, Long::sum));
     for (Status.Lease lease : ledger.leases()) {
       Status.Unjudged pot = lease.unjudged();
       if (pot != null) {

@@ -54,7 +54,7 @@ final class Disputes {
   /** A plan to post a bond and open a window, in place of any that is open on the same object. */
   Plan opening(Claim claim, int sender, long height, Consumer<Status.Window> effect) {
     return new Plan(
-        params.bond(),
+        bondFor(claim.kind),
         0,
         claim.answerBytes,
         false,
@@ -65,7 +65,7 @@ final class Disputes {
             end(claim.key);
           }
           Status.Window window = new Status.Window(sender, height, end);
-          accounts.postBond(sender, params.bond());
+          accounts.postBond(sender, bondFor(claim.kind));
           restore(
               new Dispute(
                   claim.key,
@@ -85,8 +85,7 @@ final class Disputes {
     Dispute dispute = requireNonNull(open.remove(key));
     leaveLine(dispute);
     budget.release(dispute.window().end(), dispute.answerBytes());
-    boolean lost = dispute.forfeit() && dispute.kind() != Dispute.Kind.POT_CLAIM;
-    accounts.endBond(dispute.window().sender(), params.bond(), lost);
+    accounts.endBond(dispute.window().sender(), bondFor(dispute.kind()), dispute.forfeit());
   }
 
   /** Replaces the record of a window that stays open. */
@@ -135,6 +134,14 @@ final class Disputes {
     update(dispute);
     byEnd.computeIfAbsent(dispute.window().end(), _ -> new ArrayList<>()).add(dispute.key());
     budget.book(dispute.window().end(), dispute.answerBytes());
+  }
+
+  /**
+   * The claimant of a pot only asks for a verdict, and is often its victim. With a bond for each, a
+   * cheat could park more pots than its neighbour can afford to have judged.
+   */
+  private long bondFor(Dispute.Kind kind) {
+    return kind == Dispute.Kind.POT_CLAIM ? 0 : params.bond();
   }
 
   private boolean endsAt(Hash key, long height) {

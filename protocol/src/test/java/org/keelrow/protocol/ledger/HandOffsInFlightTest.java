@@ -45,7 +45,8 @@ class HandOffsInFlightTest {
 
   HandOffsInFlightTest() throws IOException {
     try (InputStream file =
-        new GZIPInputStream(requireNonNull(getClass().getResourceAsStream("/hand-offs-0.4.0.gz")))) {
+        new GZIPInputStream(
+            requireNonNull(getClass().getResourceAsStream("/hand-offs-0.4.0.gz")))) {
       In in = new In(file.readAllBytes());
       inWindows = in.list(ANY, Checked::read);
       firstBlock = Hash.read(in);

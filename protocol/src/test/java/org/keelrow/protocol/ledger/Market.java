@@ -250,7 +250,10 @@ final class Market {
     assertThat(In.decode(block.encode(), Block::read).equals(block)).isTrue();
     Totals totals = ledger.totals();
     assertThat(totals.sum()).isEqualTo(issued);
-    long bonds = ledger.openWindows();
+    long bonds =
+        ledger.endingFirst(Integer.MAX_VALUE).stream()
+            .filter(status -> !(status instanceof Status.Lease lease && lease.isBeingJudged()))
+            .count();
     for (int id = 0; ledger.channel(id) != null; id++) {
       bonds += channel(id).unjudged();
     }

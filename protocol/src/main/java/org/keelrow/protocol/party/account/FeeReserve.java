@@ -64,16 +64,6 @@ public final class FeeReserve {
     return potBonds;
   }
 
-  /** The free cents that no exit needs. A pot's bond is its lease's reserve, already in use. */
-  public long spare(Context c) {
-    return c.self.balance.free() + potBonds - total(c);
-  }
-
-  /** Whether it could claim a pot with a bond out on every lease and channel. */
-  public boolean hasASpareBond(Context c) {
-    return c.self.balance.free() + c.self.balance.bonded() - total(c) >= params.bond();
-  }
-
   private long forAClaim() {
     return params.fee() + params.bond();
   }

@@ -14,7 +14,6 @@ public final class FastHandOffs {
 
   private long height = -1;
   private int inThisBlock;
-  private boolean canPayForAClaim;
 
   /** Whether the latest block was busy with hand-offs. */
   public static boolean isRush(Context c) {
@@ -29,11 +28,10 @@ public final class FastHandOffs {
     if (height != c.height) {
       height = c.height;
       inThisBlock = 0;
-      canPayForAClaim = c.tally.reserve.hasASpareBond(c);
     }
     boolean many =
         ++inThisBlock > MANY || isRush(c) || (!channel.isUsable() && channel.proxies > MANY);
-    return many && canPayForAClaim && isSafe(c, lease, term, channel) && canWait(lease, term);
+    return many && isSafe(c, lease, term, channel) && canWait(c, lease, term, channel);
   }
 
   /** The ledger will take it, and the pot will stand. */
@@ -47,7 +45,15 @@ public final class FastHandOffs {
   }
 
   /** A verdict that is needed anyway comes sooner by the complete form. */
-  private static boolean canWait(LeaseState lease, LeaseVersion.Active term) {
+  private static boolean canWait(
+      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
+    for (int hop : lease.hops()) {
+      // A hub is repaid in its other channel, and a closing one pays only by the verdict.
+      ChannelState other = c.channelOf(lease, hop);
+      if (other.id() != channel.id() && !other.isUsable()) {
+        return false;
+      }
+    }
     return Grounds.isHighestSigned(lease, term) && !PotClaims.isWantedByAnEnd(lease);
   }
 }

@@ -164,6 +164,9 @@ public final class LeaseExit {
     }
     for (int hop : hops) {
       ChannelState channel = c.channelOf(lease, hop);
+      if (awaitsParkedMoney(c, lease, term, channel)) {
+        return;
+      }
       boolean taken =
           channel.status.closed() ? lease.proxy(hop) != null : c.height < term.deadline();
       if (taken && channel.status.holds() >= lease.terms.total()) {
@@ -183,6 +186,20 @@ public final class LeaseExit {
       ChannelClaims.claim(
           c, c.channelOf(lease, hop), "lease " + lease.address + " passed its deadline");
     }
+  }
+
+  /**
+   * A cheat can empty a closing channel into pots, which come back in a window or two. From its
+   * other hop, a hub would need a verdict and a payout for each of the channel's many leases.
+   */
+  private static boolean awaitsParkedMoney(
+      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
+    long window = c.margins.window();
+    return channel.status.holds() < lease.terms.total()
+        && channel.status.unjudged() > 0
+        && !channel.isUsable()
+        && channel.proxies > FastHandOffs.MANY
+        && c.height < Math.min(channel.troubleAt + 3 * window, term.deadline() - 2 * window);
   }
 
   private static void submit(

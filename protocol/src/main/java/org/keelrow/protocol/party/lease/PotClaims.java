@@ -43,10 +43,8 @@ public final class PotClaims {
 
   private final JudgingPace pace;
 
-  /** How many more claims the account and the ledger's queue have room for in this block. */
+  /** How many more claims the ledger's queue has room for in this block. */
   private long room;
-
-  private long leisurelyRoom;
 
   public PotClaims(int account) {
     pace = new JudgingPace(account);
@@ -115,18 +113,12 @@ public final class PotClaims {
       urgent.add(0, sent.pollFirstEntry().getKey());
     }
     room = 0;
-    leisurelyRoom = 0;
     if (urgent.size() + leisurely.size() == 0) {
       return;
     }
-    long cost = Math.max(1, c.params.bond() + c.params.fee());
-    long most = 3L * Capacity.blankClaimsPerBlock(c.params);
-    // One at least, since showing CLOSED takes no bond.
-    room = Math.clamp(c.self.balance.free() / cost, 1, most) - sent.size();
+    room = Math.max(1, 3L * Capacity.blankClaimsPerBlock(c.params)) - sent.size();
     if (isRested(c)) {
       pace.atBlock(leisurely.size(), span(c));
-      // Each judged pot frees a bond, so a single claim is enough to get going.
-      leisurelyRoom = Math.max(1, c.tally.reserve.spare(c) / cost) - sent.size();
     }
   }
 
@@ -138,7 +130,7 @@ public final class PotClaims {
   public void send(Context c) {
     boolean atLeisure = urgent.size() == 0;
     Agenda pots = atLeisure ? leisurely : urgent;
-    long most = Math.min(c.params.itemsPerTx(), atLeisure ? Math.min(room, leisurelyRoom) : room);
+    long most = Math.min(c.params.itemsPerTx(), room);
     List<Item> claims = new ArrayList<>();
     int bytes = Tx.OVERHEAD;
     for (int read = 0; read < MOST_READ && claims.size() < most && pots.size() > 0; read++) {
@@ -157,7 +149,7 @@ public final class PotClaims {
       sent.put(address, c.height);
     }
     room -= claims.size();
-    leisurelyRoom -= claims.size();
+
     if (atLeisure) {
       pace.spend(claims.size(), leisurely.size());
     }
@@ -165,7 +157,7 @@ public final class PotClaims {
   }
 
   private boolean isLeisurelyDue(Context c) {
-    return leisurelyRoom > 0 && pace.allows() && isRested(c);
+    return pace.allows() && isRested(c);
   }
 
   /**

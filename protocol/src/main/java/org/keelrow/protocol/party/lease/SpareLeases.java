@@ -51,11 +51,12 @@ public final class SpareLeases {
   public static void watch(Context c, ContractState contract) {
     for (Hash address : contract.leases) {
       if (contract.side == Side.SECOND && !address.equals(contract.versions.held.lease())) {
-        long armBy = requireNonNull(c.lease(address)).terms.armBy();
-        if (c.height <= armBy) {
-          contract.wakeBy(armBy + 1);
-        } else if (requireNonNull(c.lease(address)).closingSince == 0) {
-          c.leaseAgenda.add(c.height + 1, address);
+        LeaseState lease = requireNonNull(c.lease(address));
+        if (c.height <= lease.terms.armBy()) {
+          contract.wakeBy(lease.terms.armBy() + 1);
+        } else if (lease.closingSince == 0) {
+          // Not by the lease's own visit, which leaves the contract unread while a pot is unjudged.
+          advance(c, lease, contract);
         }
       }
     }
