@@ -2,7 +2,6 @@ package org.keelrow.keeper;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
@@ -43,7 +42,7 @@ public final class KeeperMain implements AutoCloseable {
     ledger = new LedgerClient(transport, config.ledger(), network);
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);
-    watch.start(ledger.follow(List.of(), watch)::add);
+    watch.start(ledger.followWithoutDirectory(watch)::add);
     // Nodes and their keepers come and go without a restart, which would cost a catch-up.
     reloader = new ConfigWatch(configFile, edited -> server.serve(edited.serves()));
     monitor =

@@ -49,6 +49,11 @@ final class Port implements FrameHandler {
   }
 
   @Override
+  public boolean mayRest(Fingerprint peer) {
+    return !links.isReplica(peer);
+  }
+
+  @Override
   public int maxFrameBytes(Fingerprint peer) {
     // A client's request that is a little too long is still read, so that it can be told why.
     return links.isReplica(peer) ? Frames.MAX_BYTES : 2 * Frames.MAX_CLIENT_BYTES;

@@ -101,6 +101,21 @@ class ServingTest {
   }
 
   @Test
+  void aFollowerWithoutTheDirectoryGetsOnlyWhatConcernsItsAccounts() throws Exception {
+    var recorder = new Recorder();
+    try (Following following = net.client.followWithoutDirectory(recorder)) {
+      recorder.awaitCurrent();
+      assertThat(recorder.statuses(Status.class)).isEmpty();
+      following.add(List.of(1)).get();
+      assertThat(recorder.statuses(Status.Channel.class)).isNotEmpty();
+      net.client.submit(net.tx(12, new Item.Transfer(0, 1, 7))).get();
+      Await.until("the transfer", () -> recorder.statuses(Status.Balance.class).size() > 1);
+
+      assertThat(recorder.statuses(Status.class)).allMatch(seen -> seen.accounts().contains(1));
+    }
+  }
+
+  @Test
   void aFollowerOfMoreAccountsThanARequestHoldsGetsEveryStatus() throws Exception {
     var recorder = new Recorder();
     try (Following following = net.client.follow(List.of(), recorder)) {

@@ -29,12 +29,15 @@ public final class Connection {
   private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
-  private volatile boolean wroteLately;
+
+  /** Used on the connection's thread only. */
+  private final Liveness liveness;
 
   /** What Netty holds. Used on the connection's thread only. */
   private int writingBytes;
 
-  Connection(Channel channel, Fingerprint peer, FrameHandler handler, PeerBudget.Share share) {
+  Connection(Channel channel, Fingerprint peer, FrameHandler handler, PeerBudget.Share share, Liveness liveness) {
+    this.liveness = liveness;
     this.share = share;
     this.channel = channel;
     this.peer = peer;
@@ -117,13 +120,6 @@ public final class Connection {
     }
   }
 
-  /** Whether anything was written since the last call. */
-  boolean takeWroteLately() {
-    boolean wrote = wroteLately;
-    wroteLately = false;
-    return wrote;
-  }
-
   /** With the array's header and its place in the queue, which outweigh a small frame. */
   private static int heapBytes(byte[] frame) {
     return frame.length + 48;
@@ -154,7 +150,6 @@ public final class Connection {
       int length = chunk.readableBytes();
       budget -= length;
       writingBytes += length;
-      wroteLately = true;
       channel
           .writeAndFlush(chunk)
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
@@ -167,6 +162,7 @@ public final class Connection {
       byte[] frame;
       while (chunk.readableBytes() < WRITE_CHUNK_BYTES && (frame = queue.poll()) != null) {
         chunk.writeInt(frame.length).writeBytes(frame);
+        liveness.onFrameWritten();
         share.add(frame.length + Integer.BYTES - heapBytes(frame));
       }
     } catch (RuntimeException | Error noMemory) {

@@ -26,6 +26,20 @@ public interface FrameHandler {
     return false;
   }
 
+  /**
+   * Whether a connection may be silent while it is quiet. A peer that has gone is then noticed within
+   * seconds only if frames are sent to it. This is for a process with many peers, whose requests are
+   * repeated.
+   */
+  default boolean mayRest(Fingerprint peer) {
+    return false;
+  }
+
+  /** Whether a connection that may rest is closed after five minutes with no frame. */
+  default boolean closesWhenUnused() {
+    return false;
+  }
+
   /** The longest frame to accept. A longer one closes the connection before it is read. */
   default int maxFrameBytes(Fingerprint peer) {
     return Connection.MAX_FRAME_BYTES;

@@ -1,6 +1,7 @@
 package org.keelrow.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one connection above TLS. Each end checks the other's fingerprint and only then sends its
  * greeting, which carries the format version. After that come frames, each behind a 4-byte length;
- * a length of -1 is a keep-alive.
+ * a length of -1 is a keep-alive, for which {@link Liveness} has the rules.
  */
 final class FrameReader extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
@@ -30,18 +31,15 @@ final class FrameReader extends ByteToMessageDecoder {
   private static final int GREETING = 'K' << 24 | 'R' << 16 | FORMAT;
   private static final int KEEP_ALIVE = -1;
 
-  // Silence is counted in ticks, so a process that was itself frozen does not blame its peers.
-  private static final int SILENT_TICKS = 4;
-
   private final Predicate<Fingerprint> admits;
   private final FrameHandler handler;
   private final long tickMillis;
   private final PeerBudget.Share share;
+  private final Liveness liveness = new Liveness();
   private int bufferBytes;
   private @Nullable Fingerprint peer;
   private @Nullable Connection connection;
   private @Nullable Future<?> ticker;
-  private int silentTicks;
   private boolean failed;
 
   FrameReader(
@@ -57,10 +55,7 @@ final class FrameReader extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    ticker =
-        context
-            .executor()
-            .scheduleWithFixedDelay(() -> tick(context), tickMillis, tickMillis, MILLISECONDS);
+    tickLater(context);
   }
 
   @Override
@@ -91,14 +86,14 @@ final class FrameReader extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws ProtocolException {
-    silentTicks = 0;
+    liveness.onBytes();
     if (failed) {
       in.skipBytes(in.readableBytes());
     } else if (in.readableBytes() >= Integer.BYTES && peer != null) {
       if (connection == null) {
         readGreeting(context, in, peer);
       } else {
-        readFrame(in, connection);
+        readFrame(context, in, connection);
       }
     }
   }
@@ -108,19 +103,26 @@ final class FrameReader extends ByteToMessageDecoder {
     if (in.readInt() != GREETING) {
       throw new ProtocolException("the peer does not speak format " + FORMAT);
     }
-    connection = new Connection(context.channel(), peer, handler, share);
+    if (handler.mayRest(peer)) {
+      liveness.rest(handler.closesWhenUnused());
+    }
+    connection = new Connection(context.channel(), peer, handler, share, liveness);
     handler.onOpen(connection);
   }
 
-  private void readFrame(ByteBuf in, Connection connection) throws ProtocolException {
+  private void readFrame(ChannelHandlerContext context, ByteBuf in, Connection connection) throws ProtocolException {
     int length = in.getInt(in.readerIndex());
     if (length == KEEP_ALIVE) {
       in.skipBytes(Integer.BYTES);
+      if (liveness.onKeepAliveRead() && connection.queuedBytes() == 0 && context.channel().isWritable()) {
+        keepAlive(context);
+      }
     } else if (length < 0 || length > handler.maxFrameBytes(connection.peer())) {
       throw new ProtocolException("a frame of " + length + " bytes is over the limit");
     } else if (in.readableBytes() - Integer.BYTES >= length) {
       byte[] frame = new byte[length];
       in.skipBytes(Integer.BYTES).readBytes(frame);
+      liveness.onFrameRead();
       handler.onFrame(connection, frame);
     }
   }
@@ -168,14 +170,29 @@ final class FrameReader extends ByteToMessageDecoder {
     context.pipeline().firstContext().close(); // Below TLS, which would wait to say goodbye.
   }
 
+  /** The ticks of resting connections fall together, so that any number share one wake-up. */
+  private void tickLater(ChannelHandlerContext context) {
+    long gap = MILLISECONDS.toNanos(tickMillis);
+    long early = liveness.rests() ? Math.floorMod(System.nanoTime(), gap) : 0;
+    ticker = context.executor().schedule(() -> tick(context), gap - early, NANOSECONDS);
+  }
+
   private void tick(ChannelHandlerContext context) {
-    if (context.channel().config().isAutoRead() && ++silentTicks > SILENT_TICKS) {
-      exceptionCaught(context, new IOException("the peer has gone silent"));
-    } else if (connection != null
-        && !connection.takeWroteLately()
-        && connection.queuedBytes() == 0) {
-      writeInt(context, KEEP_ALIVE);
+    tickLater(context);
+    switch (liveness.tick(
+        !context.channel().config().isAutoRead(),
+        actualReadableBytes() > 0,
+        connection == null || connection.queuedBytes() > 0)) {
+      case NOTHING -> {}
+      case KEEP_ALIVE -> keepAlive(context);
+      case CLOSE_SILENT -> exceptionCaught(context, new IOException("the peer has gone silent"));
+      case CLOSE_UNUSED -> context.close();
     }
+  }
+
+  private void keepAlive(ChannelHandlerContext context) {
+    liveness.onKeepAliveWritten();
+    writeInt(context, KEEP_ALIVE);
   }
 
   private static void writeInt(ChannelHandlerContext context, int value) {

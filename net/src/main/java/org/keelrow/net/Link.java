@@ -185,6 +185,16 @@ public final class Link implements AutoCloseable {
     }
 
     @Override
+    public boolean mayRest(Fingerprint peer) {
+      return handler.mayRest(peer);
+    }
+
+    @Override
+    public boolean closesWhenUnused() {
+      return !standing;
+    }
+
+    @Override
     public int maxFrameBytes(Fingerprint peer) {
       return handler.maxFrameBytes(peer);
     }

@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.proxy.Socks5ProxyHandler;
@@ -27,19 +28,32 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A process's I/O threads, and its way to listen and dial. Every connection is TLS 1.3 with both
- * ends known by {@link Fingerprint}. One whose peer is frozen or cut off closes within 8 seconds.
+ * ends known by {@link Fingerprint}. One whose peer is frozen or cut off closes within 8 seconds, unless it {@link FrameHandler#mayRest rests}.
  */
 public final class Transport implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(1500);
+
+  /**
+   * These find a resting connection's peer gone without waking either program. They also keep its
+   * path open, since firewalls and tunnels forget one after as little as half a minute.
+   */
+  private static final Map<ChannelOption<?>, Object> TCP_KEEP_ALIVES =
+      Map.of(
+          ChannelOption.SO_KEEPALIVE, true,
+          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), 20,
+          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), 5,
+          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), 4);
 
   /** What is left for frames that wait for a dial. A link may hold as much as stays free. */
   final AtomicLong dialRoom = new AtomicLong(Runtime.getRuntime().maxMemory() / 16);
@@ -190,9 +204,7 @@ public final class Transport implements AutoCloseable {
         if (dialled != null && proxy != null) {
           channel.pipeline().addLast(new Socks5ProxyHandler(proxy));
         }
-        if (Runtime.getRuntime().availableProcessors() == 1) {
-          channel.pipeline().addLast(new DelayedAcks());
-        }
+        channel.config().setOptions(TCP_KEEP_ALIVES);
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         var share = budget.admit(channel, dialled != null ? dialled : channel.remoteAddress());
         channel.pipeline().addLast(new FrameReader(admits, handler, tickMillis, share));

@@ -176,6 +176,30 @@ class TransportTest {
   }
 
   @Test
+  void aRestingPeerIsGivenUpOnlyWhenFramesGoUnanswered() throws Exception {
+    Recorder resting =
+        new Recorder() {
+          @Override
+          public boolean mayRest(Fingerprint peer) {
+            return true;
+          }
+        };
+    CountDownLatch thaw = new CountDownLatch(1);
+    Endpoint endpoint = listen();
+    try (Transport impatient = new Transport(Identity.generate(), null, 1, FAST_TICK)) {
+      impatient.connect(endpoint, resting);
+      Connection dialed = next(resting.opened);
+      server.scheduler().submit(() -> thaw.await(30, SECONDS));
+      assertThat(resting.closed.poll(2, SECONDS)).isNull();
+      dialed.send(new byte[1]);
+      dialed.send(new byte[1]);
+      assertThat(next(resting.closed)).isSameAs(dialed);
+    } finally {
+      thaw.countDown();
+    }
+  }
+
+  @Test
   void outgoingConnectionsGoThroughTheProxy() throws Exception {
     Endpoint endpoint = listen();
     try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

@@ -113,6 +113,12 @@ final class Peers {
       inbound.onReadComplete(connection);
     }
 
+    /** A node may have a thousand peers, and most are quiet at any time. */
+    @Override
+    public boolean mayRest(Fingerprint peer) {
+      return true;
+    }
+
     @Override
     public void onClose(Connection connection) {
       invited.remove(connection.peer(), connection);

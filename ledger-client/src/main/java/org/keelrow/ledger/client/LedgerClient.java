@@ -49,6 +49,11 @@ public final class LedgerClient implements AutoCloseable {
     return start(accounts, follower);
   }
 
+  /** Follows only what concerns the accounts that are {@linkplain Following#add added}. */
+  public Following followWithoutDirectory(Follower follower) {
+    return start(List.of(Request.Follow.WITHOUT_DIRECTORY), follower);
+  }
+
   /** Follows every status. */
   public Following followAll(Follower follower) {
     return start(null, follower);

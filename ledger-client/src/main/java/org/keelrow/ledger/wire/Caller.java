@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
@@ -69,6 +70,12 @@ public final class Caller implements AutoCloseable {
       if (reply != null) {
         reply.complete(in);
       }
+    }
+
+    /** Every process has one of these to each replica, and seldom uses it. */
+    @Override
+    public boolean mayRest(Fingerprint peer) {
+      return true;
     }
 
     @Override

@@ -50,6 +50,12 @@ public sealed interface Request extends Writable {
   record Follow(@Nullable List<Integer> accounts, @Nullable Long after) implements Request {
     public static final int MAX_ACCOUNTS = 200_000;
 
+    /**
+     * Among the accounts, it leaves out the public statuses that concern none of the others. No
+     * account has this number, so a replica that does not know it merely sends more.
+     */
+    public static final int WITHOUT_DIRECTORY = Integer.MAX_VALUE;
+
     @Override
     public void write(Out out) {
       out.u8(2).flag(accounts != null);

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.wire.Request.Follow;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Out;
@@ -34,10 +35,9 @@ final class EncodedBlock {
       bytes += statuses[index].length + OVERHEAD_BYTES;
       if (status.isPublic()) {
         forEveryone.set(index);
-      } else {
-        for (int account : status.accounts()) {
-          byAccount.computeIfAbsent(account, _ -> new IntArrayList(2)).add(index);
-        }
+      }
+      for (int account : status.accounts()) {
+        byAccount.computeIfAbsent(account, _ -> new IntArrayList(2)).add(index);
       }
       index++;
     }
@@ -67,7 +67,7 @@ final class EncodedBlock {
     if (accounts == null) {
       return new Parts(header, List.of(statuses).iterator());
     }
-    BitSet picked = (BitSet) forEveryone.clone();
+    BitSet picked = accounts.contains(Follow.WITHOUT_DIRECTORY) ? new BitSet() : (BitSet) forEveryone.clone();
     IntSet fewer = accounts.size() < byAccount.size() ? accounts : byAccount.keySet();
     fewer.forEach(
         account -> {

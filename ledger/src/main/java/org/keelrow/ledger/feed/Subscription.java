@@ -2,6 +2,8 @@ package org.keelrow.ledger.feed;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.share.Client;
@@ -90,12 +92,24 @@ public final class Subscription implements AutoCloseable {
         Client.on(connection),
         accounts,
         snapshotSent,
-        taken -> connection.execute(() -> send(taken)));
+        taken -> {
+          Parts parts = new Parts(taken, wantedOf(taken).stream().map(Status::encode).iterator());
+          connection.execute(() -> send(parts));
+        });
     return null;
   }
 
-  private void send(Block snapshot) {
-    sending = new Parts(snapshot, snapshot.statuses().stream().map(Status::encode).iterator());
+  private List<Status> wantedOf(Block snapshot) {
+    IntSet own = accounts;
+    return own == null || !own.contains(Request.Follow.WITHOUT_DIRECTORY)
+        ? snapshot.statuses()
+        : snapshot.statuses().stream()
+            .filter(status -> !Collections.disjoint(own, status.accounts()))
+            .toList();
+  }
+
+  private void send(Parts snapshot) {
+    sending = snapshot;
     pump();
   }
 
