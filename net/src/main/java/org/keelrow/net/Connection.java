@@ -36,7 +36,12 @@ public final class Connection {
   /** What Netty holds. Used on the connection's thread only. */
   private int writingBytes;
 
-  Connection(Channel channel, Fingerprint peer, FrameHandler handler, PeerBudget.Share share, Liveness liveness) {
+  Connection(
+      Channel channel,
+      Fingerprint peer,
+      FrameHandler handler,
+      PeerBudget.Share share,
+      Liveness liveness) {
     this.liveness = liveness;
     this.share = share;
     this.channel = channel;

@@ -27,9 +27,9 @@ public interface FrameHandler {
   }
 
   /**
-   * Whether a connection may be silent while it is quiet. A peer that has gone is then noticed within
-   * seconds only if frames are sent to it. This is for a process with many peers, whose requests are
-   * repeated.
+   * Whether a connection may be silent while it is quiet. A peer that has gone is then noticed
+   * within seconds only if frames are sent to it. This is for a process with many peers, whose
+   * requests are repeated.
    */
   default boolean mayRest(Fingerprint peer) {
     return false;

@@ -110,11 +110,14 @@ final class FrameReader extends ByteToMessageDecoder {
     handler.onOpen(connection);
   }
 
-  private void readFrame(ChannelHandlerContext context, ByteBuf in, Connection connection) throws ProtocolException {
+  private void readFrame(ChannelHandlerContext context, ByteBuf in, Connection connection)
+      throws ProtocolException {
     int length = in.getInt(in.readerIndex());
     if (length == KEEP_ALIVE) {
       in.skipBytes(Integer.BYTES);
-      if (liveness.onKeepAliveRead() && connection.queuedBytes() == 0 && context.channel().isWritable()) {
+      if (liveness.onKeepAliveRead()
+          && connection.queuedBytes() == 0
+          && context.channel().isWritable()) {
         keepAlive(context);
       }
     } else if (length < 0 || length > handler.maxFrameBytes(connection.peer())) {

@@ -154,8 +154,14 @@ public final class Link implements AutoCloseable {
   private final class Relay implements FrameHandler {
     @Override
     public void onOpen(Connection opened) {
-      onConnected(opened);
-      handler.onOpen(opened);
+      // Frames that caused the dial follow the handler's own. A standing link's handler may use it.
+      if (standing) {
+        onConnected(opened);
+        handler.onOpen(opened);
+      } else {
+        handler.onOpen(opened);
+        onConnected(opened);
+      }
     }
 
     @Override

@@ -6,8 +6,8 @@ package org.keelrow.net;
  *
  * <p>An end that <em>watches</em> writes something at every tick, and always expects to hear. An
  * end that <em>rests</em> expects to hear only once it has written twice with no reply, and makes
- * sure that it writes once it has read twice. So a request and its reply need no keep-alive, a quiet
- * connection costs nothing, and either kind of end suits the other.
+ * sure that it writes once it has read twice. So a request and its reply need no keep-alive, a
+ * quiet connection costs nothing, and either kind of end suits the other.
  */
 final class Liveness {
   static final int SILENT_TICKS = 4;

@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A process's I/O threads, and its way to listen and dial. Every connection is TLS 1.3 with both
- * ends known by {@link Fingerprint}. One whose peer is frozen or cut off closes within 8 seconds, unless it {@link FrameHandler#mayRest rests}.
+ * ends known by {@link Fingerprint}. One whose peer is frozen or cut off closes within 8 seconds,
+ * unless it {@link FrameHandler#mayRest rests}.
  */
 public final class Transport implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(1500);
@@ -50,10 +51,14 @@ public final class Transport implements AutoCloseable {
    */
   private static final Map<ChannelOption<?>, Object> TCP_KEEP_ALIVES =
       Map.of(
-          ChannelOption.SO_KEEPALIVE, true,
-          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), 20,
-          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), 5,
-          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), 4);
+          ChannelOption.SO_KEEPALIVE,
+          true,
+          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+          20,
+          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+          5,
+          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+          4);
 
   /** What is left for frames that wait for a dial. A link may hold as much as stays free. */
   final AtomicLong dialRoom = new AtomicLong(Runtime.getRuntime().maxMemory() / 16);

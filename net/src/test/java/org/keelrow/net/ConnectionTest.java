@@ -26,7 +26,12 @@ class ConnectionTest {
     var channel = new EmbeddedChannel(new FrameReader(_ -> true, handler, 1000, anyShare()));
     channel.config().setAllocator(new SmallBuffers());
     var connection =
-        new Connection(channel, Fingerprint.of(new byte[Fingerprint.BYTES]), handler, anyShare(), new Liveness());
+        new Connection(
+            channel,
+            Fingerprint.of(new byte[Fingerprint.BYTES]),
+            handler,
+            anyShare(),
+            new Liveness());
 
     connection.send(new byte[2 * MEMORY]);
     channel.runPendingTasks();
@@ -54,7 +59,11 @@ class ConnectionTest {
             });
     var connection =
         new Connection(
-            channel, Fingerprint.of(new byte[Fingerprint.BYTES]), (_, _) -> {}, anyShare(), new Liveness());
+            channel,
+            Fingerprint.of(new byte[Fingerprint.BYTES]),
+            (_, _) -> {},
+            anyShare(),
+            new Liveness());
     for (int frame = 0; frame < 5000; frame++) {
       connection.send(new byte[996]);
       channel.runPendingTasks();

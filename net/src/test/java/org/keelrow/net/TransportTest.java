@@ -88,6 +88,21 @@ class TransportTest {
   }
 
   @Test
+  void whatTheHandlerSendsOnOpeningGoesBeforeTheFramesThatWaited() throws Exception {
+    Recorder greeter =
+        new Recorder() {
+          @Override
+          public void onOpen(Connection connection) {
+            connection.send(new byte[] {1});
+          }
+        };
+    client.connectOnDemand(listen(), greeter).send(new byte[] {2});
+
+    assertThat(next(atServer.frames)).containsExactly(1);
+    assertThat(next(atServer.frames)).containsExactly(2);
+  }
+
+  @Test
   void oneAddressGetsOnlySoManyConnectionsAtATime() throws Exception {
     Endpoint endpoint = listen();
     Link first = client.connect(endpoint, atClient);

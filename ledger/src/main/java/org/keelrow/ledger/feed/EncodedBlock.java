@@ -67,7 +67,8 @@ final class EncodedBlock {
     if (accounts == null) {
       return new Parts(header, List.of(statuses).iterator());
     }
-    BitSet picked = accounts.contains(Follow.WITHOUT_DIRECTORY) ? new BitSet() : (BitSet) forEveryone.clone();
+    BitSet picked =
+        accounts.contains(Follow.WITHOUT_DIRECTORY) ? new BitSet() : (BitSet) forEveryone.clone();
     IntSet fewer = accounts.size() < byAccount.size() ? accounts : byAccount.keySet();
     fewer.forEach(
         account -> {
