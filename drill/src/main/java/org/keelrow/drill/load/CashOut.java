@@ -1,6 +1,7 @@
 package org.keelrow.drill.load;
 
 import io.grpc.StatusRuntimeException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,15 @@ public final class CashOut {
 
   /** Whatever does not end in time is left for the audit to find. */
   public void perform() {
+    // The second end sends a pot's release, and those that wait together share a place in a block.
     List<Contract> open =
         run.driver()
             .call(
-                () -> run.contracts().all().stream().filter(contract -> !contract.closed).toList());
+                () ->
+                    run.contracts().all().stream()
+                        .filter(contract -> !contract.closed)
+                        .sorted(Comparator.comparingInt(contract -> contract.deal().second()))
+                        .toList());
     run.log("cashing out");
     SplittableRandom prices = run.scenario().random("cash out");
     run.forAll("settling contracts", open, (contract, done) -> settle(contract, prices, done));
@@ -66,12 +72,13 @@ public final class CashOut {
             });
   }
 
+  /** The first side is a hub, which puts many claims in a transaction. */
   private void close(int id) {
     Genesis.Channel channel = run.genesis().channels().get(id);
     if (!run.chain().isClaimed(channel.first(), channel.second())) {
       run.driver()
           .send(
-              channel.second(),
+              channel.first(),
               Requests.closeChannel(id, "cashing out"),
               null,
               (result, _) -> complaints.note("closing a channel", result));

@@ -79,6 +79,13 @@ final class BlockMaker {
     return blockBytes;
   }
 
+  /** Whether its items may share a place with others of its sender's. */
+  private boolean isPacked(Waiting tx) {
+    return tx.lane() == Lane.HAND_OFFS
+        ? packsHandOffs
+        : tx.isOfPayouts() && !state.accounts.directory().edition().isFirst();
+  }
+
   private void fillFrom(Source source, double most) {
     double limit = charged + most;
     while (placesLeft > 0 && charged < limit && source.fillPlace.getAsBoolean()) {
@@ -98,11 +105,11 @@ final class BlockMaker {
 
   private Source transactionsOf(Lane lane) {
     FairLane.Round round = queue.lane(lane).round(height);
-    boolean packs = packsHandOffs && lane == Lane.HAND_OFFS;
+
     return new Source(
         lane,
         () -> {
-          Place place = new Place(packs);
+          Place place = new Place();
           boolean filled = round.fillPlace(place);
           charged += place.extra();
           return filled;
@@ -154,20 +161,16 @@ final class BlockMaker {
   }
 
   /**
-   * A place holds one transaction, or as many of one sender's hand-offs as it could have sent in
-   * one. Hand-offs fall due a few at a time, and others on the path send the same leases, so their
-   * transactions as sent would leave most places nearly empty.
+   * A place holds one transaction, or as many of one sender's hand-offs or payouts as it could have
+   * sent in one. They fall due a few at a time, and others on the path send the same leases, so
+   * their transactions as sent would leave most places nearly empty.
    */
   private final class Place implements FairLane.Place {
-    private final boolean packs;
+    private boolean packs;
     private int items;
     private int bytes = Tx.OVERHEAD;
     private long booked;
     private boolean full;
-
-    Place(boolean packs) {
-      this.packs = packs;
-    }
 
     /** Applies the acceptable items, up to the first that has no room or no budget. */
     @Override
@@ -175,6 +178,11 @@ final class BlockMaker {
       List<Waiting.Entry> entries = tx.entries();
       // Admission has seen to it that a transaction fits an empty place.
       boolean shared = items > 0;
+      packs = isPacked(tx);
+      if (shared && !packs) {
+        full = true;
+        return tx;
+      }
       int done = 0;
       while (done < entries.size() && settle(tx.sender(), entries.get(done), shared)) {
         done++;

@@ -62,6 +62,13 @@ record Waiting(long arrival, int sender, long due, List<Entry> entries) {
     };
   }
 
+  boolean isOfPayouts() {
+    return switch (entries.getFirst().item) {
+      case Item.PayProxy _, Item.ReleasePot _, Item.CollectPot _ -> true;
+      default -> false;
+    };
+  }
+
   /** What is left after the first so many entries. */
   Waiting from(int index) {
     return new Waiting(arrival, sender, due, List.copyOf(entries.subList(index, entries.size())));

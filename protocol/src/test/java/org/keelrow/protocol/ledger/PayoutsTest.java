@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
@@ -221,6 +223,30 @@ class PayoutsTest {
   private Cosigned<ContractVersion> running(Blob state) {
     return m.cosigned(
         new ContractVersion(contract.address(), 1, 0, lease.address(), false, 0, state), A, B);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void payoutsThatWereSentOneByOneShareAPlaceFromTheSecondEdition(boolean upgraded) {
+    Market small = new Market(Market.params(30, Market.WINDOW, 4), Edition.FIRST, Bet.BOOK);
+    List<LeaseTerms> leases =
+        IntStream.range(0, 7).mapToObj(i -> lease(Hash.ZERO, new Amounts(1, 1), i)).toList();
+    leases.forEach(terms -> small.run(A, handOff(terms, 0, small.active(terms, 1, 99))));
+    small.endWindows();
+    if (upgraded) {
+      small.ledger.adopt(Bet.BOOK.latest());
+      small.block();
+    }
+    for (int i = 0; i < leases.size(); i++) {
+      Release release = new Release(leases.get(i).address(), 1, 99);
+      small.queue(B, new Item.ReleasePot(small.cosigned(release, A, B)));
+      if (i == 4) {
+        small.queue(B, new Item.Transfer(0, A, 1));
+      }
+    }
+    // Four releases, the fifth, the transfer, and the last two.
+    assertThat(small.block().transactions()).isEqualTo(upgraded ? 4 : 8);
+    assertThat(small.ledger.totals().inPots()).isZero();
   }
 
   private Item release(long expiry, int firstSigner) {
