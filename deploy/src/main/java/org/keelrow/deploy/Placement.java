@@ -3,11 +3,16 @@ package org.keelrow.deploy;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
@@ -15,7 +20,7 @@ import org.keelrow.net.Address;
 /**
  * Spreads a network's processes over machines. The replicas take the first machines, one each.
  * Nodes are dealt round the others, which are the working machines. Each node uses three keepers on
- * other machines than its own, and a keeper's load does not grow with the network.
+ * other machines than its own, which {@link KeeperChoice} picks.
  */
 public final class Placement {
   /** A node's own machine and those of its three keepers. */
@@ -23,9 +28,6 @@ public final class Placement {
 
   /** With this many machines for each replica, the replicas have theirs to themselves. */
   private static final int MACHINES_PER_LONE_REPLICA = 4;
-
-  /** Keepers stay off the traders' machines if one working machine in this many has no traders. */
-  private static final int MACHINES_PER_KEEPER = 6;
 
   /** The rest is for RocksDB, network buffers, the JVMs themselves and the page cache. */
   private static final double HEAP_SHARE = 0.55;
@@ -55,34 +57,37 @@ public final class Placement {
   private final List<String> nodes = new ArrayList<>();
   private final Map<String, List<String>> keepersOf = new HashMap<>();
 
-  /** Deals the hubs' nodes and then the traders' round the working machines, in order. */
+  /** For hubs' nodes and then traders', all taken to be equally busy. */
   public Placement(
       List<Machine> all, int replicaCount, List<String> hubNodes, List<String> traderNodes) {
-    this(all, replicaCount, hubNodes, traderNodes, Set.of());
+    this(
+        all, replicaCount, Stream.concat(hubNodes.stream(), traderNodes.stream()).toList(), _ -> 1);
   }
 
   /**
-   * @param busy nodes that should not share their machines with a keeper
+   * Deals the nodes round the working machines, in order.
+   *
+   * @param load how much work a node has, in any unit
    */
   public Placement(
-      List<Machine> all,
-      int replicaCount,
-      List<String> hubNodes,
-      List<String> traderNodes,
-      Set<String> busy) {
-    nodes.addAll(hubNodes);
-    nodes.addAll(traderNodes);
+      List<Machine> all, int replicaCount, List<String> inOrder, ToLongFunction<String> load) {
+    nodes.addAll(inOrder);
     List<Machine> working = working(all, replicaCount);
     for (int i = 0; i < replicaCount; i++) {
       replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
     }
-    for (Machine machine : keeping(working, hubNodes.size(), busy)) {
+    List<List<Machine>> keeping =
+        new KeeperChoice(working, nodes.stream().map(load::applyAsLong).toList()).choose();
+    Set<Machine> used = keeping.stream().flatMap(List::stream).collect(Collectors.toSet());
+    Map<Machine, String> keeperOn = new HashMap<>();
+    for (Machine machine : working.stream().filter(used::contains).toList()) {
       keepers.add(seat(machine, "keeper-" + keepers.size(), Kind.KEEPER));
+      keeperOn.put(machine, keepers.getLast());
     }
     for (int i = 0; i < nodes.size(); i++) {
       seat(working.get(i % working.size()), nodes.get(i), Kind.NODE);
+      keepersOf.put(nodes.get(i), keeping.get(i).stream().map(keeperOn::get).toList());
     }
-    shareKeepers();
   }
 
   /** The machines that run keepers and nodes. */
@@ -124,36 +129,31 @@ public final class Placement {
     return requireNonNull(machines.get(process));
   }
 
-  /** No update passes through a hub, so its machine has the time that a trader's lacks. */
-  private List<Machine> keeping(List<Machine> working, int hubNodes, Set<String> busy) {
-    int fewest = Math.max(FEWEST_MACHINES, working.size() / MACHINES_PER_KEEPER);
-    List<Machine> spare = new ArrayList<>(working);
-    IntStream.range(hubNodes, nodes.size())
-        .forEach(node -> spare.remove(working.get(node % working.size())));
-    if (spare.size() < fewest) {
-      return working;
-    }
-    for (int node = 0; node < hubNodes && spare.size() > fewest; node++) {
-      if (busy.contains(nodes.get(node))) {
-        spare.remove(working.get(node % working.size()));
-      }
-    }
-    return spare;
+  /** A port that no process of the machine uses, and that no other process gets from here. */
+  public int sparePort(String process) {
+    Machine machine = machineOf(process);
+    List<String> sharing = requireNonNull(seats.get(machine)).stream().map(Seat::name).toList();
+    return machine.first().port() + 2 * sharing.size() + sharing.indexOf(process);
   }
 
-  /** Keepers take turns, from the last, since the busiest hubs have the first machines. */
-  private void shareKeepers() {
-    List<String> turns = new ArrayList<>(keepers.reversed());
-    for (String node : nodes) {
-      List<String> own =
-          turns.stream()
-              .filter(keeper -> !machineOf(keeper).equals(machineOf(node)))
-              .limit(3)
-              .toList();
-      turns.removeAll(own);
-      turns.addAll(own);
-      keepersOf.put(node, own);
+  /**
+   * Keepers' machines that can all be lost at once: none has a replica, and no two have keepers of
+   * one node. They come in a mixed order, which is the same each time.
+   */
+  public List<Machine> machinesApart() {
+    List<String> mixed = new ArrayList<>(keepers);
+    Collections.shuffle(mixed, new Random(0));
+    Set<Machine> ruledOut = new HashSet<>(replicas.stream().map(this::machineOf).toList());
+    List<Machine> apart = new ArrayList<>();
+    for (String keeper : mixed) {
+      if (!ruledOut.contains(machineOf(keeper))) {
+        apart.add(machineOf(keeper));
+        keepersOf.values().stream()
+            .filter(three -> three.contains(keeper))
+            .forEach(three -> three.forEach(other -> ruledOut.add(machineOf(other))));
+      }
     }
+    return apart;
   }
 
   private String seat(Machine machine, String name, Kind kind) {

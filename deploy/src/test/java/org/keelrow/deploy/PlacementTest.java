@@ -1,12 +1,12 @@
 package org.keelrow.deploy;
 
-import static java.util.function.Function.identity;
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,13 +44,15 @@ class PlacementTest {
           .hasSize(4)
           .doesNotHaveDuplicates();
     }
-    long fairShare = 3L * Math.ceilDiv(hubs + traders, placement.keepers().size());
-    assertThat(
-            nodes.stream()
-                .flatMap(node -> node.keepers().stream())
-                .collect(groupingBy(identity(), counting()))
-                .values())
-        .allMatch(served -> served <= fairShare);
+    // In hundredths of a node. Keepers even the work out, to within the keeping of two nodes.
+    Map<Machine, Integer> work = new HashMap<>();
+    for (Node node : nodes) {
+      work.merge(placement.machineOf(node.server().name()), 100, Integer::sum);
+      node.keepers().forEach(keeper -> work.merge(placement.machineOf(keeper), 15, Integer::sum));
+    }
+    int even = Math.ceilDiv(145 * nodes.size(), work.size());
+    assertThat(placement.keepers())
+        .allMatch(keeper -> work.getOrDefault(placement.machineOf(keeper.name()), 0) < even + 30);
 
     List<Server> servers = new ArrayList<>(placement.replicas());
     servers.addAll(placement.keepers());
@@ -61,30 +63,48 @@ class PlacementTest {
             share -> share.stream().mapToInt(server -> server.resources().heapMb()).sum() < 2400);
   }
 
-  @Test
-  void keepersStayOffTheTradersMachinesUnlessTooFewOthersAreLeft() {
-    Placement roomy = place(100, 3, 29, 68);
+  @ParameterizedTest
+  @CsvSource({"100,29,68", "1000,200,797"})
+  void theLossOfAKeeperFallsOnManyOthers(int machines, int hubs, int traders) {
+    Placement placement = place(machines, 3, hubs, traders);
+    Map<String, Set<String>> partners = new HashMap<>();
+    for (Node node : placement.nodes(Map.of())) {
+      node.keepers()
+          .forEach(
+              each -> partners.computeIfAbsent(each, _ -> new HashSet<>()).addAll(node.keepers()));
+    }
 
-    assertThat(roomy.keepers().stream().map(keeper -> roomy.machineOf(keeper.name())))
-        .containsExactlyElementsOf(
-            IntStream.range(0, 29).mapToObj(i -> roomy.machineOf("hubs-" + i)).toList());
-    assertThat(place(100, 3, 9, 88).keepers()).hasSize(97);
-    assertThat(place(12, 3, 3, 6).keepers()).hasSize(9);
+    assertThat(partners).hasSize(machines - 3);
+    assertThat(partners.values()).allMatch(withItself -> withItself.size() >= 5);
   }
 
   @Test
-  void busyHubsHaveNoKeeperBesideThemWhileEnoughMachinesAreLeft() {
+  void aBusyHubHasAKeeperBesideItOnlyIfItsMachineHasRoom() {
+    List<Machine> machines =
+        IntStream.range(0, 23)
+            .mapToObj(i -> Machine.parse("host-" + i, i == 3 ? 8 : 1, 4))
+            .toList();
+    List<String> nodes = IntStream.range(0, 20).mapToObj(i -> "node-" + i).toList();
     Placement placement =
-        new Placement(
-            IntStream.range(0, 14).mapToObj(i -> Machine.parse("host-" + i, 1, 4)).toList(),
-            3,
-            IntStream.range(0, 6).mapToObj(i -> "hubs-" + i).toList(),
-            IntStream.range(0, 5).mapToObj(i -> "traders-" + i).toList(),
-            Set.of("hubs-0", "hubs-1", "hubs-2"));
+        new Placement(machines, 3, nodes, node -> nodes.indexOf(node) < 2 ? 500 : 100);
 
     assertThat(placement.keepers().stream().map(keeper -> placement.machineOf(keeper.name())))
-        .containsExactlyElementsOf(
-            IntStream.range(2, 6).mapToObj(i -> placement.machineOf("hubs-" + i)).toList());
+        .contains(placement.machineOf("node-0"))
+        .doesNotContain(placement.machineOf("node-1"))
+        .hasSize(19);
+  }
+
+  @Test
+  void namesMachinesOfWhichNoTwoKeepOneNode() {
+    Placement placement = place(300, 3, 60, 237);
+    List<Machine> apart = placement.machinesApart();
+
+    assertThat(apart).hasSizeGreaterThanOrEqualTo(50).doesNotHaveDuplicates();
+    assertThat(placement.nodes(Map.of()))
+        .allMatch(
+            node ->
+                node.keepers().stream().map(placement::machineOf).filter(apart::contains).count()
+                    <= 1);
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class Drill {
     this.run = new Run(market, crew.share(), network.access(), threads, log);
     this.publisher = new Publisher(run);
     Audit audit = new Audit(run, network.children());
-    this.hooks = List.of(network.faults(run), new Acts(run, audit), audit);
+    this.hooks = List.of(network.faults(run), new Acts(run, audit), audit, network.costs(run));
   }
 
   /**
@@ -120,7 +120,7 @@ public final class Drill {
     usage.take();
     run.threads().start("usage", usage::sampleForever);
     run.startClock();
-    crew.start();
+    crew.start(run);
     run.driver().submit(() -> phases.forEach(run.driver()::add));
     hooks.forEach(Hooks::atTimeZero);
     List<Thread> acts = scenario.acts().stream().map(this::schedule).toList();

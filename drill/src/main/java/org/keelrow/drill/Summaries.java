@@ -28,7 +28,7 @@ final class Summaries {
   static String phase(JsonNode phase) {
     double seconds = phase.path("seconds").asDouble();
     StringBuilder text = new StringBuilder(phase.path("name").asText() + ": ");
-    if (phase.has("system_cpu_s")) {
+    if (phase.has("system_rss_mb")) {
       text.append(
           "%.1f cores and %d MB; "
               .formatted(
@@ -51,6 +51,9 @@ final class Summaries {
                     meter.path("failures"))
                 .stripTrailing());
       }
+    }
+    if (phase.has("busy")) {
+      text.append("%n  busy     %s".formatted(phase.get("busy")));
     }
     return text.toString();
   }

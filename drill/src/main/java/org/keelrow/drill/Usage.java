@@ -19,6 +19,10 @@ import org.keelrow.drill.run.Threads;
 /** What the processes use and count, phase by phase. */
 final class Usage {
   private static final Duration SAMPLE_GAP = Duration.ofSeconds(1);
+
+  /** A larger network is sampled less often. */
+  private static final int NODES_A_GAP = 50;
+
   private static final long MB = 1 << 20;
 
   /** Totals since the drill began. */
@@ -49,7 +53,7 @@ final class Usage {
   /** Never returns. A node's counters die with it, so they are read often. */
   void sampleForever() {
     while (true) {
-      Threads.sleep(SAMPLE_GAP);
+      Threads.sleep(SAMPLE_GAP.multipliedBy(Math.ceilDiv(run.nodes().size(), NODES_A_GAP)));
       sample();
     }
   }

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -108,6 +110,19 @@ class SpreadTest {
     assertThat(new Site(folder.resolve("host-3")).homes())
         .singleElement()
         .satisfies(home -> assertThat(home.parties()).containsExactly("hub-5"));
+  }
+
+  @Test
+  void everyHubHasANodeOfItsOwnWhenThereAreEnoughMachines(@TempDir Path folder) throws IOException {
+    List<Machine> many =
+        IntStream.range(0, 23).mapToObj(i -> Machine.parse("host-" + i, 1, 4)).toList();
+    List<String> processes = new Spread(market(1), many, 0.5).write(folder);
+
+    assertThat(processes).filteredOn(line -> line.matches("hub-\\d+ .*")).hasSize(8);
+    assertThat(processes).noneMatch(line -> line.startsWith("hubs-"));
+    assertThat(Files.readAllLines(folder.resolve("apart.txt")))
+        .isNotEmpty()
+        .isSubsetOf(many.stream().map(Machine::name).toList());
   }
 
   @Test

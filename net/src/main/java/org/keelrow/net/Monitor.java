@@ -18,8 +18,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Serves {@code /health}, {@code /ready}, {@code /metrics} and {@code /status} over plain HTTP. It
- * asks for no token, so it must be given nothing private.
+ * Serves {@code /health}, {@code /ready}, {@code /metrics}, {@code /status} and {@code /usage} over
+ * plain HTTP. It asks for no token, so it must be given nothing private.
  */
 public final class Monitor implements AutoCloseable {
   static final int MAX_CONNECTIONS = 256;
@@ -115,13 +115,17 @@ public final class Monitor implements AutoCloseable {
           var report = new Report(config.name(), Version.CURRENT, problems.now());
           send(exchange, 200, "application/json", JSON.writeValueAsString(report));
         }
+        case "/usage" -> {
+          var used = Consumption.now(problems.whyNotReady().isEmpty());
+          send(exchange, 200, "application/json", JSON.writeValueAsString(used));
+        }
         case "/metrics" -> {
           Scrape scrape = new Scrape();
           problems.addTo(scrape);
           metrics.accept(scrape);
           send(exchange, 200, Scrape.CONTENT_TYPE, scrape.text());
         }
-        default -> send(exchange, 404, TEXT, "try /health, /ready, /status or /metrics\n");
+        default -> send(exchange, 404, TEXT, "try /health, /ready, /status, /usage or /metrics\n");
       }
     }
   }

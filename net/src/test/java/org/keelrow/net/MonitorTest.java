@@ -54,6 +54,8 @@ class MonitorTest {
                 config, problems, scrape -> scrape.counter("syncs", "Syncs", 7, "node", "a\"b"))) {
       assertThat(get(http, monitor, "/health")).isEqualTo("200 up\n");
       assertThat(get(http, monitor, "/ready")).isEqualTo("503 waits for its peers\n");
+      assertThat(get(http, monitor, "/usage"))
+          .matches("200 .*\"ready\":false.*\"cpuMs\":[1-9].*\"allTicks\":.*");
       assertThat(get(http, monitor, "/metrics"))
           .contains(
               "keelrow_ready 0.0",

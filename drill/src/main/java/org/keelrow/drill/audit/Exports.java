@@ -63,9 +63,15 @@ public final class Exports {
 
   /** Does a blocking job for each item, two to a core, and throws the first failure. */
   public static <T> void inParallel(Collection<T> items, Consumer<T> job) {
+    inParallel(items, 0, job);
+  }
+
+  /** The same with so many at a time, if that is more. */
+  static <T> void inParallel(Collection<T> items, int atATime, Consumer<T> job) {
     ExecutorService pool =
         Executors.newFixedThreadPool(
-            2 * Runtime.getRuntime().availableProcessors(), Thread.ofVirtual().factory());
+            Math.max(atATime, 2 * Runtime.getRuntime().availableProcessors()),
+            Thread.ofVirtual().factory());
     try {
       items.stream()
           .map(item -> pool.submit(() -> job.accept(item)))

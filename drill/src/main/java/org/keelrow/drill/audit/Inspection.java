@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.keelrow.api.v1.Channel;
@@ -25,6 +26,8 @@ import org.keelrow.protocol.ledger.Totals;
 final class Inspection {
   /** A figure that is off is read this often before it counts, as a block may be on its way. */
   private static final int READINGS = 4;
+
+  private static final int NODES_A_READER = 8;
 
   private final Run run;
   private final Evidence evidence;
@@ -61,7 +64,7 @@ final class Inspection {
     awaitDisputes();
     run.log("audit: reading leases");
     readAt = evidence.ledger().height();
-    Exports.inParallel(traders, book::read);
+    inParallel(traders, book::read);
     PotCheck pots = new PotCheck(evidence, book, findings::add);
     if (!pots.groundless().isEmpty()) {
       run.awaitNone("waiting for pots to go back", () -> pots.groundless().size());
@@ -78,7 +81,7 @@ final class Inspection {
             });
     run.log("audit: reading contracts");
     ContractCheck contracts = new ContractCheck(evidence, findings::add);
-    Exports.inParallel(
+    inParallel(
         traders,
         trader -> exports.contracts(trader, contract -> contracts.check(trader, contract)));
     contracts.checkNoneIsMissing();
@@ -136,6 +139,11 @@ final class Inspection {
     return repayments;
   }
 
+  /** In a large network most of a call's time is a small machine's, and not the drill's. */
+  private void inParallel(Collection<Integer> parties, Consumer<Integer> job) {
+    Exports.inParallel(parties, run.nodes().size() / NODES_A_READER, job);
+  }
+
   private void awaitDisputes() {
     int open = run.awaitNone("waiting for dispute windows", evidence.ledger()::openWindows);
     if (open > 0) {
@@ -151,7 +159,7 @@ final class Inspection {
     long fellAt = System.nanoTime();
     for (int reading = 1; !left.isEmpty(); reading++) {
       Map<Integer, List<Finding>> found = new ConcurrentHashMap<>();
-      Exports.inParallel(left, party -> found.put(party, checkParty(party)));
+      inParallel(left, party -> found.put(party, checkParty(party)));
       found.values().removeIf(List::isEmpty);
       List<Finding> all = found.values().stream().flatMap(List::stream).toList();
       if (all.size() < fewest) {

@@ -7,7 +7,6 @@ import org.keelrow.drill.crew.Line.Kind;
 import org.keelrow.drill.load.Traffic;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.run.Contract;
-import org.keelrow.drill.run.Hooks;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Share;
 import org.keelrow.drill.run.Testbed;
@@ -47,7 +46,7 @@ public record Assistant(Market market, Testbed network, Consumer<String> log) {
     List<Traffic> phases = run.driver().call(() -> Traffic.of(run));
     line.send(Line.frame(Kind.READY));
     line.next(Kind.START);
-    runPhases(run, phases);
+    runPhases(run, phases, line);
     run.flushRecord();
     run.recorder().call(record::flush);
     Out meters = Line.frame(Kind.METERS);
@@ -62,13 +61,13 @@ public record Assistant(Market market, Testbed network, Consumer<String> log) {
     }
   }
 
-  private void runPhases(Run run, List<Traffic> phases) {
-    Hooks outages = network.faults(run);
+  private static void runPhases(Run run, List<Traffic> phases, Line line) {
     run.startClock();
     run.driver().submit(() -> phases.forEach(run.driver()::add));
-    outages.atTimeZero();
+    for (Line.Frame frame = line.next(); frame.kind() == Kind.OUTAGE; frame = line.next()) {
+      run.nodes().get(frame.in().id()).setFaults(frame.in().flag(), false);
+    }
     Threads.sleepUntil(run.nanosAt(phases.getLast().endsAtS()));
-    outages.atLastPhaseEnd();
     run.awaitNone("waiting for replies", run.driver()::unanswered);
   }
 }

@@ -1,7 +1,9 @@
 package org.keelrow.drill.crew;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -9,6 +11,7 @@ import java.util.stream.Gatherers;
 import org.keelrow.drill.crew.Line.Kind;
 import org.keelrow.drill.load.Traffic;
 import org.keelrow.drill.run.Contract;
+import org.keelrow.drill.run.NodeApi;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Share;
 import org.keelrow.drill.run.Threads;
@@ -22,6 +25,7 @@ import org.keelrow.protocol.codec.Out;
 public final class Drivers {
   private static final String KEY_FILE = "drivers.pem";
   private static final int CONTRACTS_A_FRAME = 10_000;
+  private static final Duration OUTAGE_GAP = Duration.ofMillis(100);
 
   private final Share share;
   private final Lines lines = new Lines();
@@ -29,6 +33,7 @@ public final class Drivers {
   private final List<Contract> lent = new ArrayList<>();
   private final List<Thread> listeners = new ArrayList<>();
   private final Queue<In> meters = new ConcurrentLinkedQueue<>();
+  private volatile boolean phasesOver;
 
   public Drivers(int drivers) {
     this.share = new Share(0, drivers);
@@ -75,8 +80,11 @@ public final class Drivers {
     }
   }
 
-  public void start() {
+  public void start(Run run) {
     assistants.forEach(line -> line.send(Line.frame(Kind.START)));
+    if (!assistants.isEmpty()) {
+      run.threads().start("outages to drivers", () -> tellOutages(run.nodes()));
+    }
   }
 
   /** For the driver's thread. */
@@ -86,10 +94,30 @@ public final class Drivers {
 
   /** Waits for the end of each assistant's record, and adds its meters to the phases'. */
   public void gather(Run run, List<Traffic> phases) {
+    phasesOver = true;
     listeners.forEach(Threads::join);
     for (In in : meters) {
       run.driver().submit(() -> phases.forEach(phase -> phase.merge(in)));
     }
+  }
+
+  /** Only the leader asks who serves, so a node hears from no driver but that and its own. */
+  private void tellOutages(List<NodeApi> nodes) {
+    BitSet down = new BitSet();
+    boolean last;
+    do {
+      Threads.sleep(OUTAGE_GAP);
+      last = phasesOver;
+      for (int i = 0; i < nodes.size(); i++) {
+        if (nodes.get(i).isDown() != down.get(i)) {
+          down.flip(i);
+          for (Line line : assistants) {
+            line.send(Line.frame(Kind.OUTAGE).count(i).flag(down.get(i)));
+          }
+        }
+      }
+    } while (!last);
+    assistants.forEach(line -> line.send(Line.frame(Kind.SERVING)));
   }
 
   private static void lend(Line line, List<Contract> part) {

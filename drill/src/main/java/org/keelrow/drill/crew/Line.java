@@ -23,6 +23,10 @@ final class Line {
     READY,
     /** From the leader: it is time 0. */
     START,
+    /** From the leader: a node has stopped serving, or serves again. */
+    OUTAGE,
+    /** From the leader: the phases are over, and every node serves. */
+    SERVING,
     /** From the assistant: requests and outcomes. */
     RECORD,
     /** From the assistant, last: its meters. */

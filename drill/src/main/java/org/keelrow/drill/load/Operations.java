@@ -274,7 +274,7 @@ final class Operations {
     meter.offer();
     List<Contract> live = contracts.live();
     for (int draws = 0; draws < DRAWS && !live.isEmpty(); draws++) {
-      Contract contract = live.get(skew.draw(random, live.size()));
+      Contract contract = live.get(run.desks().draw(skew, random, live.size()));
       if (suits.test(contract)) {
         return contract;
       }

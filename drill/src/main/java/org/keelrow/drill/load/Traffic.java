@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.keelrow.drill.market.Arrivals;
 import org.keelrow.drill.market.Deal;
+import org.keelrow.drill.market.Zipf;
 import org.keelrow.drill.run.Driver;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.scenario.Scenario;
@@ -33,7 +34,9 @@ public final class Traffic implements Driver.Source {
     this.startsAtS = startsAtS;
     this.operations = new Operations(run, phase);
     Flow updates =
-        new Flow(arrivals("updates", phase.updates() * run.desks().part()), operations::update);
+        new Flow(
+            arrivals("updates", phase.updates() * run.desks().part(new Zipf(phase.updateSkew()))),
+            operations::update);
     this.flows =
         !run.share().leads()
             ? List.of(updates)

@@ -1,11 +1,10 @@
 package org.keelrow.drill.remote;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.drill.run.DrillException;
@@ -17,14 +16,19 @@ import org.keelrow.drill.run.Threads;
 /** Faults that come from outside, as the drill sees them: times when a node does not serve. */
 final class Outages implements Hooks {
   private static final Duration PROBE_GAP = Duration.ofMillis(500);
+
+  /** With many nodes each is asked less often, so the driver's own packets stay few. */
+  private static final Duration GAP_A_NODE = Duration.ofMillis(1);
+
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
   private static final Duration RETURN_PATIENCE = Duration.ofMinutes(5);
 
   private final Run run;
-  private final List<ObjectNode> outages = new CopyOnWriteArrayList<>();
+  private final OutageLog outages;
 
   Outages(Run run) {
     this.run = run;
+    this.outages = new OutageLog(run);
   }
 
   /** Asks all at once, since a node that has just started is slow to give its first answer. */
@@ -36,15 +40,25 @@ final class Outages implements Hooks {
   }
 
   private static void awaitServing(NodeApi node) {
-    if (!Threads.await(RETURN_PATIENCE, () -> serves(node) && !node.isDown())) {
-      throw new DrillException(
-          "%s did not serve within %d s.".formatted(node.name(), RETURN_PATIENCE.toSeconds()));
+    long started = System.nanoTime();
+    while (!serves(node) || node.isDown()) {
+      if (System.nanoTime() - started > RETURN_PATIENCE.toNanos()) {
+        throw new DrillException(
+            "%s did not serve within %d s.".formatted(node.name(), RETURN_PATIENCE.toSeconds()));
+      }
+      Threads.sleep(PROBE_GAP);
     }
   }
 
   @Override
   public void atTimeZero() {
-    run.nodes().forEach(node -> run.threads().start("outages", () -> watch(node)));
+    List<NodeApi> nodes = run.nodes();
+    Duration gap = Collections.max(List.of(PROBE_GAP, GAP_A_NODE.multipliedBy(nodes.size())));
+    for (int i = 0; i < nodes.size(); i++) {
+      NodeApi node = nodes.get(i);
+      Duration first = gap.multipliedBy(i).dividedBy(nodes.size());
+      run.threads().start("outages", () -> watch(node, first, gap));
+    }
   }
 
   @Override
@@ -55,13 +69,11 @@ final class Outages implements Hooks {
 
   @Override
   public void report(ObjectNode report) {
-    report.putArray("outages").addAll(outages);
+    outages.report(report);
   }
 
-  private void watch(NodeApi node) {
-    // A probe costs a slow node milliseconds, so more drivers do not ask more often.
-    Duration gap = PROBE_GAP.multipliedBy(run.share().drivers());
-    Threads.sleep(PROBE_GAP.multipliedBy(run.share().index()));
+  private void watch(NodeApi node, Duration first, Duration gap) {
+    Threads.sleep(first);
     while (true) {
       Threads.sleep(gap);
       long asked = System.nanoTime();
@@ -71,21 +83,10 @@ final class Outages implements Hooks {
         while (!serves(node)) {
           Threads.sleep(PROBE_GAP);
         }
-        double seconds = tenths(System.nanoTime() - asked);
-        outages.add(
-            JsonNodeFactory.instance
-                .objectNode()
-                .put("process", node.name())
-                .put("at_s", tenths(asked - run.nanosAt(0)))
-                .put("seconds", seconds));
+        outages.add(node.name(), asked);
         node.setFaults(false, false);
-        run.log("%s serves again after %.1f s".formatted(node.name(), seconds));
       }
     }
-  }
-
-  private static double tenths(long nanos) {
-    return Math.round(nanos / 1e8) / 10.0;
   }
 
   private static boolean serves(NodeApi node) {

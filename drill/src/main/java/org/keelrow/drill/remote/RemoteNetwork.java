@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Home;
@@ -35,7 +36,8 @@ public final class RemoteNetwork implements Testbed {
   private final List<ClientFactory> factories = new ArrayList<>();
   private final Readiness readiness;
   private final Access access;
-  private final int processes;
+  private final List<Home> homes;
+  private @Nullable Gauges gauges;
 
   /** Reads addresses, certificates and tokens from a copy of the machines' folders. */
   public RemoteNetwork(Market market, Path folder) {
@@ -45,7 +47,7 @@ public final class RemoteNetwork implements Testbed {
         || !genesis.channels().equals(market.funding().channels())) {
       throw new DrillException(folder + " was laid out for another scenario or scale.");
     }
-    List<Home> homes = sites.stream().flatMap(site -> site.homes().stream()).toList();
+    this.homes = sites.stream().flatMap(site -> site.homes().stream()).toList();
     List<NodeApi> nodes = new ArrayList<>();
     Map<String, NodeApi> byParty = new HashMap<>();
     for (Home home : homes.stream().filter(Home::isNode).toList()) {
@@ -60,7 +62,6 @@ public final class RemoteNetwork implements Testbed {
     if (hosts.contains(null)) {
       throw new DrillException(folder + " lacks the folder of a machine.");
     }
-    this.processes = homes.size();
     this.readiness = new Readiness(sites.getFirst());
     this.access = new Access(genesis, readiness.ledger(), nodes, hosts);
   }
@@ -93,7 +94,7 @@ public final class RemoteNetwork implements Testbed {
 
   @Override
   public int processes() {
-    return processes;
+    return homes.size();
   }
 
   @Override
@@ -112,7 +113,16 @@ public final class RemoteNetwork implements Testbed {
   }
 
   @Override
+  public Hooks costs(Run run) {
+    gauges = new Gauges(run, homes);
+    return gauges;
+  }
+
+  @Override
   public void close() {
+    if (gauges != null) {
+      gauges.close();
+    }
     factories.forEach(ClientFactory::closeAsync);
     readiness.close();
   }

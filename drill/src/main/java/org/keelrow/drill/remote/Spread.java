@@ -1,5 +1,6 @@
 package org.keelrow.drill.remote;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,9 +8,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.Layout;
@@ -20,17 +23,21 @@ import org.keelrow.drill.crew.Drivers;
 import org.keelrow.drill.market.Founders;
 import org.keelrow.drill.market.Market;
 import org.keelrow.net.Address;
+import org.keelrow.net.PlainFiles;
 
 /**
  * Lays a market out over machines, with one node on each working machine. Parties are spread by
- * their contracts, and a hub that an act names has a machine to itself. Even and odd traders never
- * share one, which keeps the two ends of every contract apart.
+ * their contracts, and a hub that an act names has a node to itself, as every hub has if there are
+ * enough. Even and odd traders never share one, which keeps the two ends of every contract apart.
  */
 public final class Spread {
   /**
-   * A hubs' node with this many times the usual contracts for each core has no keeper beside it.
+   * A contract costs about this many times more at an end than at a hub, which sees no update. So
+   * it does at a hub that the scenario puts under strain.
    */
-  private static final double BUSY = 2;
+  private static final int BUSY_WEIGHT = 3;
+
+  private static final String APART_FILE = "apart.txt";
 
   private final Market market;
   private final List<String> hosts = new ArrayList<>();
@@ -41,15 +48,14 @@ public final class Spread {
   public Spread(Market market, List<Machine> machines, double hubShare) {
     this.market = market;
     int replicas = market.scenario().replicas();
-    List<Machine> workers = Placement.working(machines, replicas);
-    int working = workers.size();
+    int working = Placement.working(machines, replicas).size();
     int named = market.scenario().namedHubs().size();
     int forHubs = Math.clamp(Math.round(working * hubShare), named + 1, market.roster().hubs() + 1);
     int forTraders = (working - forHubs) / 2 * 2;
     if (forTraders < 2) {
       throw new DeployException("That leaves fewer than two machines for the traders.");
     }
-    placeHubs(working - forTraders - named);
+    placeHubs(working - forTraders);
     List<String> hubNodes =
         hosts.stream()
             .distinct()
@@ -57,13 +63,13 @@ public final class Spread {
             .toList();
     placeTraders(forTraders);
     hosts.add(hosts.getLast());
+    Stream<String> traderNodes = hosts.stream().skip(market.roster().hubs()).distinct();
     this.placement =
         new Placement(
             machines,
             replicas,
-            hubNodes,
-            hosts.stream().skip(market.roster().hubs()).distinct().toList(),
-            busy(hubNodes, workers));
+            Stream.concat(hubNodes.stream(), traderNodes).toList(),
+            this::loadOf);
   }
 
   /** Writes a folder for each machine, and returns a line for each process. */
@@ -72,6 +78,12 @@ public final class Spread {
     Layout.write(
         blueprint, server -> new Site(folder.resolve(placement.machineOf(server.name()).name())));
     Drivers.writeKey(folder);
+    PlainFiles.write(
+        folder.resolve(APART_FILE),
+        placement.machinesApart().stream()
+            .map(machine -> machine.name() + "\n")
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.UTF_8));
     return blueprint.servers().stream()
         .map(server -> server.name() + " " + server.address())
         .toList();
@@ -80,21 +92,35 @@ public final class Spread {
   Blueprint blueprint() {
     return new Founders(market, hosts)
         .on(
-            placement.replicas(),
-            placement.keepers(),
-            placement.nodes(Founders.policy(market)).stream().map(Spread::reachable).toList());
+            placement.replicas().stream().map(this::reachable).toList(),
+            placement.keepers().stream().map(this::reachable).toList(),
+            placement.nodes(Founders.policy(market)).stream().map(this::reachable).toList());
   }
 
-  private static Blueprint.Node reachable(Blueprint.Node node) {
+  private Blueprint.Node reachable(Blueprint.Node node) {
     Address api = new Address(node.server().address().host(), node.api().port());
-    return new Blueprint.Node(node.server(), api, node.keepers(), node.policy());
+    return new Blueprint.Node(reachable(node.server()), api, node.keepers(), node.policy());
+  }
+
+  /** The drill asks each process's monitor what it has used. */
+  private Blueprint.Server reachable(Blueprint.Server server) {
+    Address own = server.monitor();
+    int port = own != null ? own.port() : placement.sparePort(server.name());
+    return new Blueprint.Server(
+        server.name(),
+        server.address(),
+        server.proxy(),
+        server.resources(),
+        new Address(server.address().host(), port));
   }
 
   private void placeHubs(int processes) {
     Set<Integer> named = market.scenario().namedHubs();
-    List<String> shared = IntStream.range(0, processes).mapToObj(i -> "hubs-" + i).toList();
+    boolean roomy = processes >= market.roster().hubs();
+    List<String> shared =
+        IntStream.range(0, processes - named.size()).mapToObj(i -> "hubs-" + i).toList();
     for (int hub = 0; hub < market.roster().hubs(); hub++) {
-      host(named.contains(hub) ? "hub-" + hub : leastLoaded(shared));
+      host(roomy || named.contains(hub) ? "hub-" + hub : leastLoaded(shared));
     }
   }
 
@@ -111,13 +137,11 @@ public final class Spread {
     return Collections.min(processes, Comparator.comparingLong(this::loadOf));
   }
 
-  /** The nodes are in falling order of load, and take the machines in order. */
-  private Set<String> busy(List<String> hubNodes, List<Machine> workers) {
-    long usual = loadOf(hubNodes.get(hubNodes.size() / 2));
-    return IntStream.range(0, hubNodes.size())
-        .filter(i -> loadOf(hubNodes.get(i)) > BUSY * usual * workers.get(i).cores())
-        .mapToObj(hubNodes::get)
-        .collect(Collectors.toSet());
+  private boolean isQuietHub(int party) {
+    return market.roster().isHub(party)
+        && !market.scenario().namedHubs().contains(party)
+        && market.scenario().phases().stream()
+            .noneMatch(phase -> Objects.equals(phase.opensThroughHub(), party));
   }
 
   private long loadOf(String process) {
@@ -126,7 +150,9 @@ public final class Spread {
 
   private void host(String process) {
     // A party with no contract still costs a little.
-    load.merge(process, 1 + market.funding().contractsOf(hosts.size()), Long::sum);
+    long contracts = 1 + market.funding().contractsOf(hosts.size());
+    int weight = isQuietHub(hosts.size()) ? 1 : BUSY_WEIGHT;
+    load.merge(process, weight * contracts, Long::sum);
     hosts.add(process);
   }
 }

@@ -19,6 +19,11 @@ public interface Testbed extends AutoCloseable {
   /** What does the faults, or notes those that come from outside. */
   Hooks faults(Run run);
 
+  /** What measures the processes that are not {@link #children}. It reports last. */
+  default Hooks costs(Run run) {
+    return new Hooks() {};
+  }
+
   @Override
   void close();
 }

@@ -1,0 +1,87 @@
+package org.keelrow.deploy;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the machines of each node's three keepers: those with the least work for each core. It
+ * avoids machines that already keep another node together, so the loss of one falls on many.
+ */
+final class KeeperChoice {
+  private static final int KEEPERS = 3;
+
+  /** What keeping a node costs, as a part of what running it does. */
+  private static final double KEEPING = 0.15;
+
+  /** However large its machine, a keeper serves at most this many times the usual number. */
+  private static final int MOST_TIMES_USUAL = 4;
+
+  private final List<Machine> machines;
+  private final List<Long> loads;
+  private final double usualLoad;
+  private final int mostServed;
+  private final double[] work;
+  private final int[] served;
+  private final Map<Set<Integer>, Integer> keptTogether = new HashMap<>();
+
+  /** The nodes with these loads are dealt round the machines, of which there are four or more. */
+  KeeperChoice(List<Machine> machines, List<Long> loads) {
+    this.machines = machines;
+    this.loads = loads;
+    this.usualLoad = loads.stream().mapToLong(Long::longValue).average().orElse(0);
+    this.mostServed = MOST_TIMES_USUAL * Math.ceilDiv(KEEPERS * loads.size(), machines.size());
+    this.work = new double[machines.size()];
+    this.served = new int[machines.size()];
+    for (int node = 0; node < loads.size(); node++) {
+      work[node % machines.size()] += loads.get(node);
+    }
+  }
+
+  /** For each node in order, its keepers' machines. The busiest nodes choose first. */
+  List<List<Machine>> choose() {
+    List<List<Machine>> chosen = new ArrayList<>();
+    loads.forEach(_ -> chosen.add(List.of()));
+    IntStream.range(0, loads.size())
+        .boxed()
+        .sorted(Comparator.comparing(loads::get, Comparator.reverseOrder()))
+        .forEachOrdered(node -> chosen.set(node, chooseFor(node)));
+    return chosen;
+  }
+
+  private List<Machine> chooseFor(int node) {
+    // A save costs a keeper much the same however little it holds, so half of the cost is fixed.
+    double cost = KEEPING * (loads.get(node) + usualLoad) / 2;
+    List<Integer> own = new ArrayList<>();
+    while (own.size() < KEEPERS) {
+      // Of equals it takes the last, since the busiest hubs have the first machines.
+      int best =
+          IntStream.range(0, machines.size())
+              .filter(i -> i != node % machines.size() && !own.contains(i))
+              .filter(i -> served[i] < mostServed)
+              .boxed()
+              .min(
+                  Comparator.<Integer>comparingDouble(i -> workWith(i, cost, own))
+                      .thenComparing(Comparator.reverseOrder()))
+              .orElseThrow();
+      own.forEach(other -> keptTogether.merge(Set.of(best, other), 1, Integer::sum));
+      own.add(best);
+      work[best] += cost;
+      served[best]++;
+    }
+    return own.stream().map(machines::get).toList();
+  }
+
+  /** Each node that it already keeps with one of the others counts as one more to keep. */
+  private double workWith(int machine, double cost, List<Integer> others) {
+    int shared =
+        others.stream()
+            .mapToInt(other -> keptTogether.getOrDefault(Set.of(machine, other), 0))
+            .sum();
+    return (work[machine] + cost) / machines.get(machine).cores() + cost * shared;
+  }
+}
