@@ -19,9 +19,8 @@ import org.keelrow.net.Transport;
  * more than the work. While it writes it reads nothing, which holds back a node that is too fast.
  */
 final class SyncLoop implements AutoCloseable {
-  /** The least time from one sync to the next while requests come faster than that. */
-  private static final long PACE_NANOS =
-      Runtime.getRuntime().availableProcessors() == 1 ? 2_000_000 : 250_000;
+  /** The longest from one sync to the next while requests wait. */
+  private static final long LONGEST_PACE_NANOS = 2_000_000;
 
   private static final long TICK_MILLIS = 100;
 
@@ -96,8 +95,9 @@ final class SyncLoop implements AutoCloseable {
     syncNanos += System.nanoTime() - began;
     afterSync.forEach(Runnable::run);
     // With one reply the keeper is not busy, and a pause would only delay the next request.
+    // Otherwise it rests as long as it worked, so a slow machine spends less on more requests.
     if (afterSync.size() > 1) {
-      long until = roundBegan + PACE_NANOS;
+      long until = roundBegan + Math.min(LONGEST_PACE_NANOS, 2 * (System.nanoTime() - roundBegan));
       enqueue(() -> LockSupport.parkNanos(until - System.nanoTime())); // Behind the replies.
     }
     afterSync.clear();

@@ -23,7 +23,7 @@ import org.keelrow.protocol.store.Write;
  * another node, and at the proposer again. Its latency runs from when it was due.
  */
 final class BenchLoad implements AutoCloseable {
-  private static final Duration PACE = Duration.ofNanos(1000 * Long.getLong("paceMicros", 1000));
+
   private static final int CONTRACT_BYTES = 350;
   private static final int LEASE_BYTES = 480;
   private static final long SECOND = 1_000_000_000L;
@@ -142,7 +142,7 @@ final class BenchLoad implements AutoCloseable {
 
     Node(Identity identity) throws InterruptedException {
       transport = new Transport(identity, null, 1);
-      log = KeeperLog.open(transport, keepers, cache, cache, this, PACE, Duration.ZERO);
+      log = KeeperLog.open(transport, keepers, cache, this);
       restored = cache.records.size();
     }
 

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Crew {
   private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos() / 5;
+
+  /** How long a thread that has other duties may spend on turns. */
+  private static final long HELP_NANOS = Duration.ofMillis(1).toNanos();
 
   private enum State {
     RESTING,
@@ -44,10 +49,12 @@ final class Crew {
   /** Work that is done in turns, by one thread at a time. */
   final class Seat {
     private final Turn turn;
+    private final BooleanSupplier isLight;
     private boolean wantsLeisure;
     private volatile State state = State.RESTING;
 
-    private Seat(Turn turn) {
+    private Seat(Turn turn, BooleanSupplier isLight) {
+      this.isLight = isLight;
       this.turn = turn;
     }
 
@@ -68,7 +75,7 @@ final class Crew {
 
     private void enqueue() {
       state = State.READY;
-      turns.add(new Job(() -> take(false), () -> false, System.nanoTime()));
+      turns.add(new Job(() -> take(false), () -> false, isLight, System.nanoTime()));
     }
 
     private void take(boolean atLeisure) {
@@ -102,7 +109,8 @@ final class Crew {
     void ended(boolean last);
   }
 
-  private record Job(Runnable work, BooleanSupplier isNeedless, long sinceNanos) {}
+  private record Job(
+      Runnable work, BooleanSupplier isNeedless, BooleanSupplier isLight, long sinceNanos) {}
 
   private final class Hand {
     final Thread thread;
@@ -115,6 +123,7 @@ final class Crew {
 
   private final Listener afterTurn;
   private final List<Hand> hands = new ArrayList<>();
+  private final Lock helping = new ReentrantLock();
   private volatile boolean stopped;
 
   // Guarded by this.
@@ -145,13 +154,54 @@ final class Crew {
   }
 
   Seat seat(Turn turn) {
-    return new Seat(turn);
+    return seat(turn, () -> false);
+  }
+
+  /**
+   * @param isLight whether its next turn should be short enough for {@link #help}
+   */
+  Seat seat(Turn turn, BooleanSupplier isLight) {
+    return new Seat(turn, isLight);
+  }
+
+  /**
+   * Takes light turns on the caller's thread for a moment, which is cheaper than waking another,
+   * and then calls for the rest.
+   *
+   * @return whether a turn is still under way or waiting
+   */
+  boolean help() {
+    long end = System.nanoTime() + HELP_NANOS;
+    helping.lock();
+    try {
+      for (Runnable turn; System.nanoTime() - end < 0 && (turn = nextLightTurn()) != null; ) {
+        turn.run();
+      }
+    } finally {
+      helping.unlock();
+    }
+    call();
+    synchronized (this) {
+      return isAtWork() || !turns.isEmpty();
+    }
+  }
+
+  synchronized boolean isAtWork() {
+    return turnsUnderWay > 0;
+  }
+
+  private synchronized @Nullable Runnable nextLightTurn() {
+    if (stopped || turns.isEmpty() || !turns.element().isLight.getAsBoolean()) {
+      return null;
+    }
+    turnsUnderWay++;
+    return turns.remove().work;
   }
 
   /** Adds work for any thread that has no turn to take. It may wait for a {@link #call}. */
   synchronized void addChore(Runnable chore, BooleanSupplier isNeedless) {
     dropNeedlessChores();
-    chores.add(new Job(chore, isNeedless, System.nanoTime()));
+    chores.add(new Job(chore, isNeedless, () -> false, System.nanoTime()));
   }
 
   /** Wakes a thread if work waits and none is awake, or if those awake are not keeping up. */
@@ -173,6 +223,8 @@ final class Crew {
     for (Hand hand : hands) {
       hand.thread.join();
     }
+    helping.lockInterruptibly();
+    helping.unlock();
   }
 
   private void work(Hand hand) {

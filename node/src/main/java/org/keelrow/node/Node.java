@@ -99,12 +99,12 @@ public final class Node implements Host, AutoCloseable {
     this.archiver = new Archiver(this);
     this.books = new WithArchive(store, archiver.archive());
     this.transport = new Transport(identity, config.proxy(), 1);
-    this.saver = new Saver(store, tally, this::onSaved, this::onFenced, this::turnIn);
-    // The last shard to end its turn commits for all.
-    this.crew = new Crew(config.threads(), last -> saver.commit(!last));
+    this.saver = new Saver(store, tally, this::onSaved, this::onFenced, this::startTurns);
+
+    this.crew = new Crew(config.threads(), this::afterTurn);
     this.ledger = new LedgerClient(transport, config.ledger(), network);
 
-    Inbound inbound = new Inbound(network.id(), directory, hosted, tally, this::onInput);
+    Inbound inbound = new Inbound(network.id(), directory, hosted, tally, saver::expectWrites);
     this.peers = new Peers(transport, config.proxy() == null, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
@@ -224,7 +224,7 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     shard.submit(account, requestId, command, callback);
-    onInput();
+    saver.expectWrites();
   }
 
   @Override
@@ -277,6 +277,7 @@ public final class Node implements Host, AutoCloseable {
 
   private void submitOwn(int account, String requestId, Command command, Consumer<Reply> callback) {
     Objects.requireNonNull(hosted.get(account)).submit(account, requestId, command, callback);
+    saver.expectWrites();
   }
 
   private void stopShards() throws InterruptedException {
@@ -285,28 +286,36 @@ public final class Node implements Host, AutoCloseable {
     shards.forEach(Shard::abandon);
   }
 
-  /** Waking a thread can cost as much as an update, so input waits for a save that is under way. */
-  private void onInput() {
-    if (!saver.isSaving()) {
-      crew.call();
+  private void onSaved(long ticket) {
+    boolean work = false;
+    for (Shard shard : shards) {
+      work |= shard.onSaved(ticket);
+    }
+    if (work) {
+      saver.expectWrites();
     }
   }
 
-  private void onSaved(long ticket) {
-    shards.forEach(shard -> shard.onSaved(ticket));
-    crew.call();
+  /** Waking a thread can cost as much as an update, so all input waits for the next commit. */
+  private void startTurns() {
+    if (!crew.help()) {
+      saver.onTurnsEnded();
+    }
   }
 
-  private void turnIn(long nanos) {
-    var _ =
-        transport.scheduler().schedule(shards.getFirst()::takeTurn, nanos, TimeUnit.NANOSECONDS);
+  private void afterTurn(boolean last) {
+    if (last) {
+      saver.onTurnsEnded();
+    }
   }
 
-  /** Bounds the wait of work that came during a slow save, or is behind a long turn. */
+  /** Bounds the wait of work that was held back, or is behind a long turn. */
   private void tick() {
     overQuota = saver.isOverQuota();
     shards.forEach(Shard::onTick);
-    crew.call();
+    if (crew.isAtWork()) {
+      crew.call();
+    }
   }
 
   private void requireServing() {

@@ -48,6 +48,9 @@ final class Shard {
   /** Whether it has left work undone because the node was full, or to keep its pace. */
   private volatile boolean heldBack;
 
+  /** Whether its last turn left any work. */
+  private volatile boolean hasBacklog;
+
   Shard(Crew crew, Outlets outlets, Tally tally, Params params) {
     this.outlets = outlets;
     this.tally = tally;
@@ -55,7 +58,7 @@ final class Shard {
     this.engine = new Engine(params, new NodePorts());
     this.mailbox = new Mailbox(!crew.isOneThread(), engine::unread);
     this.crew = crew;
-    this.seat = crew.seat(this::turn);
+    this.seat = crew.seat(this::turn, this::isLight);
   }
 
   void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
@@ -106,24 +109,21 @@ final class Shard {
     return callers.waiting();
   }
 
-  /** The node's log is saved up to this ticket. */
-  void onSaved(long ticket) {
-    if (engine.onSaved(ticket) || heldBack) {
+  /** The node's log is saved up to this ticket. Returns whether that calls for a turn. */
+  boolean onSaved(long ticket) {
+    boolean work = engine.onSaved(ticket) || heldBack;
+    if (work) {
       seat.ready();
     }
+    return work;
   }
 
   /** Looks again at what held it back, since neither its disk nor its pace tells anybody. */
   void onTick() {
     if (heldBack) {
       seat.ready();
+      crew.call();
     }
-  }
-
-  /** Has it take a turn now, even with nothing to do. */
-  void takeTurn() {
-    seat.ready();
-    crew.call();
   }
 
   /** Answers every command that waits, once the crew has stopped. Nothing unsaved is released. */
@@ -139,7 +139,13 @@ final class Shard {
 
   private void post(Runnable task) {
     fromLedger.add(task);
-    takeTurn();
+    seat.ready();
+    crew.call();
+  }
+
+  /** Whether its next turn should be short, so that the network thread may take it. */
+  private boolean isLight() {
+    return !hasBacklog && fromLedger.isEmpty();
   }
 
   private Crew.Next turn(boolean atLeisure) {
@@ -157,6 +163,7 @@ final class Shard {
       tally.renewals.add(engine.renewals() - renewals);
     }
     heldBack = next == Engine.Next.LATER;
+    hasBacklog = cutShort || next != Engine.Next.NEVER;
     if (cutShort || next == Engine.Next.AT_ONCE) {
       return Crew.Next.AT_ONCE;
     }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -54,6 +56,26 @@ class CrewTest {
             });
     assertThat(sawAll.await(30, SECONDS)).isTrue();
     assertThat(overlaps).hasValue(0);
+  }
+
+  @Test
+  void aHelperTakesALightTurnItselfAndLeavesAHeavyOneToTheCrew() throws InterruptedException {
+    Crew idle = new Crew(1, _ -> {});
+    List<String> taken = new ArrayList<>();
+    for (String kind : List.of("light", "heavy")) {
+      idle.seat(
+              _ -> {
+                taken.add(kind);
+                return Crew.Next.WHEN_READY;
+              },
+              () -> kind.equals("light"))
+          .ready();
+    }
+    // A helper that loses its core may have no time left for a turn.
+    for (int i = 0; i < 100; i++) {
+      assertThat(idle.help()).isTrue();
+    }
+    assertThat(taken).containsExactly("light");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.keelrow.keeper.client;
 
-import java.time.Duration;
 import java.util.List;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
@@ -20,9 +19,6 @@ public interface KeeperLog extends AutoCloseable {
   /** The same once it is sealed, which adds up to 56 bytes a write. */
   int MAX_SEALED_BYTES = 15 << 20;
 
-  /** The least time between two group commits, unless a group grows large. */
-  Duration PACE = Duration.ofMillis(3);
-
   /**
    * Fences earlier copies of this node and brings the cache up to date. Blocks for as long as that
    * takes, which needs two keepers that have caught up. The node is known to its keepers by the
@@ -33,26 +29,19 @@ public interface KeeperLog extends AutoCloseable {
    */
   static KeeperLog open(Transport transport, List<Endpoint> keepers, Cache cache, Listener listener)
       throws InterruptedException {
-    return open(transport, keepers, cache, cache, listener, PACE, Duration.ZERO);
+    return open(transport, keepers, cache, cache, listener);
   }
 
   /**
-   * Opens the log with another {@link #PACE}: a longer one trades latency for CPU.
+   * The same, for a node that keeps its newest records in front of its cache.
    *
    * @param saved the cache's records and every batch that the listener has been told of
-   * @param hold about how long the slowest keeper's entries are gathered, while the others save
    */
   static KeeperLog open(
-      Transport transport,
-      List<Endpoint> keepers,
-      Cache cache,
-      Store saved,
-      Listener listener,
-      Duration pace,
-      Duration hold)
+      Transport transport, List<Endpoint> keepers, Cache cache, Store saved, Listener listener)
       throws InterruptedException {
     Restore restore = new Restore(transport.identity(), cache);
-    ReplicatedLog log = new ReplicatedLog(transport, restore, saved, listener, pace, hold);
+    ReplicatedLog log = new ReplicatedLog(transport, restore, saved, listener);
     try {
       log.start(keepers, cache, restore);
       return log;
@@ -72,15 +61,21 @@ public interface KeeperLog extends AutoCloseable {
   Sealer.Batch seal(List<Write> batch);
 
   /**
-   * Adds batches, which are kept together or not at all and are within the limit of one together.
+   * Adds a batch, which is kept whole or not at all.
    *
-   * @return their ticket: 1 for the first after a start, then one more each time
+   * @return its ticket: 1 for the first after a start, then one more each time
    */
-  long appendSealed(List<Sealer.Batch> batches);
+  long append(Sealer.Batch batch);
+
+  /**
+   * Says that the node has work which may write. {@link Listener#gather} is called when a commit is
+   * next due, so the work can wait until then and no thread need wake sooner.
+   */
+  void expectWrites();
 
   /** Seals and appends one batch. */
   default long append(List<Write> batch) {
-    return appendSealed(List.of(seal(batch)));
+    return append(seal(batch));
   }
 
   /** Whether so much waits to be saved that the node must refuse new work for now. */
@@ -104,7 +99,7 @@ public interface KeeperLog extends AutoCloseable {
   @Override
   void close();
 
-  /** Called one at a time on a network thread, so it must only hand the news on. */
+  /** Called on a network thread, so none of these may take long. */
   interface Listener {
     /**
      * Every batch up to {@code ticket} is saved. The saved records must show them on return.
@@ -112,6 +107,14 @@ public interface KeeperLog extends AutoCloseable {
      * @param watermark for the {@link Cache} to store once it holds all those batches
      */
     void onSaved(long ticket, byte[] watermark);
+
+    /**
+     * A commit is due. It is made when the argument is run, on any thread, or else after 2 ms, so
+     * the node can first do the work that waits.
+     */
+    default void gather(Runnable commit) {
+      commit.run();
+    }
 
     /** A newer copy of this node has started. Nothing more will be saved, so this one must stop. */
     void onFenced();

@@ -1,7 +1,6 @@
 package org.keelrow.keeper.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -36,7 +35,7 @@ import org.keelrow.protocol.store.Write;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a {@link Writer} on real connections, and gathers batches into paced group commits. */
+/** Runs a {@link Writer} on real connections, and makes an entry of each {@link GroupCommit}. */
 final class ReplicatedLog implements KeeperLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
   private static final Warnings WARNINGS = new Warnings(LOG);
@@ -46,8 +45,8 @@ final class ReplicatedLog implements KeeperLog {
   private static final int WINDOW_BYTES = 2 << 20;
   private static final int FULL_BYTES = 32 << 20;
 
-  /** A group this large gains nothing by waiting. */
-  private static final int GROUP_BYTES = 512 << 10;
+  /** About how long the slowest keeper's entries are gathered, while the others save. */
+  private static final Duration HOLD = Duration.ofMillis(50);
 
   /** How long two keepers get to save an entry before the third is sent it too. */
   private static final long HEDGE_MILLIS = 8;
@@ -62,7 +61,7 @@ final class ReplicatedLog implements KeeperLog {
 
   private final Transport transport;
   private final Listener listener;
-  private final long paceNanos;
+  private final GroupCommit commits;
   private final Notary notary;
   private final Sealer sealer;
 
@@ -70,31 +69,23 @@ final class ReplicatedLog implements KeeperLog {
   private final Writer writer;
   private final Thrift thrift;
   private final List<KeeperLink> keepers = new ArrayList<>();
-  private final List<Sealer.Batch> group = new ArrayList<>();
+
   private final Queue<Unsaved> unsaved = new ArrayDeque<>();
 
   private @Nullable Future<?> ticker;
+  private boolean closed;
+
+  // Once the log is open, used by one commit at a time.
   private StateDigest digest = new StateDigest();
   private long origin;
-  private int groupBytes;
-  private long lastTicket;
-  private long nextCommitNanos = System.nanoTime();
-  private boolean commitScheduled;
+  private volatile long unsavedBytes;
+  private volatile boolean fenced;
 
-  private boolean closed;
-  private volatile boolean full;
-
-  ReplicatedLog(
-      Transport transport,
-      Restore restore,
-      Store saved,
-      Listener listener,
-      Duration pace,
-      Duration hold) {
+  ReplicatedLog(Transport transport, Restore restore, Store saved, Listener listener) {
     this.transport = transport;
     this.listener = listener;
-    this.paceNanos = pace.toNanos();
-    this.thrift = new Thrift(hold, System.nanoTime());
+    this.commits = new GroupCommit(transport.scheduler(), listener::gather, this::commit);
+    this.thrift = new Thrift(HOLD, System.nanoTime());
     this.notary = new Notary(transport.identity());
     this.sealer = new Sealer(transport.identity(), saved);
     this.writer =
@@ -127,7 +118,7 @@ final class ReplicatedLog implements KeeperLog {
 
   @Override
   public boolean isFull() {
-    return full;
+    return fenced || unsavedBytes + commits.waitingBytes() > FULL_BYTES;
   }
 
   @Override
@@ -216,53 +207,48 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
-  public synchronized long appendSealed(List<Sealer.Batch> batches) {
-    lastTicket++;
-    if (closed) {
-      return lastTicket;
-    }
-    for (Sealer.Batch batch : batches) {
-      group.add(batch);
-      groupBytes += batch.run().length;
-    }
-    if (groupBytes >= GROUP_BYTES) {
-      commit();
-    } else if (!commitScheduled) {
-      long wait = nextCommitNanos - System.nanoTime();
-      if (wait <= 0) {
-        commit();
-      } else {
-        commitScheduled = true;
-        var _ = transport.scheduler().schedule(this::onCommitDue, wait, NANOSECONDS);
+  public long append(Sealer.Batch batch) {
+    return commits.add(batch);
+  }
+
+  @Override
+  public void expectWrites() {
+    commits.expect();
+  }
+
+  /** Only this moves the head of a log that is open, so it can hash and sign without the lock. */
+  private void commit(GroupCommit.Group group) {
+    Position head;
+    long epoch;
+    long saved;
+    synchronized (this) {
+      if (closed) {
+        return;
       }
+      head = writer.head();
+      epoch = writer.epoch();
+      saved = writer.saved().seq();
     }
-    return lastTicket;
-  }
-
-  private synchronized void onCommitDue() {
-    commitScheduled = false;
-    if (!group.isEmpty() && !closed) {
-      commit();
-    }
-  }
-
-  private void commit() {
-    ByteBuffer writes = ByteBuffer.allocate(groupBytes);
-    List<Sealer.Batch> batches = List.copyOf(group);
-    for (Sealer.Batch batch : batches) {
+    ByteBuffer writes = ByteBuffer.allocate(group.bytes());
+    for (Sealer.Batch batch : group.batches()) {
       writes.put(batch.run());
       digest.add(batch.change());
     }
-    group.clear();
-    groupBytes = 0;
-    long now = System.nanoTime();
-    nextCommitNanos = now + paceNanos;
-    int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), now);
-    long seq = writer.append(notary.entry(writer, origin, writes.array(), digest), spared);
+    write(notary.entry(head, epoch, saved, origin, writes.array(), digest), group, digest.copy());
+  }
+
+  private synchronized void write(byte[] entry, GroupCommit.Group group, StateDigest after) {
+    if (closed) {
+      return;
+    }
+    int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), System.nanoTime());
+    long seq = writer.append(entry, spared);
     unsaved.add(
         new Unsaved(
-            lastTicket, new Watermark(self(), writer.head(), origin, digest.copy()), batches));
-    full = writer.unsavedBytes() > FULL_BYTES;
+            group.lastTicket(),
+            new Watermark(self(), writer.head(), origin, after),
+            group.batches()));
+    unsavedBytes = writer.unsavedBytes();
     if (spared != Writer.NOBODY) {
       var _ = transport.scheduler().schedule(() -> hedge(seq), HEDGE_MILLIS, MILLISECONDS);
     }
@@ -295,7 +281,7 @@ final class ReplicatedLog implements KeeperLog {
     }
     if (writer.phase() == Phase.FENCED) {
       close();
-      full = true;
+      fenced = true;
       listener.onFenced();
       return;
     }
@@ -304,7 +290,7 @@ final class ReplicatedLog implements KeeperLog {
       done.add(unsaved.remove());
     }
     if (!done.isEmpty()) {
-      full = writer.unsavedBytes() > FULL_BYTES;
+      unsavedBytes = writer.unsavedBytes();
       listener.onSaved(done.getLast().lastTicket(), done.getLast().after().encode());
       done.forEach(entry -> entry.batches().forEach(sealer::onStored));
     }

@@ -38,16 +38,14 @@ public final class Notary {
   /** The writes of a writer's next entry: these sealed ones, then the seal of the state after. */
   public byte[] entry(Writer writer, long origin, byte[] run, StateDigest after) {
     long saved = writer.phase() == Writer.Phase.WRITING ? writer.saved().seq() : 0;
+    return entry(writer.head(), writer.epoch(), saved, origin, run, after);
+  }
+
+  /** The same from what the writer says, for a caller that must not hold the writer meanwhile. */
+  public byte[] entry(
+      Position head, long epoch, long saved, long origin, byte[] run, StateDigest after) {
     Write seal =
-        sign(
-            new Seal(
-                writer.head(),
-                writer.epoch(),
-                saved,
-                origin,
-                Hash.of(run),
-                after.total(),
-                Blob.EMPTY));
+        sign(new Seal(head, epoch, saved, origin, Hash.of(run), after.total(), Blob.EMPTY));
     byte[] last = Writes.encode(List.of(seal));
     return ByteBuffer.allocate(run.length + last.length).put(run).put(last).array();
   }

@@ -34,6 +34,10 @@ public final class Sealer {
       return run;
     }
 
+    public int records() {
+      return written.size();
+    }
+
     public StateDigest change() {
       return change;
     }

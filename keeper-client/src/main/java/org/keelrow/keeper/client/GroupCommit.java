@@ -1,0 +1,156 @@
+package org.keelrow.keeper.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.seal.Sealer;
+
+/**
+ * The one place where a node's writes wait for company. When its {@link CommitPace} allows, it has
+ * the node add what it can, and then commits all that waits. Commits run one at a time, and with no
+ * lock held.
+ */
+final class GroupCommit {
+  /** An entry holds one batch of any size, or several up to this. */
+  private static final int ENTRY_BYTES = 1 << 20;
+
+  /** How long a commit waits for a node that is still at work. */
+  private static final long GATHER_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** The batches of one entry. */
+  record Group(List<Sealer.Batch> batches, int bytes, long lastTicket) {}
+
+  private final ScheduledExecutorService scheduler;
+  private final Consumer<Runnable> gather;
+  private final Consumer<Group> write;
+
+  /** Whether a gathering that has not begun yet is sure to come. */
+  private volatile boolean wanted;
+
+  private volatile long waitingBytes;
+
+  // Guarded by this.
+  private final CommitPace pace = new CommitPace(System.nanoTime());
+  private final Queue<Sealer.Batch> waiting = new ArrayDeque<>();
+  private int waitingRecords;
+  private long lastTicket;
+  private boolean underWay;
+
+  /**
+   * @param gather has the node add its batches, and then run the argument
+   * @param write makes an entry of a group
+   */
+  GroupCommit(
+      ScheduledExecutorService scheduler, Consumer<Runnable> gather, Consumer<Group> write) {
+    this.scheduler = scheduler;
+    this.gather = gather;
+    this.write = write;
+  }
+
+  synchronized long add(Sealer.Batch batch) {
+    waiting.add(batch);
+    waitingRecords += batch.records();
+    waitingBytes += batch.run().length;
+    beginIfIdle();
+    return ++lastTicket;
+  }
+
+  /** Makes sure of a gathering that begins after this call. */
+  void expect() {
+    if (!wanted) {
+      synchronized (this) {
+        wanted = true;
+        beginIfIdle();
+      }
+    }
+  }
+
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  private void beginIfIdle() {
+    if (!underWay) {
+      underWay = true;
+      var _ = later(this::gather, pace.waitNanos(System.nanoTime()));
+    }
+  }
+
+  private void gather() {
+    wanted = false;
+    long began = System.nanoTime();
+    AtomicBoolean done = new AtomicBoolean();
+    Runnable commit =
+        () -> {
+          if (!done.getAndSet(true)) {
+            commit(began);
+          }
+        };
+    Future<?> limit = later(commit, GATHER_NANOS);
+    gather.accept(
+        () -> {
+          if (limit != null) {
+            limit.cancel(false);
+          }
+          commit.run();
+        });
+  }
+
+  private void commit(long began) {
+    takeGroups(began).forEach(write);
+    synchronized (this) {
+      underWay = false;
+      if (wanted || !waiting.isEmpty()) {
+        beginIfIdle();
+      }
+    }
+  }
+
+  private synchronized List<Group> takeGroups(long began) {
+    List<Group> groups = new ArrayList<>();
+    if (!waiting.isEmpty()) {
+      pace.onCommit(waitingRecords, began);
+    }
+    while (!waiting.isEmpty()) {
+      List<Sealer.Batch> batches = new ArrayList<>();
+      int bytes = 0;
+      do {
+        bytes += waiting.element().run().length;
+        batches.add(waiting.remove());
+      } while (!waiting.isEmpty() && bytes + waiting.element().run().length <= ENTRY_BYTES);
+      groups.add(new Group(batches, bytes, lastTicket - waiting.size()));
+    }
+    waitingRecords = 0;
+    waitingBytes = 0;
+    return groups;
+  }
+
+  /** Null once the node has stopped. */
+  private @Nullable Future<?> later(Runnable task, long nanos) {
+    try {
+      return scheduler.schedule(() -> stopOnFailure(task), nanos, NANOSECONDS);
+    } catch (RejectedExecutionException stopped) {
+      return null;
+    }
+  }
+
+  /** A future would swallow the failure, and nothing would be saved again. */
+  private static void stopOnFailure(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+    }
+  }
+}
