@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The threads that run a node's shards. A thread that has slept runs cold, at several times the
  * cost, so work goes to as few of them as can keep up: one more is woken only when some work has
- * waited too long. Work that nobody waits for gets a few threads at most, so that a large block is
- * spread over time and does not take every core at once.
+ * waited too long. Work that nobody waits for gets half the threads at most, so that a large block
+ * is spread over time and does not take every core at once.
  */
 final class Crew {
   private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos() / 5;
@@ -271,7 +271,7 @@ final class Crew {
   }
 
   private boolean hasRoomForLeisure() {
-    return !leisurely.isEmpty() && turnsAtLeisure < Math.ceilDiv(hands.size(), 4);
+    return !leisurely.isEmpty() && turnsAtLeisure < Math.ceilDiv(hands.size(), 2);
   }
 
   private void sleep(Hand hand) {

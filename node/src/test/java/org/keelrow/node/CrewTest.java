@@ -102,7 +102,7 @@ class CrewTest {
   }
 
   @Test
-  void leisurelyWorkIsAllDoneButOnOneThreadInFour() throws InterruptedException {
+  void leisurelyWorkIsAllDoneButOnHalfTheThreads() throws InterruptedException {
     AtomicInteger inside = new AtomicInteger();
     AtomicInteger overlaps = new AtomicInteger();
     CountDownLatch done = new CountDownLatch(8);
@@ -111,7 +111,7 @@ class CrewTest {
       crew.seat(
               atLeisure -> {
                 if (atLeisure) {
-                  overlaps.addAndGet(inside.getAndIncrement());
+                  overlaps.addAndGet(inside.getAndIncrement() / 2);
                   Thread.yield();
                   inside.decrementAndGet();
                   if (left.decrementAndGet() == 0) {

@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,10 +14,12 @@ import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.ledger.Ledger;
@@ -84,6 +88,10 @@ final class BareParties {
 
   Member get(int account) {
     return members.get(account);
+  }
+
+  Status.Lease status(Hash lease) {
+    return requireNonNull(ledger.lease(lease));
   }
 
   /** Runs every party until none has work. */

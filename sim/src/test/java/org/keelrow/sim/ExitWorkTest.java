@@ -7,9 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
@@ -22,6 +27,7 @@ import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
@@ -43,33 +49,139 @@ class ExitWorkTest {
   private final List<Hash> contracts = new ArrayList<>();
 
   @BeforeEach
-  void openFromEachEvenTraderToTheNext() {
+  void openTheBook() {
+    openFromEachEvenTraderToTheNext(LEASES, LEFT_HUB, DEAD_HUB, RIGHT_HUB);
+    run(parties.network.params().window() / 2 + 1);
+  }
+
+  private void openFromEachEvenTraderToTheNext(int count, Integer... hubs) {
     Blob terms = new BalanceTerms(new Amounts(100_00, 100_00), 1_000_000).toBlob();
-    Route route = Route.via(List.of(LEFT_HUB, DEAD_HUB, RIGHT_HUB));
-    for (int i = 0; i < LEASES; i++) {
+    Route route = Route.via(List.of(hubs));
+    int all = contracts.size() + count;
+    for (int i = contracts.size(); i < all; i++) {
       int first = 2 * (i % PAIRS);
       Command.Open open = new Command.Open(first + 1, BalanceRules.NAME, terms, "", route);
       parties.get(first).party().onCommand(i, "open-" + i, open);
       contracts.add(open.terms(first, "open-" + i).address());
     }
     parties.settle();
-    assertThat(parties.done).isEqualTo(LEASES);
-    run(2 * parties.network.params().window());
+    assertThat(parties.done).isEqualTo(all);
   }
 
   @Test
-  void eachPartyWritesItOnceAndEachChannelTakesAVersionOrTwo() {
+  void noPartyWritesItAndEachChannelTakesOneVersion() {
+    run(2 * parties.network.params().window());
     long reads = reads();
     parties.watcher = this::count;
     closeChannelsOfTheDeadHub();
     run(8);
     add("reads", reads() - reads);
 
-    assertThat(work.get("LEASE writes")).isEqualTo(4.0 * LEASES);
+    assertThat(work).doesNotContainKey("LEASE writes");
     assertThat(work.get("reads")).as("once each, and at a claim").isLessThan(6.1 * LEASES);
-    assertThat(work.get("bytes")).isLessThan(3700.0 * LEASES);
-    assertThat(work.get("versions")).isLessThanOrEqualTo(1.5 * TRADERS);
+    assertThat(work.get("bytes")).isLessThan(1200.0 * LEASES);
+    assertThat(work.get("versions")).isEqualTo(TRADERS);
     assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void aLeaseGoesFastFromHalfAWindowAfterItsOpen() {
+    closeChannelsOfTheDeadHub();
+    run(1);
+    assertThat(leases(LEFT_HUB))
+        .hasSize(LEASES)
+        .allMatch(lease -> lease.status() != null && lease.status().unjudged() != null);
+    assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void anUnwrittenLeaseLooksAsTheLedgerHasItAfterARestartAndAfterItsSlotIsTakenAgain() {
+    closeChannelsOfTheDeadHub();
+    run(1);
+    List<List<LeaseView>> repaid = LIVE.stream().map(this::leases).toList();
+    assertThat(repaid.stream().flatMap(List::stream))
+        .allMatch(lease -> parties.status(lease.address()).equals(lease.status()));
+
+    openFromEachEvenTraderToTheNext(LEASES / 2, LEFT_HUB, RIGHT_HUB);
+    LIVE.forEach(parties::restart);
+    run(1);
+    for (int i = 0; i < LIVE.size(); i++) {
+      List<LeaseView> now = leases(LIVE.get(i));
+      assertThat(now).containsAll(repaid.get(i));
+      assertThat(now)
+          .filteredOn(lease -> lease.stage() == LeaseView.Stage.ACTIVE)
+          .hasSize(repaid.get(i).size() / 2);
+    }
+    assertThat(events(LEFT_HUB, Event.Kind.HANDED_OFF)).isEqualTo(LEASES);
+
+    int done = parties.done;
+    Command.Settle settle = new Command.Settle(contracts.getLast(), 5L);
+    parties.get(TRADERS - 2).party().onCommand(0, "settle", settle);
+    run(1);
+    assertThat(parties.done).isEqualTo(done + 1);
+    assertThat(channel(LEFT_HUB, TRADERS - 2).proxies()).isEqualTo(LEASES / PAIRS / 2 - 1);
+  }
+
+  @Test
+  void theClaimOnItsPotWritesEachLeaseAndEmptiesTheChannelsList() {
+    closeChannelsOfTheDeadHub();
+    run(1);
+    int withRemovals = channelRecord(0, LEFT_HUB).length;
+    parties.watcher = this::count;
+    run(parties.network.params().window() + 15);
+
+    assertThat(work.get("LEASE writes")).isGreaterThanOrEqualTo(4.0 * LEASES);
+    assertThat(withRemovals - channelRecord(0, LEFT_HUB).length).isEqualTo(5 * LEASES / PAIRS);
+    assertRepaidWithOneEventEach();
+  }
+
+  @Test
+  void aViewStaysRightIfTheLeaseIsWrittenBetweenItsReads() {
+    closeChannelsOfTheDeadHub();
+    run(1);
+    Hash address = leases(0).getFirst().address();
+    Store disk = parties.get(0).disk();
+    Store overtaken =
+        new Store() {
+          private boolean first = true;
+
+          @Override
+          public byte @Nullable [] get(byte[] key) {
+            byte[] value = disk.get(key);
+            run(first ? parties.network.params().window() + 15 : 0);
+            first = false;
+            return value;
+          }
+
+          @Override
+          public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+            disk.scan(prefix, from, visitor);
+          }
+        };
+    assertThat(new Views(0, parties.network, overtaken).lease(address))
+        .isEqualTo(views(0).lease(address));
+  }
+
+  @Test
+  void handOffsLeaveInOrderOfTheirSmallestChannel() {
+    List<Item> sent = new ArrayList<>();
+    parties.watcher =
+        effects -> effects.submissions().forEach(tx -> sent.addAll(((Tx) tx).items()));
+    closeChannelsOfTheDeadHub();
+
+    Directory directory = parties.get(LEFT_HUB).directory();
+    List<Long> sizes =
+        sent.stream()
+            .filter(Item.FastHandOff.class::isInstance)
+            .map(item -> ((Item.FastHandOff) item).terms().channels())
+            .map(
+                ids ->
+                    Math.min(
+                        requireNonNull(directory.channel(ids.getFirst())).holds(),
+                        requireNonNull(directory.channel(ids.getLast())).holds()))
+            .toList();
+    assertThat(sizes).hasSize(LEASES).isSorted();
+    assertThat(sizes.getFirst()).isLessThan(sizes.getLast());
   }
 
   @Test
@@ -191,6 +303,12 @@ class ExitWorkTest {
   private ChannelView channel(int party, int neighbour) {
     int id = requireNonNull(parties.get(party).directory().neighbours(party).get(neighbour));
     return requireNonNull(views(party).channel(id));
+  }
+
+  private byte[] channelRecord(int party, int neighbour) {
+    int id = channel(party, neighbour).status().id();
+    return requireNonNull(
+        parties.get(party).disk().get(Records.key(party, Records.Kind.CHANNEL, id)));
   }
 
   private Views views(int party) {

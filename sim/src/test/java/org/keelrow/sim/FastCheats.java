@@ -58,11 +58,12 @@ final class FastCheats {
   void handOff(int sender, LeaseTerms terms, int hop) {
     List<SignedLease> versions = loot.ofLease(terms);
     Item item = new Item.FastHandOff(terms, hop);
+    long lastJoin = world.plan.params().lastJoin(terms.armBy());
     if (!versions.isEmpty() && dice.percent(15)) {
       world.chain.submitNow(sender, new Item.ClaimLease(terms, versions.getFirst()));
       later(dice.oneOf(1, world.window() - 1, world.window()), () -> submit(sender, item));
-    } else if (world.height() < terms.armBy() && dice.percent(70)) {
-      later(terms.armBy() - world.height(), () -> submit(sender, item));
+    } else if (world.height() < lastJoin && dice.percent(70)) {
+      later(lastJoin - world.height(), () -> submit(sender, item));
     } else {
       submit(sender, item);
     }

@@ -201,6 +201,28 @@ class FastPlotsTest {
   }
 
   @Test
+  void anEndJoinsNoLeaseThatMayHaveAPotUnknownToIt() {
+    scene = Scene.withCheats(List.of(ALICE, HUB, NEXT));
+    world = scene.world;
+    world.wires.gates.add(
+        letter ->
+            !(letter.to() == BOB
+                && letter.message() instanceof LeaseMessage.Offer
+                && withheld.add(letter)));
+    askToOpen();
+    world.run(3);
+    LeaseTerms terms = ((LeaseMessage.Offer) withheld.getFirst().message()).terms();
+    until(world.plan.params().lastJoin(terms.armBy()));
+    assertThat(world.chain.submitNow(ALICE, new Item.FastHandOff(terms, 0))).isNull();
+    world.run(2);
+    assertThat(world.height()).isEqualTo(terms.armBy());
+    world.wires.gates.clear();
+    world.wires.deliver(withheld.getFirst());
+    world.run(1);
+    assertThat(world.host(BOB).leases()).isEmpty();
+  }
+
+  @Test
   void noHandOffDisplacesAPotThatHasBeenRepaid() {
     open();
     SignedLease term = termOf(ALICE);

@@ -65,8 +65,7 @@ final class Hosting {
   Resources replica() {
     // A replica keeps every lease that is handed off, and one hub may have most of them.
     return resources(Math.min(cores, 8), 512 + Math.min(2560, market.deals().size() / 150))
-        .sparing()
-        .givingWay();
+        .sparing();
   }
 
   Resources keeper() {

@@ -42,6 +42,9 @@ final class RatisSettings {
     // leaves at worst an old disk, which every start assumes anyway.
     Log.setCorruptionPolicy(settings, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("8MB"));
+    // Linux caches a file in the pieces in which it was first written, and each sync writes a
+    // whole piece. The default's pieces are a megabyte.
+    Log.setPreallocatedSize(settings, SizeInBytes.valueOf("32KB"));
     Log.setSegmentCacheNumMax(settings, 2);
     Log.Appender.setSnapshotChunkSizeMax(settings, SizeInBytes.valueOf("2MB"));
 

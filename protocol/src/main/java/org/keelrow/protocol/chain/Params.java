@@ -44,6 +44,14 @@ public record Params(
     return (long) blockMs * window / 3;
   }
 
+  /**
+   * The last height at which any party joins a lease, about half way to its arm-by. Whoever is on
+   * its path then hears of all that the ledger does with it later.
+   */
+  public long lastJoin(long armBy) {
+    return armBy - window + Math.max(4, window / 2);
+  }
+
   /** For how many blocks a party's history stays in its records at least. */
   public long retention() {
     return 45L * lease;

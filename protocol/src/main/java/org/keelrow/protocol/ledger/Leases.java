@@ -126,8 +126,8 @@ final class Leases {
     LeaseTerms terms = item.terms();
     Status.Channel channel = channelFor(sender, terms, item.hop()).status();
     Held held = withNoPot(terms);
-    // Otherwise invented terms with a distant arm-by could never be voided.
-    Refusal.NOT_READY.unless(height > terms.armBy(), "arm-by has not passed");
+    // Otherwise a party could join the lease later, knowing nothing of its pot.
+    Refusal.NOT_READY.unless(height > params.lastJoin(terms.armBy()), "parties may still join it");
     Refusal.WRONG_STATE.unless(!held.status.potReturned(), "its pot has gone back once");
     Refusal.WRONG_STATE.unless(!channel.bars(sender), "the sender has lost a pot's bond here");
     requireFunds(channel, terms);

@@ -147,7 +147,7 @@ final class State {
       switch (dispute.kind()) {
         case CHANNEL -> channels.close(Dispute.channelOf(dispute.key()));
         case CONTRACT -> contracts.freeze(dispute.key());
-        default -> leases.decide(dispute.key());
+        case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM -> leases.decide(dispute.key());
       }
     }
   }
@@ -156,7 +156,7 @@ final class State {
     return switch (dispute.kind()) {
       case CHANNEL -> channels.get(Dispute.channelOf(dispute.key())).status();
       case CONTRACT -> contracts.get(dispute.key()).status();
-      default -> leases.get(dispute.key()).status();
+      case LEASE_CLAIM, HAND_OFF, BARE_HAND_OFF, POT_CLAIM -> leases.get(dispute.key()).status();
     };
   }
 

@@ -24,6 +24,7 @@ import org.keelrow.protocol.party.account.PartyState;
 import org.keelrow.protocol.party.account.Requests;
 import org.keelrow.protocol.party.account.Tally;
 import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.channel.UnwrittenRemovals;
 import org.keelrow.protocol.party.contract.ContractClaims;
 import org.keelrow.protocol.party.contract.ContractState;
 import org.keelrow.protocol.party.contract.PathFailures;
@@ -39,6 +40,7 @@ import org.keelrow.protocol.party.lease.LeaseExit;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.party.lease.PotClaims;
 import org.keelrow.protocol.party.lease.Repayments;
+import org.keelrow.protocol.party.lease.UnseenStatuses;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.store.Write;
 
@@ -80,7 +82,7 @@ public final class Context {
   public final Set<ChannelState> busyChannels = new LinkedHashSet<>();
 
   /** Statuses that their records have not taken in yet. A block may bring many thousands. */
-  final Map<Hash, Status.Lease> unseen = new LinkedHashMap<>();
+  final UnseenStatuses unseen;
 
   final Map<Hash, Status.Contract> unseenContracts = new LinkedHashMap<>();
 
@@ -128,6 +130,7 @@ public final class Context {
     outbox = new Outbox(setup);
     self = PartyState.load(setup.store(), account);
     tally = new Tally(params);
+    unseen = new UnseenStatuses(account);
     potClaims = new PotClaims(account);
     channels = new Table<>(_ -> null, channel -> channel.status.id());
     leases = new Table<>(this::loadLease, l -> l.address);
@@ -187,7 +190,7 @@ public final class Context {
   /** A lease, with everything that the blocks so far say about it. */
   public @Nullable LeaseState lease(Hash address) {
     LeaseState lease = leases.get(address);
-    Status.Lease status = unseen.isEmpty() ? null : unseen.remove(address);
+    Status.Lease status = unseen.take(address);
     if (status != null && lease != null) {
       Repayments.takeStatus(this, lease, status);
     } else if (status != null) {
@@ -199,9 +202,14 @@ public final class Context {
   private @Nullable LeaseState loadLease(Hash address) {
     LeaseState lease = LeaseState.load(setup.store(), account, address, params);
     if (lease != null) {
+      Repayments.onLoad(lease, this::unwrittenIn, params);
       HandOffsUnderWay.onLoad(this, lease);
     }
     return lease;
+  }
+
+  UnwrittenRemovals unwrittenIn(int channel) {
+    return requireNonNull(channels.get(channel)).unwritten;
   }
 
   /** A contract, likewise. */

@@ -1,5 +1,8 @@
 package org.keelrow.protocol.party;
 
+import it.unimi.dsi.fastutil.ints.IntIntPair;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -10,6 +13,7 @@ import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.channel.Channels;
 import org.keelrow.protocol.party.contract.ContractState;
 import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.lease.Repayments;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -41,11 +45,13 @@ final class Housekeeping {
           c.busyChannels.add(channel);
           c.stirredChannels.add(channel);
         });
+    Set<IntIntPair> unwritten = new HashSet<>();
     scan(
         c,
         Records.Kind.LEASE,
         (key, value) -> {
           LeaseState lease = LeaseState.decode(c.account, Views.address(key), value, c.params);
+          Repayments.onLoad(lease, c::unwrittenIn, c.params);
           c.tally.add(lease, 1);
           c.potClaims.queueIfOwn(c, lease.status);
           boolean troubled = false;
@@ -57,6 +63,8 @@ final class Housekeeping {
               channel.slots.take(placed.slot(), lease.address);
               channel.slots.tree.load(placed.slot(), placed.proxy().leaf());
               channel.carried += placed.paid() ? 0 : lease.terms.total();
+            } else if (lease.unwrittenSlot(hop) != LeaseState.NO_SLOT) {
+              unwritten.add(IntIntPair.of(channel.id(), lease.unwrittenSlot(hop)));
             }
           }
           boolean quiet =
@@ -69,7 +77,10 @@ final class Housekeeping {
             c.leaseAgenda.add(lease.scheduled, lease.address);
           }
         });
-    c.channels.inMemory().forEach(channel -> channel.slots.tree.rehash());
+    for (ChannelState channel : c.channels.inMemory()) {
+      channel.slots.tree.rehash();
+      channel.unwritten.dropUnless(slot -> unwritten.contains(IntIntPair.of(channel.id(), slot)));
+    }
     scan(
         c,
         Records.Kind.CONTRACT,

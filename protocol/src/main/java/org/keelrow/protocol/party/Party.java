@@ -78,12 +78,11 @@ public final class Party {
       c.startedAt = height;
       sweepAt = height + c.account % c.params.lease();
     }
-    Repayments.byChannel(statuses, c.account)
-        .forEach(lease -> c.unseen.put(lease.address(), lease));
     for (Status status : statuses) {
       switch (status) {
         case Status.Balance balance -> Bookings.onBalance(c, balance, statuses);
         case Status.Channel channel -> c.unseenChannels.put(channel.id(), channel);
+        case Status.Lease lease -> c.unseen.add(lease);
         case Status.Contract contract -> c.unseenContracts.put(contract.address(), contract);
         default -> {}
       }
@@ -203,14 +202,22 @@ public final class Party {
     for (int i = 0; i < mostDue && !c.unseenContracts.isEmpty(); i++) {
       c.contract(c.unseenContracts.keySet().iterator().next());
     }
-    for (int i = 0; i < mostDue && !c.unseen.isEmpty(); i++) {
-      c.lease(c.unseen.keySet().iterator().next());
-    }
+    takeLeaseStatuses(mostDue);
     if (fresh) {
       work(mostDue);
-      c.outbox.pack(c.height, hasBacklog());
+      // In an exit statuses keep coming, and hand-offs must not wait for the last of them.
+      c.outbox.pack(
+          c.height, c.outbox.holdsFastHandOffs() ? c.leaseAgenda.hasDue(c.height) : hasBacklog());
     }
     return effects();
+  }
+
+  /** It goes on to the end of a channel's statuses, so that they share a version. */
+  private void takeLeaseStatuses(int most) {
+    int taken = 0;
+    while (!c.unseen.isEmpty() && taken++ < (c.unseen.isMidTurn() ? 8 * most : most)) {
+      c.lease(c.unseen.next());
+    }
   }
 
   private void work(int mostDue) {
@@ -351,7 +358,7 @@ public final class Party {
   private void beforeWrite(LeaseState lease) {
     c.tally.update(lease, c.params);
     if (lease.dirty) {
-      Repayments.noteHandOff(c, lease);
+      Repayments.onWrite(c, lease);
     }
   }
 

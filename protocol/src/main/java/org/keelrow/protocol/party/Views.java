@@ -45,7 +45,9 @@ public final class Views {
   }
 
   public @Nullable LeaseView lease(Hash address) {
-    LeaseState lease = LeaseState.load(store, account, address, params);
+    byte[] value = store.get(Records.key(account, Records.Kind.LEASE, address));
+    LeaseState lease =
+        value == null ? null : new LeaseReader(account, params, store).read(address, value);
     return lease == null ? null : view(lease);
   }
 
@@ -69,11 +71,14 @@ public final class Views {
   }
 
   public void leases(Hash from, Predicate<LeaseView> visitor) {
+    LeaseReader reader = new LeaseReader(account, params, store);
     scan(
         Records.Kind.LEASE,
         from.encode(),
-        (key, value) ->
-            visitor.test(view(LeaseState.decode(account, address(key), value, params))));
+        (key, value) -> {
+          LeaseState lease = reader.read(address(key), value);
+          return lease == null || visitor.test(view(lease));
+        });
   }
 
   public void contracts(Hash from, Predicate<ContractView> visitor) {

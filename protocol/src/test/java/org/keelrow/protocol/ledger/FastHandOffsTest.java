@@ -1,5 +1,6 @@
 package org.keelrow.protocol.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.A;
 import static org.keelrow.protocol.ledger.Market.ARM_BY;
@@ -51,9 +52,19 @@ class FastHandOffsTest {
   }
 
   @Test
-  void itWaitsForArmByAndForAnEditionThatHasIt() {
-    m.until(ARM_BY - 1);
-    assertThat(m.send(H1, fast)).isEqualTo(Refusal.NOT_READY);
+  void itWaitsUntilNoPartyCanJoinTheLease() {
+    LeaseTerms young =
+        new LeaseTerms(
+            lease.contract(), lease.parties(), lease.channels(), lease.stakes(), WINDOW, 0);
+    m.until(m.genesis.params().lastJoin(young.armBy()) - 1);
+    assertThat(m.send(H1, new Item.FastHandOff(young, 0))).isEqualTo(Refusal.NOT_READY);
+    m.until(m.genesis.params().lastJoin(young.armBy()));
+    m.run(H1, new Item.FastHandOff(young, 0));
+    assertThat(requireNonNull(m.status(young).pot()).height()).isLessThan(young.armBy());
+  }
+
+  @Test
+  void itWaitsForAnEditionThatHasIt() {
     Market released = new Market(m.genesis.params(), Edition.FIRST, Bet.BOOK);
     released.until(ARM_BY);
     assertThat(released.send(H1, fast)).isEqualTo(Refusal.INVALID);

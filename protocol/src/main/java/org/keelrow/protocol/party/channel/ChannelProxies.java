@@ -34,6 +34,7 @@ public final class ChannelProxies {
         if (change.removal() != null) {
           lease.removals.add(change.removal());
         }
+        Repayments.saveRemoval(c, lease, channel, change.slot());
       } else {
         LeaseState.Placed before = lease.placed(hop);
         if (before == null) {
@@ -42,8 +43,8 @@ public final class ChannelProxies {
         }
         long addedIn = before == null ? channel.versions.held.number() : before.addedIn();
         lease.place(hop, new LeaseState.Placed(change.slot(), change.proxy(), false, addedIn));
+        c.changed(lease);
       }
-      c.changed(lease);
     }
     channel.slots.tree.apply(ProxySlots.leaves(channel.unapplied));
     c.changesInBatch += channel.unapplied.size();

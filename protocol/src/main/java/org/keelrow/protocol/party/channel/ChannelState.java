@@ -67,6 +67,8 @@ public final class ChannelState extends Stored {
   /** The last height at which a hand-off that this party sent from it could still land. */
   public long handOffUntil;
 
+  public final UnwrittenRemovals unwritten = new UnwrittenRemovals();
+
   // Not saved.
   public final ProxySlots slots = new ProxySlots();
 
@@ -144,6 +146,9 @@ public final class ChannelState extends Stored {
       channel.writtenOff = in.cents();
     }
     channel.handOffUntil = in.isDone() ? 0 : in.count();
+    if (!in.isDone()) {
+      channel.unwritten.read(in);
+    }
     return channel;
   }
 
@@ -157,11 +162,12 @@ public final class ChannelState extends Stored {
     }
     out.list(removalsGiven).maybe(ownWithdrawal).maybe(peerWithdrawal).signed(withdrawalRequest);
     out.flag(claimed).count(troubleAt).text(reason).count(proxies);
-    if (lastOvertaken > 0 || writtenOff > 0 || handOffUntil > 0) {
+    boolean inAnExit = handOffUntil > 0 || unwritten.hadAnyAfter(0);
+    if (lastOvertaken > 0 || writtenOff > 0 || inAnExit) {
       out.count(lastOvertaken).count(writtenOff);
     }
-    if (handOffUntil > 0) {
-      out.count(handOffUntil);
+    if (inAnExit) {
+      out.count(handOffUntil).put(unwritten);
     }
     return out.toBytes();
   }

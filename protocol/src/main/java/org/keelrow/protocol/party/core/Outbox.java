@@ -20,8 +20,13 @@ public final class Outbox {
   /** Items wait for company while more is on the way, so that transactions leave full. */
   private static final int MOST_WAITING_ITEMS = 4096;
 
+  /** Half a block of them, which take under a second to read. */
+  private static final int MOST_WAITING_FAST = 32_768;
+
   /** An overloaded party always has more on the way, and its items have deadlines. */
   private static final int MOST_WAITING_BLOCKS = 2;
+
+  private record Ranked(Item.FastHandOff item, long rank) {}
 
   private final Setup setup;
   private final List<Effects.Send> sends = new ArrayList<>();
@@ -29,6 +34,7 @@ public final class Outbox {
   private final List<Effects.Answered> replies = new ArrayList<>();
   private final List<Effects.Answered> confirmations = new ArrayList<>();
   private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
+  private List<Ranked> fast = new ArrayList<>();
   private int waiting;
   private long waitingSince = Long.MAX_VALUE;
   private long expiry = Long.MAX_VALUE;
@@ -52,6 +58,13 @@ public final class Outbox {
     expiry = Math.min(expiry, latestExpiry);
   }
 
+  /** The same for a fast hand-off. Of those that leave together, the lowest rank goes first. */
+  public void submit(Item.FastHandOff item, long rank, long latestExpiry) {
+    fast.add(new Ranked(item, rank));
+    waiting++;
+    expiry = Math.min(expiry, latestExpiry);
+  }
+
   /** Submits items at once, in transactions of their own. */
   public void submitAll(List<? extends Item> all, long exactExpiry) {
     submissions.addAll(Tx.pack(setup.network(), setup.account(), setup.signer(), exactExpiry, all));
@@ -69,6 +82,11 @@ public final class Outbox {
     return waiting + sends.size() + submissions.size() + replies.size() + confirmations.size() == 0;
   }
 
+  /** Whether any fast hand-off waits for {@link #pack}. */
+  public boolean holdsFastHandOffs() {
+    return !fast.isEmpty();
+  }
+
   /** Signs the waiting items into transactions, unless they are few, new and more may come. */
   public void pack(long height, boolean moreMayCome) {
     if (waiting == 0) {
@@ -76,7 +94,8 @@ public final class Outbox {
     }
     waitingSince = Math.min(waitingSince, height);
     if (moreMayCome
-        && waiting < MOST_WAITING_ITEMS
+        && waiting - fast.size() < MOST_WAITING_ITEMS
+        && fast.size() < MOST_WAITING_FAST
         && height - waitingSince < MOST_WAITING_BLOCKS) {
       return;
     }
@@ -84,6 +103,11 @@ public final class Outbox {
     List<Item> handOffs = items.get(Item.HandOff.class);
     if (handOffs != null) {
       handOffs.sort(Comparator.comparingLong(item -> ((Item.HandOff) item).due(expiry)));
+    }
+    if (!fast.isEmpty()) {
+      fast.sort(Comparator.comparingLong(Ranked::rank));
+      submitAll(fast.stream().map(Ranked::item).toList(), expiry);
+      fast = new ArrayList<>();
     }
     items.values().forEach(sameClass -> submitAll(sameClass, expiry));
     items.clear();

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.channel.ChannelState;
@@ -34,10 +35,27 @@ public final class FastHandOffs {
     return many && isSafe(c, lease, term, channel) && canWait(c, lease, term, channel);
   }
 
+  /**
+   * A lease's place among many that leave one neighbour: the money in the smallest of the channels
+   * that will repay it. Every block with a channel's hand-offs costs that channel a version, and
+   * most channels are small. All senders see the same sizes, so a small channel's leases tend to
+   * share a block, and the last blocks touch only a few large channels.
+   */
+  static long rank(Context c, LeaseState lease, int neighbour) {
+    long smallest = Long.MAX_VALUE;
+    for (int id : lease.terms.channels()) {
+      Status.Channel channel = c.directory.channel(id);
+      if (channel != null && channel.first() != neighbour && channel.second() != neighbour) {
+        smallest = Math.min(smallest, channel.holds());
+      }
+    }
+    return smallest;
+  }
+
   /** The ledger will take it, and the pot will stand. */
   private static boolean isSafe(
       Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
-    return c.height > lease.terms.armBy()
+    return c.height > c.params.lastJoin(lease.terms.armBy())
         && c.height + c.margins.window() <= term.deadline()
         && Grounds.counts(c, lease)
         && !channel.status.bars(c.account)

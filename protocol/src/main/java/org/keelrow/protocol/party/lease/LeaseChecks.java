@@ -66,6 +66,9 @@ public final class LeaseChecks {
     if (lease.isHub()) {
       admitAsHub(c, lease, draft);
     } else if (lease.isLast()) {
+      // It would not know of a fast hand-off from before it had the lease. Hubs stop sooner.
+      Refusal.EXPIRED.unless(
+          c.height <= c.params.lastJoin(terms.armBy()), "it came too late to arm in time");
       ContractMoves.expect(c, lease);
       c.tally.pestering.admit(c, c.contractOf(lease));
     }

@@ -38,12 +38,9 @@ public final class LeaseClaims {
     }
     Status.Pot pot = status.pot();
     if (pot != null && !pot.equals(lease.pot())) {
-      lease.sawHandOff = true;
+      notePot(lease, pot.hop());
       // An unjudged pot may go back while this party's own hand-off can still land.
       lease.handOffUntil = status.unjudged() == null ? 0 : lease.handOffUntil;
-      if (lease.reason.isEmpty()) {
-        lease.reason = "handed off from hop " + pot.hop();
-      }
       lease.handOffNote = status.unjudged() == null ? lease.reason : lease.reason + Event.UNJUDGED;
     }
     if ((pot == null) != (lease.pot() == null)
@@ -63,6 +60,13 @@ public final class LeaseClaims {
     }
     c.changed(lease);
     answer(c, lease);
+  }
+
+  static void notePot(LeaseState lease, int hop) {
+    lease.sawHandOff = true;
+    if (lease.reason.isEmpty()) {
+      lease.reason = "handed off from hop " + hop;
+    }
   }
 
   /** Rule 8. */

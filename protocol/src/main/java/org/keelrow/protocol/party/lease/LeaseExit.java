@@ -215,7 +215,10 @@ public final class LeaseExit {
     }
     if (c.fastHandOffs.choose(c, lease, term, channel)) {
       // One that landed after the deadline would lose its bond.
-      c.outbox.submit(new Item.FastHandOff(lease.terms, hop), Math.min(expiry, term.deadline()));
+      c.outbox.submit(
+          new Item.FastHandOff(lease.terms, hop),
+          FastHandOffs.rank(c, lease, channel.peer()),
+          Math.min(expiry, term.deadline()));
       return;
     }
     // A proxy's proof doubles the size, so it is shown only where the ledger may ask for it.

@@ -46,6 +46,7 @@ public final class LeaseState extends Stored {
   }
 
   public static final int NOBODY = -1;
+  public static final int NO_SLOT = -1;
   public static final int MOST_REQUESTS = 64;
   private static final int MOST_UNFINISHED = 16;
 
@@ -133,6 +134,11 @@ public final class LeaseState extends Stored {
 
   /** Whether it stays in memory while its proxies are removed; see {@link Repayments}. */
   public boolean repaying;
+
+  /** The slots of the removed proxies that its saved record still shows. */
+  private int unwrittenLeft = NO_SLOT;
+
+  private int unwrittenRight = NO_SLOT;
 
   /** The principal that a closed channel gave for a proxy. An end collects in the same advance. */
   public @Nullable Long recovered;
@@ -349,6 +355,18 @@ public final class LeaseState extends Stored {
       right = placed;
     } else {
       left = placed;
+    }
+  }
+
+  public int unwrittenSlot(int hop) {
+    return hop == position ? unwrittenRight : unwrittenLeft;
+  }
+
+  void setUnwrittenSlot(int hop, int slot) {
+    if (hop == position) {
+      unwrittenRight = slot;
+    } else {
+      unwrittenLeft = slot;
     }
   }
 
