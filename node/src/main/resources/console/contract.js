@@ -2,10 +2,10 @@
 
 import { shared } from './api.js';
 import { html } from './dom.js';
-import { clock, count, dollars, percent, plural, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
+import { change, clock, count, dollars, percent, plural, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import {
-  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, nameOf, peerOf, positionOf, runsOut, sides,
+  describe, describeAsk, describeCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, isStrip, nameOf, peerOf, positionOf, runsOut, sides,
 } from './forward.js';
 import { panel } from './panels.js';
 import { pathPanel } from './path.js';
@@ -76,10 +76,11 @@ function terms(_, contract) {
   return facts(
     ['Opened by', `${contract.first.name}, who pays the interest`],
     contract.accepted_rate_ppm && ["Hubs' price", `you accepted ${percent(contract.accepted_rate_ppm)} a year`],
-    forward && ['At the open', `you ${isBuyer(contract) ? 'buy' : 'sell'} ${size(forward.lots, forward.unit)} lots at ${price(forward.price, forward.unit)} a ${unitOf(forward.unit)}`],
+    forward && ['At the open', `you ${isBuyer(contract) ? 'buy' : 'sell'} ${size(forward.lots, forward.unit)} lots${isStrip(contract) ? ' a month' : ''} at ${price(forward.price, forward.unit)} a ${unitOf(forward.unit)}`],
     forward && ['Collateral', describeCollateral(positionOf(contract))],
     forward && ['Settles on', `the average of ${forward.index}, as published by ${forward.publisher}`],
-    forward && ['Pricing dates', describeDates(forward)],
+    forward && ['Pricing dates', isStrip(contract) ? 'the weekdays of each month, which settles on its own average' : describeDates(forward)],
+    isStrip(contract) && ['Months', describeMonths(contract).map((each) => html('div', {}, each))],
     forward && forward.step !== '1' && ['Rounded to', `a multiple of ${price(forward.step, forward.unit)}`],
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
@@ -88,10 +89,20 @@ function terms(_, contract) {
       ['Fixings', contract.outcome.fixings.map((each) => html('div', {}, `${each.date}: ${price(each.value, each.unit)}`))],
     forward && ['Rules', forward.long_stop === '0'
       ? `${forward.rules}: with no published value the last mark sets the payout`
-      : `${forward.rules}: a value counts after ${clock.length(forward.correction_blocks)}, and the long-stop for missing dates is ${clock.when(forward.long_stop)}`],
+      : `${forward.rules}: a value counts after ${clock.length(forward.correction_blocks)}, and the ${isStrip(contract) ? "first month's " : ''}long-stop for missing dates is ${clock.when(forward.long_stop)}`],
     contract.missing_dates.length > 0 && ['Missing dates', contract.missing_dates.join(', ')],
     !forward && contract.phase === 'ENDED' && ['Paid to you', dollars(contract.payout)],
     ['Id', html('code', {}, contract.id)]);
+}
+
+function describeMonths(contract) {
+  const { cut_off, later_cut_offs, unit } = contract.terms.forward;
+  if (!hasOpened(contract)) return [cut_off, ...later_cut_offs].map((at, n) => `Month ${n + 1} matures ${clock.when(at)}`);
+  return positionOf(contract).months.map(({ month, position, maturity, outcome }) => [
+    `${month}: ${position.lots === '0' ? 'closed' : `${size(position.lots, unit)} lots, marked at ${price(position.mark, unit)}`}`,
+    position.realised !== '0' && `${change(BigInt(position.realised) * (isBuyer(contract) ? 1n : -1n))} realised`,
+    outcome ? `the index gave ${price(outcome.price, unit)}, from ${plural(outcome.fixings.length, 'fixing')}` : `matures ${clock.when(maturity)}`,
+  ].filter(Boolean).join('; '));
 }
 
 /** Every date is named unless they are the usual ones, since the choice can decide the payout. */
@@ -157,19 +168,22 @@ const priceIn = (read, contract) => read('price', readPrice(contract.terms.forwa
 function updates(contract) {
   const now = positionOf(contract);
   const update = (operation) => ({ update: { contract: contract.id, operation } });
+  const choices = now.months.filter((each) => each.position.lots !== '0').map((each) => each.month);
+  const month = isStrip(contract) ? [{ name: 'month', label: 'Month', choices, hint: 'each month that has lots', optional: true }] : [];
+  const monthIn = (read) => (isStrip(contract) ? read('month') : '');
   return [
     {
       verb: 'Mark',
       about: "It moves no cash. A mark within the other end's band needs no approval.",
-      fields: [priceField(contract)],
-      command: (read) => update({ mark: priceIn(read, contract) }),
+      fields: [priceField(contract), ...month],
+      command: (read) => update({ mark: priceIn(read, contract), month: monthIn(read) }),
     },
     {
       verb: 'Unwind',
       about: `Settles some of the ${size(now.lots, contract.terms.forward.unit)} lots, and frees their collateral.`,
-      fields: [{ name: 'lots', label: 'Lots' }, priceField(contract), LIFETIME],
+      fields: [{ name: 'lots', label: isStrip(contract) ? 'Lots a month' : 'Lots' }, priceField(contract), ...month, LIFETIME],
       command: (read) => ({
-        ...update({ unwind: { lots: read('lots', readLots(contract.terms.forward.unit)), price: priceIn(read, contract) } }),
+        ...update({ unwind: { lots: read('lots', readLots(contract.terms.forward.unit)), price: priceIn(read, contract) }, month: monthIn(read) }),
         ...asSeen(read, contract),
       }),
     },

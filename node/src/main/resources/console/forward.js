@@ -6,6 +6,8 @@ export const nameOf = (contract) => contract.reference || shortId(contract.id);
 export const peerOf = (contract) => (contract.end === 'FIRST' ? contract.second : contract.first).name;
 export const isBuyer = (contract) => contract.terms.forward.buyer === contract.end;
 
+export const isStrip = (contract) => contract.terms.forward?.later_cut_offs.length > 0;
+
 export const hasOpened = (contract) => Boolean(contract.state.lease);
 export const isOver = ({ phase, state }) => state.settled || ['ENDED', 'FAILED'].includes(phase);
 
@@ -15,23 +17,25 @@ export const isRunning = (contract) => hasOpened(contract) && !isOver(contract);
 /** What is left of a forward. Before version 1, that is what it would open with. */
 export function positionOf(contract) {
   const terms = contract.terms.forward;
-  const now = contract.state.forward ?? { ...terms, mark: terms.price, realised: 0 };
+  const now = contract.state.forward ??
+    { ...terms, lots: String(terms.lots * (1 + terms.later_cut_offs.length)), mark: terms.price, realised: 0, months: [] };
   return { ...now, ...sides(contract, now.buyer_collateral, now.seller_collateral) };
 }
 
 export const sides = (contract, buyer, seller) =>
   isBuyer(contract) ? { own: buyer, theirs: seller } : { own: seller, theirs: buyer };
 
-function buyersOpenGain(contract, at) {
-  const now = positionOf(contract);
+function buyersOpenGain(contract, at, now = positionOf(contract)) {
   const moved = (BigInt(at) - BigInt(contract.terms.forward.price)) * BigInt(now.lots);
   const [least, most] = [-BigInt(now.buyer_collateral), BigInt(now.seller_collateral)];
   return moved < least ? least : moved > most ? most : moved;
 }
 
-/** What the first end gains by settling at a price. */
+/** What the first end gains by settling at a price. A strip's matured month keeps its own. */
 export function firstsGainAt(contract, at) {
-  const buyers = BigInt(positionOf(contract).realised) + buyersOpenGain(contract, at);
+  const now = positionOf(contract);
+  const buyers = (now.months.length > 0 ? now.months : [{ position: now }])
+    .reduce((sum, { position, outcome }) => sum + buyersOpenGain(contract, outcome?.price ?? at, position), BigInt(now.realised));
   return contract.terms.forward.buyer === 'FIRST' ? buyers : -buyers;
 }
 
@@ -46,7 +50,8 @@ export function describe(contract) {
   const terms = contract.terms.forward;
   if (!terms) return contract.terms.balance ? 'running balance' : contract.terms.raw.rules;
   const side = isBuyer(contract) ? 'buy' : 'sell';
-  return `${side} ${size(positionOf(contract).lots, terms.unit)} ${terms.index} ${terms.month} at ${price(terms.price, terms.unit)}`;
+  const lots = size(positionOf(contract).lots, terms.unit) + (isStrip(contract) ? ' in all of' : '');
+  return `${side} ${lots} ${terms.index} ${terms.month} at ${price(terms.price, terms.unit)}`;
 }
 
 export function describeCollateral({ own, theirs }) {
@@ -69,11 +74,12 @@ function describeStep(contract, ask) {
   if (ask.kind === 'SETTLE') {
     return `Settle, with ${change(BigInt(ask.gain) * (contract.end === 'FIRST' ? 1n : -1n))} for you`;
   }
-  if (operation.mark) return `Mark at ${price(operation.mark, terms.unit)}`;
+  const months = isStrip(contract) ? ` in ${operation.month || 'each month that has lots'}` : '';
+  if (operation.mark) return `Mark at ${price(operation.mark, terms.unit)}${months}`;
   if (operation.pay) return `Pay ${dollars(operation.pay)}`;
   if (operation.unwind) {
     const lots = size(operation.unwind.lots, terms.unit);
-    return `Unwind ${lots} ${lots === '1' ? 'lot' : 'lots'} at ${price(operation.unwind.price, terms.unit)}`;
+    return `Unwind ${lots} ${lots === '1' ? 'lot' : 'lots'} at ${price(operation.unwind.price, terms.unit)}${months}`;
   }
   if (operation.collateral) {
     const { buyer, seller } = operation.collateral;

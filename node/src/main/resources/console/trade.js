@@ -36,9 +36,9 @@ export async function newTrade(party) {
     { name: 'peer', label: 'With', choices: known.desks.filter((name) => name !== party) },
     { name: 'index', label: 'Index', choices: known.indexes },
     { name: 'publisher', label: 'Publisher', choices: known.publishers },
-    { name: 'month', label: 'Month', hint: 'YYYY-MM' },
+    { name: 'month', label: 'Month', hint: 'YYYY-MM, YYYY-Q1 or Cal-YYYY' },
     { name: 'life', label: 'Matures in', hint: 'three days after the month', optional: true },
-    { name: 'lots', label: 'Lots' },
+    { name: 'lots', label: 'Lots a month' },
     { name: 'unit', label: 'Unit (a lot is 1,000 tonnes)', options: ['day', 'tonne', 'container'] },
     { name: 'price', label: 'Price of one unit', hint: '$' },
     { name: 'reference', label: 'Reference', hint: 'both ends see it', optional: true },
@@ -67,10 +67,12 @@ export async function newTrade(party) {
 /** A quote's price binds the open for as long as these fields stay as they were. */
 const pathOf = (read) => JSON.stringify([read('peer'), read('via')]);
 
+/** For a strip, until its first month's. */
 function untilUsualMaturity(text) {
-  const match = /^(\d{4})-(0[1-9]|1[0-2])$/.exec(text);
-  if (!match) throw new Error('is not a month such as 2030-03');
-  const ms = Date.UTC(match[1], match[2], 1 + GRACE_DAYS) - Date.now();
+  const match = /^(\d{4})-(?:(0[1-9]|1[0-2])|Q([1-4]))$|^Cal-(\d{4})$/i.exec(text);
+  if (!match) throw new Error('is not a month such as 2030-03, a quarter such as 2030-Q1 or a year such as Cal-2030');
+  const [, year, month, quarter = 1, calendar] = match;
+  const ms = Date.UTC(year ?? calendar, month ?? 3 * quarter - 2, 1 + GRACE_DAYS) - Date.now();
   if (ms <= 0) throw new Error('is over');
   return ms;
 }

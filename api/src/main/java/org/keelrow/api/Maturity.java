@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.List;
+import org.keelrow.api.sheet.Period;
 
 /** When a forward matures unless its ends say otherwise. */
 public final class Maturity {
@@ -14,5 +16,14 @@ public final class Maturity {
 
   public static Instant usualFor(YearMonth month) {
     return month.plusMonths(1).atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().plus(GRACE);
+  }
+
+  /** The usual cut-offs of a period's later months, given its first month's. */
+  public static List<Long> laterCutOffs(Period period, long first, long blockMs) {
+    return period.all().stream()
+        .skip(1)
+        .map(month -> Duration.between(usualFor(period.first()), usualFor(month)))
+        .map(later -> first + Math.ceilDiv(later.toMillis(), blockMs))
+        .toList();
   }
 }

@@ -121,40 +121,64 @@ class OnANetworkTest {
     assertThat(as("dubai", "fixings post " + values).failed(1)).contains("$2,100.00", "confirm");
 
     String open =
-        "contract open sell --with tanker-pool --publisher dubai --month Q1-99 --lots 7.5 --unit day"
+        "contract open sell --with athens --publisher dubai --month Q1-99 --lots 7.5 --unit day"
             + " --price 21,250 --collateral 90,000 --ref S1 --wait 2s --index ";
     assertThat(as("charterer", open + "C5").failed(1)).contains("does not post C5; it posts TC");
-    assertThat(as("charterer", open.replace("--ref S1 ", "") + "tc").failed(2)).contains("--ref");
     String careless =
-        open.replace("dubai", "tanker-pool").replace("Q1-99", "2099-01").replace("S1", "S0");
+        open.replace("dubai", "athens").replace("Q1-99", "2099-01").replace("S1", "S0");
     assertThat(as("charterer", careless + "tc --matures-in 1d --expires-in 1ms").err())
         .contains(
             "the publisher is one of the two ends", "before its last pricing date", "The hubs ask");
     assertThat(as("charterer", open + "tc").failed(3))
         .contains("--request-id")
         .doesNotContain("Warning");
-    for (int month = 1; month <= 3; month++) {
-      String reference = "S1#" + month + "of3";
-      await("contract list --waiting --as tanker-pool", reference);
-      assertThat(as("tanker-pool", "contract show " + reference).done())
-          .contains(
-              "you buy 7.5 lots of tc for 2099-0" + month + " at $21,250.00 a day", "forward.2")
-          .containsPattern("You could then lose +up to \\$30,000.00");
-    }
-    as("charterer", "contract withdraw S1#2of3").done();
-    assertThat(as("charterer", "contract list --phase failed").done())
-        .contains("S1#1of3", "S1#2of3", "S1#3of3");
+    await("contract list --waiting --as athens", "S1");
+    String offer = as("athens", "contract show S1").done();
+    assertThat(offer)
+        .contains("you buy 7.5 lots a month of tc for 2099-Q1 at $21,250.00 a day", "strip.1")
+        .containsPattern("2099-03 +matures")
+        .containsPattern("You could then lose +up to \\$90,000.00");
+    approve("athens", "S1", "--ask");
+    await("contract list --phase live --as charterer", "2099-Q1");
+    assertThat(as("charterer", "contract mark S1 21,000 --month 2099-02").done())
+        .contains("mark at $21,000.00 in 2099-02");
+    assertThat(as("charterer", "contract mark S1 21,000 --month 2099-04").failed(1))
+        .contains("no lots in 2099-04");
+    assertThat(as("charterer", "positions").done())
+        .containsPattern("2099-01 .* -7.5 +\\$21,250.00")
+        .containsPattern("2099-02 .* -7.5 +\\$21,000.00 .*\\$1,875.00 .*\\$30,000.00");
+    as("charterer", "contract unwind S1 --lots 7.5 --price 21,150 --month 2099-01 --wait 1ms")
+        .failed(3);
+    approve("athens", "S1", "unwind 7.5 lots at $21,150.00 in 2099-01");
+    await("contract show S1 --as charterer", "closed, +$750.00 realised");
+    as("charterer", "contract settle S1 --price 21,050 --wait 1ms").failed(3);
+    approve("athens", "S1", "settle, with your gain at -$3,750.00");
+    await("profit --as charterer", "+$3,750.00");
 
     String blotter =
         "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher\n";
-    String row = "S2,tanker-pool,buy,TC,Q1-99,5,tonne,21,900,900,dubai\n";
+    String row = "S2,athens,buy,TC,Q1-99,5,tonne,21,900,900,dubai\n";
     Files.writeString(values, blotter + row);
     as("charterer", "blotter import " + values).done();
     await("blotter list --as charterer", "posts TC by the day, not by the tonne");
-    Files.writeString(values, blotter + row.replace("Q1-99", "2099-01"));
-    assertThat(as("charterer", "blotter import " + values).failed(1)).contains("cancel it first");
-    as("charterer", "blotter cancel S2").done();
-    as("charterer", "blotter import --dry-run " + values).done();
+    String days = row.replace("tonne,21", "day,21000");
+    Files.writeString(values, blotter + days);
+    as("charterer", "blotter import " + values).done();
+    String sale = days.replace("athens,buy", "charterer,sell");
+    Files.writeString(values, blotter + sale.replace("Q1-99", "2099-01"));
+    as("athens", "blotter import " + values).done();
+    await("blotter list --as athens", "month 2099-Q1, not 2099-01");
+    Files.writeString(values, blotter + sale);
+    as("athens", "blotter import " + values).done();
+    await("contract list --phase live --month 2099-03 --as charterer", "S2");
+  }
+
+  private void approve(String party, String reference, String words) {
+    await("contract show " + reference + " --as " + party, words);
+    String shown = as(party, "contract show " + reference).done();
+    String ask = shown.replaceFirst("(?s).*waits for you[^\n]*\\((--ask=-?\\d+)\\).*", "$1");
+    String id = shown.replaceFirst("(?s).*?([0-9a-f]{64}).*", "$1");
+    as(party, "contract approve " + id + " " + ask).done();
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.Maturity;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.chain.Item;
@@ -29,11 +31,17 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
+import org.keelrow.rules.Waits;
 
 /** Makes a random value of any record, enum or sealed type, so that no new type goes untested. */
 final class RandomValues {
@@ -88,6 +96,14 @@ final class RandomValues {
       return ((Refusal) of(Refusal.class)).because((String) of(String.class));
     } else if (plain == YearMonth.class) {
       return YearMonth.of(2000 + random.nextInt(99), 1 + random.nextInt(12));
+    } else if (plain == Period.class) {
+      return Period.read(List.of("2030-12", "2031-Q4", "Cal-32").get(random.nextInt(3)));
+    } else if (plain == StripTerms.class) {
+      return stripTerms();
+    } else if (plain == StripState.Month.class) {
+      return random.nextInt(4) == 0
+          ? new StripState.Month(0, -number(), 0)
+          : new StripState.Month(1 + random.nextInt(999), number(), number());
     } else if (plain == PricingDates.class) {
       return PricingDates.of(
           random.ints(1 + random.nextInt(9), 100, 130).distinct().sorted().boxed().toList());
@@ -143,6 +159,26 @@ final class RandomValues {
     SignedLease version = new SignedLease((LeaseVersion) of(LeaseVersion.class), List.of());
     return new Item.HandOff(
         terms, number(), version, null, new Blob(bytes(32 * terms.parties().size())));
+  }
+
+  private StripTerms stripTerms() {
+    Period period = (Period) of(Period.class);
+    var dates = PricingDates.weekdaysOf(period.first());
+    var first =
+        new ForwardTerms(
+            Side.FIRST,
+            "C5",
+            number(),
+            dates,
+            9,
+            5,
+            LotUnit.DAY,
+            number(),
+            1,
+            number(),
+            1,
+            Waits.usual(9, 48));
+    return new StripTerms(first, Maturity.laterCutOffs(period, 9, 2000));
   }
 
   private int number() {

@@ -1,10 +1,8 @@
 package org.keelrow.rules;
 
-import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.List;
 import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
@@ -24,7 +22,6 @@ public final class ForwardRules implements ContractRules {
   public static final String NAME_2 = "forward.2";
 
   private static final int NAMES_SHOWN = 5;
-  private static final BigInteger MILLION = BigInteger.valueOf(1_000_000);
 
   private final String name;
 
@@ -69,13 +66,7 @@ public final class ForwardRules implements ContractRules {
 
   @Override
   public long maturity(Blob params, Fixings fixings, long height) {
-    ForwardTerms terms = terms(params);
-    Waits waits = terms.waits();
-    if (waits == null || height < terms.cutOff()) {
-      return terms.cutOff();
-    }
-    // Nothing that is posted from now on counts any sooner.
-    return Math.min(terms.settlement(fixings).maturity(), height + waits.correction());
+    return terms(params).maturity(fixings, height);
   }
 
   @Override
@@ -146,33 +137,45 @@ public final class ForwardRules implements ContractRules {
   @Override
   public boolean isAcceptable(
       Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
-    ForwardTerms terms = terms(params);
-    return ForwardOperation.of(operation) instanceof ForwardOperation.Mark(long price)
+    return isAcceptable(terms(params), ForwardOperation.of(operation), fixings, bandPpm);
+  }
+
+  static boolean isAcceptable(
+      ForwardTerms terms, ForwardOperation operation, Fixings fixings, long bandPpm) {
+    return operation instanceof ForwardOperation.Mark(long price)
         && !marksCouldPay(terms, fixings)
         && Band.around(terms.newestFixing(fixings).orElse(terms.price()), bandPpm).has(price);
   }
 
   @Override
   public boolean isFair(Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
-    ForwardTerms terms = terms(params);
-    ForwardState now = ForwardState.of(state);
-    Bands band = Bands.around(terms, fixings, bandPpm);
-    ForwardOperation asked = ForwardOperation.of(operation);
-    return switch (asked) {
-      case ForwardOperation.Mark _ -> isAcceptable(params, state, operation, fixings, bandPpm);
-      case ForwardOperation.Unwind unwind -> band.has(unwind.price());
+    var asked = new StripOperation(ForwardOperation.of(operation), null);
+    return isFair(alone(params), StripState.of(state), asked, fixings, bandPpm);
+  }
+
+  static boolean isFair(
+      StripTerms terms, StripState now, StripOperation asked, Fixings fixings, long bandPpm) {
+    return switch (asked.operation()) {
+      case ForwardOperation.Mark mark -> isAcceptable(terms.first(), mark, fixings, bandPpm);
+      case ForwardOperation.Unwind unwind ->
+          now.named(terms, asked).stream()
+              .allMatch(n -> Band.isFairPrice(terms.month(n), unwind.price(), fixings, bandPpm));
       // Collateral caps a loss, so a change of it can move as much money as a price does.
       case ForwardOperation.Collateral(long buyer, long seller) ->
           buyer >= now.buyerCollateral()
               && seller >= now.sellerCollateral()
-              && band.allows(terms, now, now.after(terms, asked).gainAt(terms, band.newest.middle));
+              && Band.isFairGain(
+                  terms,
+                  now,
+                  publishedValue(terms, now.after(terms, asked), fixings),
+                  fixings,
+                  bandPpm);
     };
   }
 
   @Override
   public boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
-    ForwardTerms terms = terms(params);
-    return Bands.around(terms, fixings, bandPpm).allows(terms, ForwardState.of(state), gain);
+    return Band.isFairGain(alone(params), StripState.of(state), gain, fixings, bandPpm);
   }
 
   @Override
@@ -182,8 +185,16 @@ public final class ForwardRules implements ContractRules {
 
   @Override
   public long publishedValue(Blob params, Blob state, Fixings fixings) {
-    ForwardTerms terms = terms(params);
-    return ForwardState.of(state).gainAt(terms, new Pricing(terms, fixings).expectedByNewest());
+    return publishedValue(alone(params), StripState.of(state), fixings);
+  }
+
+  static long publishedValue(StripTerms terms, StripState state, Fixings fixings) {
+    return state.gainAt(terms, month -> new Pricing(month.terms(), fixings).expectedByNewest());
+  }
+
+  /** As a strip of one month, for the logic that the two share. */
+  private StripTerms alone(Blob params) {
+    return new StripTerms(terms(params), List.of());
   }
 
   private ForwardTerms terms(Blob params) {
@@ -203,46 +214,5 @@ public final class ForwardRules implements ContractRules {
     return more > 0
         ? String.join(", ", all.subList(0, NAMES_SHOWN)) + " and " + more + " more"
         : String.join(", ", all);
-  }
-
-  /**
-   * The prices at which money may move unseen. The newest value may be a slip, and the latest that
-   * counts may be stale, so they must be near the settlement price that each implies.
-   */
-  private record Bands(Band newest, Band counted) {
-    static Bands around(ForwardTerms terms, Fixings fixings, long ppm) {
-      // Never around the last mark, which could be walked anywhere.
-      Pricing pricing = new Pricing(terms, fixings);
-      return new Bands(
-          Band.around(pricing.expectedByNewest(), ppm), Band.around(pricing.expected(), ppm));
-    }
-
-    boolean has(long price) {
-      return newest.has(price) && counted.has(price);
-    }
-
-    boolean allows(ForwardTerms terms, ForwardState state, long gain) {
-      return newest.allows(terms, state, gain) && counted.allows(terms, state, gain);
-    }
-  }
-
-  /** The prices near a value. */
-  private record Band(long middle, long reach) {
-    static Band around(long middle, long ppm) {
-      BigInteger reach =
-          BigInteger.valueOf(middle).abs().multiply(BigInteger.valueOf(ppm)).divide(MILLION);
-      return new Band(middle, reach.min(BigInteger.valueOf(In.MAX_CENTS)).longValueExact());
-    }
-
-    boolean has(long price) {
-      return Math.abs(price - middle) <= reach;
-    }
-
-    /** Whether the gain lies between those at the two edges of the band. */
-    boolean allows(ForwardTerms terms, ForwardState state, long gain) {
-      long one = state.gainAt(terms, Math.max(0, middle - reach));
-      long other = state.gainAt(terms, middle + reach);
-      return gain >= Math.min(one, other) && gain <= Math.max(one, other);
-    }
   }
 }

@@ -84,8 +84,8 @@ public record ForwardState(
   private ForwardState unwound(ForwardTerms terms, ForwardOperation.Unwind unwind) {
     Refusal.INVALID.unless(
         unwind.lots() < lots, "an unwind must leave a lot; settle early to end the forward");
-    long buyers = buyerCollateral * unwind.lots() / lots;
-    long sellers = sellerCollateral * unwind.lots() / lots;
+    long buyers = share(buyerCollateral, unwind.lots(), lots);
+    long sellers = share(sellerCollateral, unwind.lots(), lots);
     return new ForwardState(
         lots - unwind.lots(),
         buyerCollateral - buyers,
@@ -94,8 +94,13 @@ public record ForwardState(
         mark);
   }
 
+  /** The collateral behind some of the lots. */
+  static long share(long collateral, long some, long lots) {
+    return collateral * some / lots;
+  }
+
   /** Clamping the move first keeps the product small, so no index value can block a payout. */
-  private static long payoff(long move, long lots, long buyers, long sellers) {
+  public static long payoff(long move, long lots, long buyers, long sellers) {
     return Math.clamp(Math.clamp(move, -buyers, sellers) * lots, -buyers, sellers);
   }
 }

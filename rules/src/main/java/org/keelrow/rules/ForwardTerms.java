@@ -93,7 +93,7 @@ public record ForwardTerms(
     return In.decode(params.bytes(), ForwardTerms::read);
   }
 
-  private static ForwardTerms read(In in) {
+  static ForwardTerms read(In in) {
     return new ForwardTerms(
         Side.read(in),
         in.text(MAX_INDEX_BYTES),
@@ -125,12 +125,17 @@ public record ForwardTerms(
 
   /** The same terms under {@code forward.2}, or with no waits under {@code forward.1}. */
   public ForwardTerms with(@Nullable Waits waiting) {
+    return on(dates, cutOff, waiting);
+  }
+
+  /** The same terms for other dates. */
+  ForwardTerms on(PricingDates otherDates, long otherCutOff, @Nullable Waits waiting) {
     return new ForwardTerms(
         buyer,
         index,
         publisher,
-        dates,
-        cutOff,
+        otherDates,
+        otherCutOff,
         lots,
         unit,
         price,
@@ -143,6 +148,15 @@ public record ForwardTerms(
   /** The height by which it matures, whatever is posted. */
   public long longStop() {
     return waits == null ? cutOff : waits.longStop();
+  }
+
+  /** Its maturity if that has come by this height, and otherwise the next at which it could. */
+  long maturity(Fixings fixings, long height) {
+    if (waits == null || height < cutOff) {
+      return cutOff;
+    }
+    // Nothing that is posted from now on counts any sooner.
+    return Math.min(settlement(fixings).maturity(), height + waits.correction());
   }
 
   public Settlement settlement(Fixings fixings) {

@@ -1,6 +1,7 @@
 package org.keelrow.rules;
 
 import java.time.DayOfWeek;
+import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,6 +54,11 @@ public record PricingDates(int first, long mask) implements Writable {
 
   public static PricingDates read(In in) {
     return new PricingDates(in.id(), in.count());
+  }
+
+  /** The month of the first date. */
+  public YearMonth month() {
+    return YearMonth.from(LocalDate.ofEpochDay(first));
   }
 
   /** The dates in order. */

@@ -10,6 +10,7 @@ import org.keelrow.protocol.rules.RuleBook;
 public final class StandardRules {
   public static final ForwardRules FORWARD = new ForwardRules(ForwardRules.NAME);
   public static final ForwardRules FORWARD_2 = new ForwardRules(ForwardRules.NAME_2);
+  public static final StripRules STRIP = new StripRules(FORWARD_2);
   public static final BalanceRules BALANCE = new BalanceRules();
 
   /**
@@ -20,7 +21,7 @@ public final class StandardRules {
   private StandardRules() {}
 
   private static List<ContractRules> added() {
-    List<ContractRules> added = new ArrayList<>(List.of(FORWARD_2));
+    List<ContractRules> added = new ArrayList<>(List.of(FORWARD_2, STRIP));
     ServiceLoader.load(ContractRules.class, StandardRules.class.getClassLoader())
         .forEach(added::add);
     return added;

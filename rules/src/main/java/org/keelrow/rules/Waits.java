@@ -12,7 +12,7 @@ import org.keelrow.protocol.rules.Refusal;
  * @param longStop the height at which it matures even if dates are missing
  */
 public record Waits(long correction, long longStop) implements Writable {
-  private static final long MOST = 1L << 62;
+  static final long MOST = 1L << 62;
 
   public Waits {
     Refusal.INVALID.unless(

@@ -14,7 +14,8 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Domain;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.rules.ForwardOperation;
-import org.keelrow.rules.ForwardState;
+import org.keelrow.rules.StripOperation;
+import org.keelrow.rules.StripState;
 
 /**
  * Promise 8: whenever an honest end signs what its owner asked for or approved, those are the terms
@@ -108,21 +109,24 @@ record DealAudit(World world, Clients clients) {
 
   /** The state with no mark. */
   private static Object position(ContractTerms terms, ContractVersion version) {
-    if (version.state().size() == 0 || ForwardModel.termsOf(terms).isEmpty()) {
+    if (version.state().size() == 0 || StripModel.termsOf(terms).isEmpty()) {
       return version.state();
     }
-    ForwardState now = ForwardState.of(version.state());
-    return List.of(now.lots(), now.buyerCollateral(), now.sellerCollateral(), now.realised());
+    StripState now = StripState.of(version.state());
+    return List.of(
+        now.buyerCollateral(),
+        now.sellerCollateral(),
+        now.months().stream().map(month -> List.of(month.lots(), month.realised())).toList());
   }
 
   private static boolean needsConsent(ContractTerms terms, Step step) {
     return step.kind() == Step.Kind.SETTLE
-        || (ForwardModel.termsOf(terms).isPresent() && !step.isPathOnly() && !isMark(terms, step));
+        || (StripModel.termsOf(terms).isPresent() && !step.isPathOnly() && !isMark(terms, step));
   }
 
   private static boolean isMark(ContractTerms terms, Step step) {
     return step.kind() == Step.Kind.APPLY
-        && ForwardModel.termsOf(terms).isPresent()
-        && ForwardOperation.of(step.operation()) instanceof ForwardOperation.Mark;
+        && StripModel.termsOf(terms).isPresent()
+        && StripOperation.of(step.operation()).operation() instanceof ForwardOperation.Mark;
   }
 }

@@ -165,10 +165,13 @@ class MaturityTest {
     scene.done(post(false, day(100, PRICE)));
   }
 
-  @Test
-  void underTheOldRulesAMarkThatCouldBeThePayoutWaitsForAPerson() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void underTheOldRulesAMarkThatCouldBeThePayoutWaitsForAPerson(boolean trustedAtAnyPrice) {
     Hash contract = open(terms("C7", LotUnit.DAY));
-    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(Policy.DEFAULT)));
+    Policy policy = trustedAtAnyPrice ? world.host(ALICE).policy : Policy.DEFAULT;
+    assertThat(policy.trustLimits().anyPrice()).isEqualTo(trustedAtAnyPrice);
+    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(policy)));
     Clients.Request mark = mark(contract);
     runTo(CUT_OFF + 2 * WINDOW);
     assertThat(mark.isDone()).isFalse();

@@ -82,8 +82,9 @@ final class Owner {
         ContractRules rules = StandardRules.BOOK.named(terms.rules());
         Check.SIGNED_AS_SEEN.that(
             policy.trading().trustAnyone()
-                && ForwardModel.termsOf(terms).stream()
-                    .allMatch(it -> policy.trustLimits().publishers().contains(it.publisher())),
+                && StripModel.termsOf(terms).stream()
+                    .allMatch(
+                        it -> policy.trustLimits().publishers().contains(it.first().publisher())),
             "%s opened %s unseen, under %s",
             host,
             terms,

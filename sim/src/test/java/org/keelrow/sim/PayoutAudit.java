@@ -2,12 +2,9 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -17,16 +14,13 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
-import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.StripTerms;
 
 /** Promise 9: a forward pays a gain that was asked for, or the one that its publisher set. */
 final class PayoutAudit {
   private final World world;
   private final Clients clients;
-
-  /** The versions that may have reached an end while it still took marks at any price. */
-  private final Set<ContractVersion> trusted = new HashSet<>();
 
   PayoutAudit(World world, Clients clients) {
     this.world = world;
@@ -36,12 +30,8 @@ final class PayoutAudit {
   void watch() {
     world.wires.gates.add(
         letter -> {
-          if (letter.message() instanceof ContractMessage.Propose propose
-              && !isCareful(letter.to())) {
-            trusted.add(propose.proposal().version());
-          } else if (letter.message() instanceof ContractMessage.Accept accept
-              && isCareful(letter.from())
-              && !trusted.contains(accept.version())) {
+          if (letter.message() instanceof ContractMessage.Accept accept
+              && world.plan.isHonest(letter.from())) {
             checkMarks(letter.from(), accept.version());
           }
           return true;
@@ -53,8 +43,8 @@ final class PayoutAudit {
     for (ContractTerms terms : world.archive.contracts.values()) {
       List<Integer> ends =
           List.of(terms.first(), terms.second()).stream().filter(world.plan::isHonest).toList();
-      if (ForwardModel.termsOf(terms).isPresent() && !ends.isEmpty()) {
-        ForwardModel model = new ForwardModel(world, ForwardTerms.of(terms.params()));
+      if (StripModel.termsOf(terms).isPresent() && !ends.isEmpty()) {
+        StripModel model = new StripModel(world, StripTerms.of(terms.params()));
         for (ContractVersion version : world.archive.versionsOfContract(terms.address())) {
           if (version.settled()
               && ends.stream().anyMatch(end -> world.archive.hasSigned(end, version))) {
@@ -66,7 +56,7 @@ final class PayoutAudit {
     }
   }
 
-  private void checkSettlement(ForwardModel model, ContractVersion version) {
+  private void checkSettlement(StripModel model, ContractVersion version) {
     long due = due(model, version);
     Check.PAYOUT_SET.that(
         version.gain() == due
@@ -77,7 +67,7 @@ final class PayoutAudit {
         due);
   }
 
-  private void checkPot(ForwardModel model, Hash contract) {
+  private void checkPot(StripModel model, Hash contract) {
     Status.Contract frozen = world.chain.ledger.contract(contract);
     if (frozen == null || frozen.shown().settled()) {
       return;
@@ -100,9 +90,9 @@ final class PayoutAudit {
         model.maturity());
   }
 
-  private long due(ForwardModel model, ContractVersion version) {
+  private long due(StripModel model, ContractVersion version) {
     LeaseTerms lease = world.archive.terms(version.lease());
-    long gain = model.gain(ForwardState.of(version.state()));
+    long gain = model.gain(version.state());
     return Math.clamp(gain, -lease.stakes().first(), lease.stakes().second());
   }
 
@@ -131,15 +121,5 @@ final class PayoutAudit {
                         && request.command instanceof Command.Decide decide
                         && decide.approve()
                         && decide.ask() == step.id());
-  }
-
-  /** Whether its owner has set the default policy, and asked for no other since. */
-  private boolean isCareful(int account) {
-    for (Clients.Request request : clients.requests.reversed()) {
-      if (request.account == account && request.command instanceof Command.SetPolicy set) {
-        return request.isDone() && set.policy().equals(Policy.DEFAULT);
-      }
-    }
-    return false;
   }
 }

@@ -51,6 +51,15 @@ final class Publisher {
     }
   }
 
+  /** Values that come in time, or just too late, or not at all. */
+  void onMonthOfAStrip(ForwardTerms month) {
+    for (int i = dice.below(3); i > 0; i--) {
+      int date = dice.pick(month.dates().all());
+      long blocks = dice.between(0, month.longStop() - world.height() + 1);
+      world.clock.after(blocks * Clock.BLOCK, () -> post(date, price()));
+    }
+  }
+
   private void post(int date, long value) {
     String index = dice.pick(SPELLINGS);
     Item fixing =

@@ -21,10 +21,10 @@ import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceState;
 import org.keelrow.rules.BalanceTerms;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.Waits;
 
 /** A calm network for scripted tests: two traders and three hubs. */
 final class Scene {
@@ -112,8 +112,9 @@ final class Scene {
             PRICE,
             1,
             STAKE,
-            STAKE);
-    Command open = new Command.Open(BOB, ForwardRules.NAME, terms.toBlob(), "", Route.via(PATH));
+            STAKE,
+            new Waits(2, world.height() + blocks + 2));
+    Command open = new Command.Open(BOB, terms.rules(), terms.toBlob(), "", Route.via(PATH));
     return done(clients.ask(ALICE, open)).contract();
   }
 

@@ -24,8 +24,8 @@ import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.ForwardOperation;
-import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripState;
 
 /**
  * Cheats that take time rather than money: they sit on signatures, keep leases from ending, and
@@ -115,7 +115,7 @@ final class Squeezes {
       Blob operation =
           contract.terms().rules().equals(BalanceRules.NAME)
               ? new BalancePayment(1).toBlob()
-              : new ForwardOperation.Mark(ForwardState.of(state).mark()).toBlob();
+              : new ForwardOperation.Mark(StripState.of(state).whole().mark()).toBlob();
       try {
         state =
             StandardRules.BOOK

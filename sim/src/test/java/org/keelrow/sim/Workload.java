@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,6 +26,9 @@ import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.StripOperation;
+import org.keelrow.rules.StripRules;
+import org.keelrow.rules.StripTerms;
 import org.keelrow.rules.Waits;
 
 /** Random commands from the parties' owners, and index values from the outsider. */
@@ -32,6 +36,7 @@ final class Workload {
   static final String INDEX = "made-up";
 
   private static final long PRICE = 2_000_00;
+  private static final YearMonth QUARTER = YearMonth.of(1970, 1);
   static final PricingDates DATES = PricingDates.of(List.of(100, 101, 103));
 
   private final World world;
@@ -153,12 +158,39 @@ final class Workload {
     if (dice.percent(50)) {
       ForwardTerms forward = forward(first, maturity, own, other);
       publisher.onOpen(forward);
-      rules = forward.rules();
-      params = forward.toBlob();
+      StripTerms strip =
+          forward.waits() != null && other % 3 == 0
+              ? quarter(forward, forward.waits().correction())
+              : new StripTerms(forward, List.of());
+      rules = strip.rules();
+      params = strip.toBlob();
     }
     Command.Open open =
         new Command.Open(second, rules, params, "", route(), Ask.Scope.USUAL, dice.percent(90));
     contracts.add(open.terms(first, clients.ask(first, open).id));
+  }
+
+  /** Its last month ends when the forward would, and each has only some of its values. */
+  private StripTerms quarter(ForwardTerms like, long correction) {
+    long month = (like.cutOff() - world.height()) / 3;
+    long cutOff = like.cutOff() - 2 * month;
+    var first =
+        new ForwardTerms(
+            like.buyer(),
+            like.index(),
+            like.publisher(),
+            PricingDates.weekdaysOf(QUARTER),
+            cutOff,
+            like.lots(),
+            like.unit(),
+            PRICE,
+            1,
+            like.buyerCollateral(),
+            like.sellerCollateral(),
+            new Waits(correction, cutOff + correction));
+    var strip = new StripTerms(first, List.of(cutOff + month, like.cutOff()));
+    strip.months().forEach(publisher::onMonthOfAStrip);
+    return strip;
   }
 
   /** A cheat likes the old rules, and a spelling or unit that its publisher does not use. */
@@ -265,7 +297,12 @@ final class Workload {
                   dice.between(1, 70_000_00), dice.between(1, 70_000_00));
           default -> new ForwardOperation.Mark(price());
         };
-    return operation.toBlob();
+    boolean oneMonth =
+        terms.rules().equals(StripRules.NAME)
+            && !(operation instanceof ForwardOperation.Collateral)
+            && dice.percent(60);
+    return new StripOperation(operation, oneMonth ? QUARTER.plusMonths(dice.below(3)) : null)
+        .toBlob();
   }
 
   private void onChannel(Status.Channel channel) {

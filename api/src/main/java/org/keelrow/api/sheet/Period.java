@@ -6,11 +6,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** A month, or a quarter or calendar year, which trades as a strip of one forward a month. */
+/** A month, or a quarter or calendar year, which trades as a strip of its months. */
 public record Period(YearMonth first, int months) {
-  /** The lengths that a period can have. */
-  public static final List<Integer> LENGTHS = List.of(1, 3, 12);
-
   private static final String YEAR = "(?<year>\\d{4}|\\d{2})";
   private static final String GAP = "[\\h'’/-]*";
   private static final List<Pattern> QUARTERS =
@@ -31,20 +28,22 @@ public record Period(YearMonth first, int months) {
     return year.matches() ? from(year, 1, 12) : new Period(Dates.month(text), 1);
   }
 
-  /** One month's part of an amount for the whole period. The first months take the odd cents. */
-  public long share(long cents, int month) {
-    return cents / months + (month < cents % months ? 1 : 0);
+  public static Period of(YearMonth month) {
+    return new Period(month, 1);
   }
 
-  /** For each month, the reference of its forward. */
-  public static List<String> references(String reference, int months) {
-    return IntStream.rangeClosed(1, months)
-        .mapToObj(
-            n ->
-                months == 1 || reference.isEmpty()
-                    ? reference
-                    : reference + "#" + n + "of" + months)
-        .toList();
+  public List<YearMonth> all() {
+    return IntStream.range(0, months).mapToObj(first::plusMonths).toList();
+  }
+
+  /** Such as {@code 2030-03}, {@code 2030-Q1} or {@code Cal-2030}. */
+  @Override
+  public String toString() {
+    return switch (months) {
+      case 1 -> first.toString();
+      case 3 -> first.getYear() + "-Q" + (first.getMonthValue() + 2) / 3;
+      default -> "Cal-" + first.getYear();
+    };
   }
 
   private static Period from(Matcher text, int month, int months) {

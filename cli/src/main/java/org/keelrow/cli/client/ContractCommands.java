@@ -2,11 +2,8 @@ package org.keelrow.cli.client;
 
 import java.math.BigDecimal;
 import java.time.YearMonth;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
-import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
@@ -57,29 +54,21 @@ public final class ContractCommands {
       @Mixin RouteOptions route,
       @Mixin AskOptions ask,
       @Mixin Order order) {
-    List<Terms> months = forward.terms(order.session().times());
-    if (months.size() > 1 && reference.isEmpty()) {
-      throw Failure.usage("Give a strip a --ref, which is what ties its months together.");
-    }
-    DeskCommands.noteQuote(order.session(), forward.peer(), months.getFirst(), route);
+    Terms terms = forward.terms(order.session().times());
+    DeskCommands.noteQuote(order.session(), forward.peer(), terms, route);
     if (!forward.hasCutOff()) {
-      order.pin("--cut-off", months.getFirst().getForward().getCutOff());
+      order.pin("--cut-off", terms.getForward().getCutOff());
     }
-    List<String> references = Period.references(reference, months.size());
-    SequencedMap<String, Request.Builder> requests = new LinkedHashMap<>();
-    for (Terms terms : months) {
-      var open =
-          OpenContract.newBuilder()
-              .setPeer(forward.peer())
-              .setTerms(terms)
-              .setReference(references.get(requests.size()))
-              .setConfirm(confirm)
-              .setRoute(route.choice());
-      rate.ifPresent(most -> open.setAcceptRatePpm(most.ppm()));
-      requests.put(terms.getForward().getMonth(), ask.request().setOpen(open));
-    }
-    order.sendTogether(
-        requests,
+    var open =
+        OpenContract.newBuilder()
+            .setPeer(forward.peer())
+            .setTerms(terms)
+            .setReference(reference)
+            .setConfirm(confirm)
+            .setRoute(route.choice());
+    rate.ifPresent(most -> open.setAcceptRatePpm(most.ppm()));
+    order.send(
+        ask.request().setOpen(open),
         result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
   }
 
@@ -153,13 +142,14 @@ public final class ContractCommands {
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
       @Parameters(paramLabel = "PRICE", description = "Dollars a day, tonne or container")
           Dollars price,
+      @Mixin MonthOption month,
       @Mixin Order order) {
     Contract contract = forward(order, name);
     update(
         order,
         Request.newBuilder(),
         contract,
-        Operation.newBuilder().setMark(price.perLot(unit(contract))));
+        month.operationOn(contract).setMark(price.perLot(unit(contract))));
   }
 
   @Command(description = "Settle some of a forward's lots now, and free their collateral")
@@ -169,7 +159,7 @@ public final class ContractCommands {
               names = "--lots",
               paramLabel = "N",
               required = true,
-              description = "How many; at least one must remain")
+              description = "How many, in each month of a strip; at least one must remain")
           Size size,
       @Option(
               names = "--price",
@@ -177,6 +167,7 @@ public final class ContractCommands {
               required = true,
               description = "For one day, tonne or container")
           Dollars price,
+      @Mixin MonthOption month,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
     Contract contract = forward(order, name);
@@ -184,7 +175,11 @@ public final class ContractCommands {
         Operation.Unwind.newBuilder()
             .setLots(size.in(unit(contract)))
             .setPrice(price.perLot(unit(contract)));
-    update(order, ask.request(contract, order), contract, Operation.newBuilder().setUnwind(unwind));
+    update(
+        order,
+        ask.request(contract, order),
+        contract,
+        month.operationOn(contract).setUnwind(unwind));
   }
 
   @Command(name = "top-up", description = "Change the collateral behind a forward")

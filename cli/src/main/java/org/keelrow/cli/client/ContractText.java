@@ -36,26 +36,34 @@ final class ContractText {
     return contract.getState().hasForward()
         ? contract.getState().getForward()
         : ForwardPosition.newBuilder()
-            .setLots(terms.getLots())
+            .setLots(terms.getLots() * (1 + terms.getLaterCutOffsCount()))
             .setMark(terms.getPrice())
             .setBuyerCollateral(terms.getBuyerCollateral())
             .setSellerCollateral(terms.getSellerCollateral())
             .build();
   }
 
-  /** What the first end gains, by the forward's own rules. */
+  /**
+   * What the first end gains, by the forward's rules. A strip's matured month keeps its own price.
+   */
   static long firstsGainAt(Contract contract, long price) {
     Forward terms = contract.getTerms().getForward();
     ForwardPosition now = position(contract);
-    long buyers =
-        new ForwardState(
-                now.getLots(),
-                now.getBuyerCollateral(),
-                now.getSellerCollateral(),
-                now.getRealised(),
-                now.getMark())
-            .buyerGainAt(terms.getPrice(), price);
+    long buyers = now.getMonthsCount() == 0 ? buyersGainAt(terms, now, price) : 0;
+    for (ForwardPosition.Month month : now.getMonthsList()) {
+      long own = month.hasOutcome() ? month.getOutcome().getPrice() : price;
+      buyers += buyersGainAt(terms, month.getPosition(), own);
+    }
     return terms.getBuyer() == End.FIRST ? buyers : -buyers;
+  }
+
+  private static long buyersGainAt(Forward terms, ForwardPosition now, long price) {
+    return now.getRealised()
+        + ForwardState.payoff(
+            price - terms.getPrice(),
+            now.getLots(),
+            now.getBuyerCollateral(),
+            now.getSellerCollateral());
   }
 
   static Table list(List<Contract> contracts) {
@@ -176,11 +184,13 @@ final class ContractText {
         terms.getRules()
             + (terms.getLongStop() == 0
                 ? "; with no published value the last mark sets the payout"
-                : "; a value counts after %s, and the long-stop for missing dates is %s"
+                : "; a value counts after %s, and the %slong-stop for missing dates is %s"
                     .formatted(
                         times.blocks(terms.getCorrectionBlocks()),
+                        StripText.isStrip(contract) ? "first month's " : "",
                         times.when(terms.getLongStop()))));
     facts.any("Missing dates", String.join(", ", contract.getMissingDatesList()));
+    StripText.addMonths(facts, contract, times);
     if (contract.hasOutcome()) {
       addOutcome(facts, contract.getOutcome(), terms.getUnit());
       return;
@@ -206,6 +216,10 @@ final class ContractText {
   }
 
   private static void addOutcome(Table facts, ForwardOutcome outcome, Forward.Unit unit) {
+    if (outcome.getByIndex() && !outcome.hasPrice()) {
+      facts.row("Settled at", "each month's own average");
+      return;
+    }
     String price =
         outcome.hasPrice()
             ? Dollars.price(outcome.getPrice(), unit)
@@ -224,6 +238,9 @@ final class ContractText {
 
   /** Every date is named unless they are the usual ones, since the choice can decide the payout. */
   private static String dates(Forward terms) {
+    if (terms.getLaterCutOffsCount() > 0) {
+      return "the weekdays of each month, which settles on its own average";
+    }
     List<String> weekdays =
         PricingDates.weekdaysOf(YearMonth.parse(terms.getMonth())).all().stream()
             .map(day -> LocalDate.ofEpochDay(day).toString())
@@ -240,12 +257,16 @@ final class ContractText {
   static String operation(Contract contract, Operation operation) {
     Forward.Unit unit = contract.getTerms().getForward().getUnit();
     return switch (operation.getKindCase()) {
-      case MARK -> "mark at " + Dollars.price(operation.getMark(), unit);
+      case MARK ->
+          "mark at "
+              + Dollars.price(operation.getMark(), unit)
+              + StripText.scope(contract, operation);
       case UNWIND ->
           "unwind %s at %s"
-              .formatted(
-                  Words.lots(operation.getUnwind().getLots(), unit),
-                  Dollars.price(operation.getUnwind().getPrice(), unit));
+                  .formatted(
+                      Words.lots(operation.getUnwind().getLots(), unit),
+                      Dollars.price(operation.getUnwind().getPrice(), unit))
+              + StripText.scope(contract, operation);
       case COLLATERAL ->
           "collateral of %s from the buyer and %s from the seller"
               .formatted(
@@ -265,7 +286,8 @@ final class ContractText {
     return "you %s %s of %s for %s at %s a %s"
         .formatted(
             isBuyer(contract) ? "buy" : "sell",
-            Words.lots(terms.getLots(), terms.getUnit()),
+            Words.lots(terms.getLots(), terms.getUnit())
+                + (StripText.isStrip(contract) ? " a month" : ""),
             terms.getIndex(),
             terms.getMonth(),
             Dollars.price(terms.getPrice(), terms.getUnit()),

@@ -1,7 +1,6 @@
 package org.keelrow.cli.client;
 
 import io.grpc.StatusRuntimeException;
-import java.util.List;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Positions;
@@ -25,15 +24,8 @@ public final class DeskCommands {
   static void quote(
       @Mixin ForwardOptions forward, @Mixin RouteOptions route, @Mixin Session session) {
     Times times = session.times();
-    List<Terms> months = forward.terms(times);
-    for (Terms terms : months) {
-      Quote quote = fetch(session, forward.peer(), terms, route);
-      if (months.size() > 1 && !session.json()) {
-        session.screen().blank();
-        session.screen().say("For " + terms.getForward().getMonth() + ":");
-      }
-      show(quote, terms, times, session);
-    }
+    Terms terms = forward.terms(times);
+    show(fetch(session, forward.peer(), terms, route), terms, times, session);
   }
 
   /** What someone who opens without a quote should still know. */

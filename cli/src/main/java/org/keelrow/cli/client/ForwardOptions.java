@@ -2,9 +2,6 @@ package org.keelrow.cli.client;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.YearMonth;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
 import org.keelrow.api.sheet.Lots;
@@ -40,7 +37,7 @@ final class ForwardOptions {
       paramLabel = "YYYY-MM",
       required = true,
       description =
-          "It settles on the average of this month's weekdays. Q1-30 or Cal-30 is one forward a month")
+          "It settles on the average of this month's weekdays. Q1-30 or Cal-30 is one contract for all its months")
   private Period period;
 
   @Option(
@@ -116,20 +113,11 @@ final class ForwardOptions {
     return cutOff != 0;
   }
 
-  /**
-   * One forward for each month. Each later cut-off follows from the first, so a repeat is the same.
-   */
-  List<Terms> terms(Times times) {
-    long first = hasCutOff() ? cutOff : times.heightAt(maturity(times.now()));
-    return IntStream.range(0, period.months()).mapToObj(n -> terms(n, first, times)).toList();
-  }
-
-  private Terms terms(int n, long firstCutOff, Times times) {
-    YearMonth month = period.first().plusMonths(n);
-    Duration later = Duration.between(Maturity.usualFor(period.first()), Maturity.usualFor(month));
-    long height = firstCutOff + blocks(later, times);
-    long mine = period.share(own.cents(), n);
-    long others = period.share((theirs == null ? own : theirs).cents(), n);
+  /** A strip's later cut-offs follow from its first, so a repeat is the same request. */
+  Terms terms(Times times) {
+    long height = hasCutOff() ? cutOff : times.heightAt(maturity(times.now()));
+    long mine = own.cents();
+    long others = (theirs == null ? own : theirs).cents();
     boolean buying = side == Side.BUY;
     Lots lots = size.of(unit);
     var forward =
@@ -137,7 +125,7 @@ final class ForwardOptions {
             .setBuyer(buying ? End.FIRST : End.SECOND)
             .setIndex(index)
             .setPublisher(publisher)
-            .setMonth(month.toString())
+            .setMonth(period.toString())
             .setCutOff(height)
             .setLongStop(longStop.isZero() ? 0 : height + blocks(longStop, times))
             .setCorrectionBlocks(blocks(correction, times))

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -62,19 +61,6 @@ public final class Order {
     }
   }
 
-  /** Sends named requests at once, and says how each ended. Returns only if all are done. */
-  void sendTogether(SequencedMap<String, Request.Builder> requests, Function<Result, String> done) {
-    if (requests.size() == 1) {
-      send(requests.firstEntry().getValue(), done);
-      return;
-    }
-    sendAll(
-        requests.entrySet().stream()
-            .map(each -> new Part(each.getKey(), each.getKey(), each.getValue()))
-            .toList(),
-        done);
-  }
-
   /**
    * One of a command's requests.
    *
@@ -82,7 +68,7 @@ public final class Order {
    */
   record Part(String label, String id, Request.Builder request) {}
 
-  /** The same for any number. All are sent before any is waited for. */
+  /** Sends all before any is waited for, and says how each ended. Returns only if all are done. */
   void sendAll(List<Part> parts, Function<Result, String> done) {
     List<Request> requests =
         parts.stream().map(part -> identified(part.request, "/" + part.id)).toList();

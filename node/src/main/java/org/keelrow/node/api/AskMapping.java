@@ -9,9 +9,9 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Refused;
-import org.keelrow.rules.ForwardState;
-import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
 
 /** Shows an ask with all that it would do, so that nobody has to approve it blind. */
 record AskMapping(Names names, Fixings fixings) {
@@ -47,12 +47,12 @@ record AskMapping(Names names, Fixings fixings) {
     boolean settles = step.kind() == Step.Kind.SETTLE;
     long gain = settles ? step.gain() : 0;
     var after = new ContractVersion(view.address(), 0, 0, Hash.ZERO, settles, gain, effect.state());
-    ForwardTerms forward = TermsMapping.forwardOf(view.terms());
+    StripTerms forward = TermsMapping.forwardOf(view.terms());
     if (forward != null && !settles) {
       long buyers =
-          ForwardState.of(effect.state()).realised()
-              - ForwardState.of(TermsMapping.stateOf(view)).realised();
-      gain = forward.buyer().pick(buyers, -buyers);
+          StripState.of(effect.state()).whole().realised()
+              - StripState.of(TermsMapping.stateOf(view)).whole().realised();
+      gain = forward.first().buyer().pick(buyers, -buyers);
     }
     return ContractAsk.Effect.newBuilder()
         .setState(TermsMapping.show(rules, after))

@@ -6,13 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRow.State;
@@ -27,8 +25,8 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripTerms;
 
 /**
  * Changes one party's blotter, and carries out its matching. Each change starts from the saved rows
@@ -88,22 +86,17 @@ final class Blotter {
   synchronized BlotterRow cancel(String id) {
     awaitEarlierCommands();
     Inputs.text("trade_id", id, TradeNote.MAX_LABEL);
-    List<TradeNote> months =
-        Period.LENGTHS.stream()
-            .flatMap(length -> Period.references(id, length).stream())
-            .map(this::saved)
-            .filter(Objects::nonNull)
-            .toList();
-    if (months.isEmpty()) {
+    TradeNote note = saved(id);
+    if (note == null) {
       throw new ApiError(ErrorCode.NOT_FOUND, "the blotter has no trade " + Inputs.quoted(id));
     }
-    if (months.stream().anyMatch(TradeNote::isBinding)) {
+    if (note.isBinding()) {
       throw new ApiError(ErrorCode.WRONG_STATE, "it is already agreed, so settle its contract");
     }
-    List<TradeNote> cancelled = months.stream().map(Blotter::cancelled).toList();
+    TradeNote cancelled = cancelled(note);
     dueAt = 0;
-    save(cancelled);
-    return cancelled.getFirst().show(names);
+    save(List.of(cancelled));
+    return cancelled.show(names);
   }
 
   private static TradeNote cancelled(TradeNote note) {
@@ -242,7 +235,8 @@ final class Blotter {
   private void watchIfExpired(TradeNote note) {
     if (note.state() == State.EXPIRED
         && !matching().hasLapsed(note)
-        && (lastExpired == null || note.trade().month().isAfter(lastExpired.month()))) {
+        && (lastExpired == null
+            || note.trade().period().first().isAfter(lastExpired.period().first()))) {
       lastExpired = note.trade();
     }
   }
@@ -271,14 +265,15 @@ final class Blotter {
   private TradeNote offer(TradeNote note, TradeMatching matching) {
     Trade trade = note.trade();
     long height = matching.clock().height();
-    Blob terms = matching.terms(trade).toBlob();
-    String doubt = StandardRules.FORWARD_2.doubt(terms, host.directory().fixings());
+    StripTerms strip = matching.terms(trade);
+    Blob terms = strip.toBlob();
+    String doubt = StandardRules.BOOK.named(strip.rules()).doubt(terms, host.directory().fixings());
     if (!doubt.isEmpty()) {
       return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
     }
     var open =
         new Command.Open(
-            trade.peer(), ForwardRules.NAME_2, terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
+            trade.peer(), strip.rules(), terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
     String requestId = "blotter/" + height + "/" + note.id();
     host.submit(account, requestId, open, _ -> {});
     Hash contract = open.terms(account, requestId).address();

@@ -25,6 +25,7 @@ import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.rules.ForwardRules;
 
 /** Gives requests to their parties, and words the replies as results. */
 final class Commands {
@@ -156,7 +157,8 @@ final class Commands {
       return;
     }
     if (accepted.command() instanceof Command.Open open
-        && request.getOpen().getTerms().hasForward()) {
+        && request.getOpen().getTerms().hasForward()
+        && ForwardRules.isForward(open.rules())) {
       EarlierOpens.submit(host, accepted.account(), request.getRequestId(), open, callback);
       return;
     }

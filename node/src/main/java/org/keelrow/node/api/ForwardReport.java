@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardOutcome;
+import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.rules.Fixings;
@@ -17,20 +18,22 @@ import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.Settlement;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
 
 /**
  * What the publisher's fixings mean for a forward, before it opens, while it waits and once it has
  * ended.
  */
-record ForwardReport(ForwardTerms terms, Fixings fixings) {
+record ForwardReport(StripTerms strip, Fixings fixings) {
   /** What a person should know before agreeing to these terms. Empty if there is nothing. */
   String warning(int first, int second, BlockClock clock) {
-    Instant lastDate = Instant.EPOCH.plus(Duration.ofDays(terms.dates().all().getLast()));
+    ForwardTerms terms = strip.first();
     return Stream.of(
             terms.publisher() == first || terms.publisher() == second
                 ? "the publisher is one of the two ends, so it can set the payout"
                 : "",
-            terms.longStop() < clock.heightAt(lastDate)
+            strip.months().stream().anyMatch(month -> endsEarly(month, clock))
                 ? "it matures before its last pricing date, so the later dates will be left out"
                 : "",
             doubt())
@@ -38,64 +41,112 @@ record ForwardReport(ForwardTerms terms, Fixings fixings) {
         .collect(joining("; "));
   }
 
+  private static boolean endsEarly(ForwardTerms month, BlockClock clock) {
+    Instant lastDate = Instant.EPOCH.plus(Duration.ofDays(month.dates().all().getLast()));
+    return month.longStop() < clock.heightAt(lastDate);
+  }
+
   private String doubt() {
+    ForwardTerms terms = strip.first();
     if (terms.waits() == null) {
       return "these are the old rules forward.1, which take any value in any unit, wait for none,"
           + " and pay by the last mark if there is none";
     }
     return fixings.series(terms.publisher()).isEmpty()
         ? "the publisher has posted no index yet, so the name and the unit cannot be checked"
-        : StandardRules.FORWARD_2.doubt(terms.toBlob(), fixings);
+        : StandardRules.BOOK.named(strip.rules()).doubt(strip.toBlob(), fixings);
   }
 
+  /** The contract's value must be set. */
   void addTo(Contract.Builder shown, ContractView view, Host host) {
+    StripState state = StripState.of(TermsMapping.stateOf(view));
+    shown.setBuyerRunsOutAt(state.whole().buyerRunsOutAt(strip.first()));
+    shown.setSellerRunsOutAt(state.whole().sellerRunsOutAt(strip.first()));
     if (!view.isOpened()) {
       shown.setWarning(warning(view.terms().first(), view.terms().second(), BlockClock.of(host)));
-    } else if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
-      addOutcome(shown, view);
-    } else if (fixings.height() >= terms.cutOff()) {
-      Settlement settlement = terms.settlement(fixings);
-      shown.setMaturity(settlement.maturity());
-      settlement
-          .missing()
-          .forEach(day -> shown.addMissingDates(LocalDate.ofEpochDay(day).toString()));
+      return;
+    }
+    if (strip.isStrip()) {
+      addMonths(shown.getStateBuilder().getForwardBuilder(), state);
+    }
+    if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
+      addOutcome(shown, view, state);
+      return;
+    }
+    for (StripState.Holding month : state.holdings(strip)) {
+      if (fixings.height() >= month.terms().cutOff()) {
+        Settlement settlement = month.terms().settlement(fixings);
+        shown.setMaturity(Math.max(shown.getMaturity(), settlement.maturity()));
+        settlement.missing().stream()
+            .filter(_ -> month.lots() > 0)
+            .forEach(day -> shown.addMissingDates(LocalDate.ofEpochDay(day).toString()));
+      }
     }
   }
 
-  /** The contract's value must be set. An agreed gain is stored without its price. */
-  private void addOutcome(Contract.Builder shown, ContractView view) {
-    ForwardState state = ForwardState.of(view.version().state());
-    long buyers = view.side() == terms.buyer() ? shown.getValue() : -shown.getValue();
-    if (fixings.height() >= terms.cutOff() && !view.reason().equals(ContractView.BY_AGREEMENT)) {
-      Settlement settlement = terms.settlement(fixings);
-      long price = settlement.average(terms.step()).orElse(terms.unpriced(state));
-      if (fixings.height() >= settlement.maturity()
-          && state.buyerGainAt(terms.price(), price) == buyers) {
-        ForwardOutcome.Builder outcome = shown.getOutcomeBuilder().setByIndex(true).setPrice(price);
-        Forward.Unit unit =
-            terms.unit() == LotUnit.HALF_DAY
-                ? Forward.Unit.DAY
-                : Forward.Unit.valueOf(terms.unit().name());
-        settlement
-            .values()
-            .forEach(
-                (day, value) ->
-                    outcome
-                        .addFixingsBuilder()
-                        .setDate(LocalDate.ofEpochDay(day).toString())
-                        .setValue(value)
-                        .setUnit(unit));
-        return;
+  private void addMonths(ForwardPosition.Builder position, StripState state) {
+    position.addAllMonths(ForwardMapping.months(strip, state));
+    for (int n = 0; n < strip.length(); n++) {
+      ForwardTerms month = strip.month(n);
+      ForwardPosition.Month.Builder shown = position.getMonthsBuilder(n);
+      shown.setMaturity(
+          fixings.height() < month.cutOff()
+              ? month.cutOff()
+              : month.settlement(fixings).maturity());
+      if (hasMatured(month)) {
+        shown.setOutcome(byIndex(month, state));
       }
     }
-    if (view.version().settled()) {
-      long open = buyers - state.realised();
+  }
+
+  /** An agreed gain is stored without its price. */
+  private void addOutcome(Contract.Builder shown, ContractView view, StripState state) {
+    ForwardTerms terms = strip.first();
+    if (!view.reason().equals(ContractView.BY_AGREEMENT)
+        && strip.months().stream().allMatch(this::hasMatured)
+        && state.gainAt(strip, month -> byIndex(month.terms(), state).getPrice())
+            == view.side().pick(shown.getValue(), -shown.getValue())) {
+      shown.setOutcome(
+          strip.isStrip()
+              ? ForwardOutcome.newBuilder().setByIndex(true).build()
+              : byIndex(terms, state));
+    } else if (view.version().settled()) {
+      ForwardState whole = state.whole();
+      long buyers = view.side() == terms.buyer() ? shown.getValue() : -shown.getValue();
+      long open = buyers - whole.realised();
       ForwardOutcome.Builder outcome = shown.getOutcomeBuilder();
-      if (open % state.lots() == 0
-          && -state.buyerCollateral() < open
-          && open < state.sellerCollateral()) {
-        outcome.setPrice(terms.price() + open / state.lots());
+      if (open % whole.lots() == 0
+          && -whole.buyerCollateral() < open
+          && open < whole.sellerCollateral()) {
+        outcome.setPrice(terms.price() + open / whole.lots());
       }
     }
+  }
+
+  private boolean hasMatured(ForwardTerms month) {
+    return fixings.height() >= month.cutOff()
+        && fixings.height() >= month.settlement(fixings).maturity();
+  }
+
+  private ForwardOutcome byIndex(ForwardTerms month, StripState state) {
+    Settlement settlement = month.settlement(fixings);
+    ForwardOutcome.Builder outcome =
+        ForwardOutcome.newBuilder()
+            .setByIndex(true)
+            .setPrice(settlement.average(month.step()).orElse(month.unpriced(state.whole())));
+    Forward.Unit unit =
+        month.unit() == LotUnit.HALF_DAY
+            ? Forward.Unit.DAY
+            : Forward.Unit.valueOf(month.unit().name());
+    settlement
+        .values()
+        .forEach(
+            (day, value) ->
+                outcome
+                    .addFixingsBuilder()
+                    .setDate(LocalDate.ofEpochDay(day).toString())
+                    .setValue(value)
+                    .setUnit(unit));
+    return outcome.build();
   }
 }

@@ -6,6 +6,8 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Set;
+import org.keelrow.api.sheet.Period;
+import org.keelrow.api.sheet.SheetException;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -96,6 +98,17 @@ final class Inputs {
       return month;
     } catch (DateTimeException _) {
       throw ApiError.invalid("month must be YYYY-MM, not " + quoted(text));
+    }
+  }
+
+  /** A month as YYYY-MM, or a quarter or a year. */
+  static Period period(String text) {
+    try {
+      Period period = Period.read(text);
+      month(period.months() == 1 ? text : period.first().toString());
+      return period;
+    } catch (SheetException _) {
+      throw ApiError.invalid("month must be YYYY-MM, YYYY-Q1 or Cal-YYYY, not " + quoted(text));
     }
   }
 

@@ -28,7 +28,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
-import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.StripTerms;
 
 /** A party's channels, leases and contracts, one at a time or in pages. */
 record Listings(Host host, Names names, ViewMapping mapping) {
@@ -151,11 +151,11 @@ record Listings(Host host, Names names, ViewMapping mapping) {
             ? IdPrefix.of("search", text)::has
             : _ -> false;
     return view -> {
-      ForwardTerms forward = TermsMapping.forwardOf(view.terms());
+      StripTerms forward = TermsMapping.forwardOf(view.terms());
       return starts.test(view.address())
           || holds.test(view.reference())
           || holds.test(names.nameOf(view.terms().account(view.side().other())))
-          || (forward != null && holds.test(forward.index()));
+          || (forward != null && holds.test(forward.first().index()));
     };
   }
 
@@ -187,10 +187,10 @@ record Listings(Host host, Names names, ViewMapping mapping) {
       return _ -> true;
     }
     return view -> {
-      ForwardTerms forward = TermsMapping.forwardOf(view.terms());
+      StripTerms forward = TermsMapping.forwardOf(view.terms());
       return forward != null
-          && (index.isEmpty() || IndexNames.match(index, forward.index()))
-          && (month == null || month.equals(TermsMapping.monthOf(forward)));
+          && (index.isEmpty() || IndexNames.match(index, forward.first().index()))
+          && (month == null || TermsMapping.periodOf(forward).all().contains(month));
     };
   }
 

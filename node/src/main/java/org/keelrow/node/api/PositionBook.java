@@ -16,11 +16,12 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
-import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
 
-/** A desk's open forwards, summed by index and month. */
+/** A desk's open forwards and strips' open months, summed by index and month. */
 final class PositionBook {
   private static final long WHOLE_PPM = 1_000_000;
   private static final long NEAR_CAP_PPM = 800_000;
@@ -49,19 +50,25 @@ final class PositionBook {
   }
 
   private boolean add(ContractView view) {
-    ForwardTerms terms = TermsMapping.forwardOf(view.terms());
+    StripTerms terms = TermsMapping.forwardOf(view.terms());
     ContractVersion version = view.version();
     if (terms != null && OPEN.contains(view.phase()) && view.isOpened() && !version.settled()) {
-      Key key =
-          new Key(
-              IndexNames.key(terms.index()),
-              TermsMapping.monthOf(terms),
-              terms.publisher(),
-              terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
-      sums.computeIfAbsent(key, _ -> new Sum(terms))
-          .add(view, terms, ForwardState.of(version.state()));
+      StripState.of(version.state()).holdings(terms).stream()
+          .filter(month -> month.lots() > 0)
+          .forEach(month -> add(view, month));
     }
     return true;
+  }
+
+  private void add(ContractView view, StripState.Holding month) {
+    ForwardTerms terms = month.terms();
+    Key key =
+        new Key(
+            IndexNames.key(terms.index()),
+            terms.dates().month(),
+            terms.publisher(),
+            terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
+    sums.computeIfAbsent(key, _ -> new Sum(terms)).add(view, terms, month);
   }
 
   private static final class Sum {
@@ -77,12 +84,11 @@ final class PositionBook {
       this.first = first;
     }
 
-    void add(ContractView view, ForwardTerms terms, ForwardState state) {
+    void add(ContractView view, ForwardTerms terms, StripState.Holding state) {
       // The side that the desk is on, where FIRST stands for the buyer.
       Side desk = view.side() == terms.buyer() ? Side.FIRST : Side.SECOND;
       Amounts collateral = new Amounts(state.buyerCollateral(), state.sellerCollateral());
-      long firstsGain = state.gainAt(terms, state.mark());
-      long buyersOpenGain = terms.buyer().pick(firstsGain, -firstsGain) - state.realised();
+      long buyersOpenGain = state.openGainAt(state.mark());
       // Half days net against days, so sizes are summed in halves.
       long halves = 2 * state.lots() / terms.unit().parts();
       position

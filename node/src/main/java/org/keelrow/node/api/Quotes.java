@@ -15,9 +15,9 @@ import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.party.contract.Paths;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.rules.ForwardRules;
-import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripRules;
+import org.keelrow.rules.StripTerms;
 
 /** What a contract would cost, from the directory alone. Nothing is signed or reserved. */
 record Quotes(Host host, Names names) {
@@ -65,13 +65,13 @@ record Quotes(Host host, Names names) {
       quote.setInterestPerTerm(quote.getInterestPerTerm() + line.getInterestPerTerm());
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
-    if (ForwardRules.isForward(open.rules())) {
-      ForwardTerms forward = ForwardTerms.of(open.params());
+    if (StripRules.isStripOrForward(open.rules())) {
+      StripTerms forward = StripTerms.of(open.params());
       quote.setWarning(
           new ForwardReport(forward, host.directory().fixings())
               .warning(account, open.peer(), BlockClock.of(host)));
-      quote.setBuyerRunsOutAt(forward.opening().buyerRunsOutAt(forward));
-      quote.setSellerRunsOutAt(forward.opening().sellerRunsOutAt(forward));
+      quote.setBuyerRunsOutAt(forward.opening().whole().buyerRunsOutAt(forward.first()));
+      quote.setSellerRunsOutAt(forward.opening().whole().sellerRunsOutAt(forward.first()));
     }
     return quote.build();
   }

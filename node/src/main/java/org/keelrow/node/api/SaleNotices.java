@@ -16,7 +16,7 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.StripTerms;
 
 /**
  * How a seller's blotter speaks first: when both have entered a sale, so that neither would offer,
@@ -50,7 +50,7 @@ final class SaleNotices {
     return !contract.isOpened() && REFERENCE.matcher(contract.reference()).matches();
   }
 
-  static Command.Open notice(TradeNote note, ForwardTerms terms, long height) {
+  static Command.Open notice(TradeNote note, StripTerms terms, long height) {
     Trade trade = note.trade();
     return new Command.Open(
         trade.peer(),
@@ -65,7 +65,7 @@ final class SaleNotices {
   /** Takes note of any of the party's contracts that is a notice. */
   void add(ContractView contract) {
     Matcher reference = REFERENCE.matcher(contract.reference());
-    ForwardTerms terms =
+    StripTerms terms =
         reference.matches() && !contract.isOpened()
             ? TermsMapping.forwardOf(contract.terms())
             : null;

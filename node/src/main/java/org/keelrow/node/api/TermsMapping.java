@@ -1,13 +1,12 @@
 package org.keelrow.node.api;
 
 import com.google.protobuf.ByteString;
-import java.time.LocalDate;
-import java.time.YearMonth;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
-import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.RunningBalance;
 import org.keelrow.api.v1.Split;
@@ -30,12 +29,13 @@ import org.keelrow.rules.BalanceState;
 import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
-import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
-import org.keelrow.rules.PricingDates;
 import org.keelrow.rules.StandardRules;
-import org.keelrow.rules.Waits;
+import org.keelrow.rules.StripOperation;
+import org.keelrow.rules.StripRules;
+import org.keelrow.rules.StripState;
+import org.keelrow.rules.StripTerms;
 
 /** Terms, operations and states, between the schema's typed forms and the rules' encodings. */
 final class TermsMapping {
@@ -51,9 +51,10 @@ final class TermsMapping {
   static Checked read(Terms terms, Names names, Params params) {
     Checked checked =
         switch (terms.getKindCase()) {
-          case FORWARD ->
-              new Checked(
-                  StandardRules.FORWARD_2, forward(terms.getForward(), names, params).toBlob());
+          case FORWARD -> {
+            StripTerms forward = ForwardMapping.read(terms.getForward(), names, params);
+            yield new Checked(StandardRules.BOOK.named(forward.rules()), forward.toBlob());
+          }
           case BALANCE -> new Checked(StandardRules.BALANCE, balance(terms.getBalance()).toBlob());
           case RAW ->
               new Checked(
@@ -66,6 +67,17 @@ final class TermsMapping {
   }
 
   static Blob read(Operation operation) {
+    Blob plain = withoutMonth(operation);
+    if (operation.getMonth().isEmpty()) {
+      return plain;
+    }
+    Inputs.require(
+        operation.hasMark() || operation.hasUnwind(), "month is for a mark or an unwind");
+    return new StripOperation(ForwardOperation.of(plain), Inputs.month(operation.getMonth()))
+        .toBlob();
+  }
+
+  private static Blob withoutMonth(Operation operation) {
     return switch (operation.getKindCase()) {
       case MARK -> new ForwardOperation.Mark(operation.getMark()).toBlob();
       case UNWIND ->
@@ -96,8 +108,8 @@ final class TermsMapping {
   static Terms show(ContractTerms terms, Names names) {
     Terms.Builder shown = Terms.newBuilder();
     switch (terms.rules()) {
-      case ForwardRules.NAME, ForwardRules.NAME_2 ->
-          shown.setForward(show(ForwardTerms.of(terms.params()), names));
+      case ForwardRules.NAME, ForwardRules.NAME_2, StripRules.NAME ->
+          shown.setForward(ForwardMapping.show(StripTerms.of(terms.params()), names));
       case BalanceRules.NAME -> {
         BalanceTerms balance = BalanceTerms.of(terms.params());
         shown
@@ -121,8 +133,8 @@ final class TermsMapping {
       return shown;
     }
     return switch (rules) {
-      case ForwardRules.NAME, ForwardRules.NAME_2 ->
-          shown.setForward(show(ForwardState.of(version.state())));
+      case ForwardRules.NAME, ForwardRules.NAME_2, StripRules.NAME ->
+          shown.setForward(ForwardMapping.show(StripState.of(version.state()).whole()));
       case BalanceRules.NAME -> shown.setBalance(BalanceState.of(version.state()).gain());
       default -> shown.setRaw(bytes(version.state()));
     };
@@ -134,8 +146,10 @@ final class TermsMapping {
     try {
       if (rules.equals(BalanceRules.NAME)) {
         shown.setPay(BalancePayment.of(operation).cents());
-      } else if (ForwardRules.isForward(rules)) {
-        switch (ForwardOperation.of(operation)) {
+      } else if (StripRules.isStripOrForward(rules)) {
+        StripOperation asked = StripOperation.of(operation);
+        shown.setMonth(Objects.toString(asked.month(), ""));
+        switch (asked.operation()) {
           case ForwardOperation.Mark(long price) -> shown.setMark(price);
           case ForwardOperation.Unwind(long lots, long price) ->
               shown.getUnwindBuilder().setLots(lots).setPrice(price);
@@ -156,13 +170,14 @@ final class TermsMapping {
         : StandardRules.BOOK.named(view.terms().rules()).start(view.terms().params());
   }
 
-  static @Nullable ForwardTerms forwardOf(ContractTerms terms) {
-    return ForwardRules.isForward(terms.rules()) ? ForwardTerms.of(terms.params()) : null;
+  /** A single forward reads as a strip of one month. */
+  static @Nullable StripTerms forwardOf(ContractTerms terms) {
+    return StripRules.isStripOrForward(terms.rules()) ? StripTerms.of(terms.params()) : null;
   }
 
-  /** The month of a forward's first pricing date. */
-  static YearMonth monthOf(ForwardTerms terms) {
-    return YearMonth.from(LocalDate.ofEpochDay(terms.dates().first()));
+  /** It starts with the month of the first pricing date. */
+  static Period periodOf(StripTerms terms) {
+    return new Period(terms.first().dates().month(), terms.length());
   }
 
   static Split split(Amounts amounts) {
@@ -177,36 +192,6 @@ final class TermsMapping {
     return hash.isZero() ? "" : hash.toString();
   }
 
-  private static ForwardTerms forward(Forward forward, Names names, Params params) {
-    Inputs.require(
-        forward.getBuyer() == End.FIRST || forward.getBuyer() == End.SECOND,
-        "buyer must be FIRST or SECOND");
-    LotUnit unit = unit(forward.getUnit());
-    Inputs.range("the number of dates", forward.getDatesCount(), 0, PricingDates.MAX_SPAN);
-    PricingDates dates =
-        forward.getDatesCount() == 0
-            ? PricingDates.weekdaysOf(Inputs.month(forward.getMonth()))
-            : PricingDates.of(
-                forward.getDatesList().stream().map(date -> Inputs.date("dates", date)).toList());
-    long cutOff = Inputs.positive("cut_off", forward.getCutOff());
-    Waits usual = Waits.usual(cutOff, params.lease());
-    return new ForwardTerms(
-        forward.getBuyer() == End.FIRST ? Side.FIRST : Side.SECOND,
-        Inputs.text("index", forward.getIndex(), ForwardTerms.MAX_INDEX_BYTES),
-        names.account("publisher", forward.getPublisher()),
-        dates,
-        cutOff,
-        forward.getLots(),
-        unit,
-        forward.getPrice(),
-        forward.getStep() == 0 ? 1 : forward.getStep(),
-        Inputs.cents("buyer_collateral", forward.getBuyerCollateral()),
-        Inputs.cents("seller_collateral", forward.getSellerCollateral()),
-        new Waits(
-            forward.getCorrectionBlocks() == 0 ? usual.correction() : forward.getCorrectionBlocks(),
-            forward.getLongStop() == 0 ? usual.longStop() : forward.getLongStop()));
-  }
-
   static LotUnit unit(Forward.Unit unit) {
     Inputs.require(
         unit != Forward.Unit.UNRECOGNIZED, "unit must be DAY, HALF_DAY, TONNE or CONTAINER");
@@ -219,38 +204,6 @@ final class TermsMapping {
             Inputs.cents("stakes.first", balance.getStakes().getFirst()),
             Inputs.cents("stakes.second", balance.getStakes().getSecond())),
         Inputs.positive("maturity", balance.getMaturity()));
-  }
-
-  private static Forward show(ForwardTerms terms, Names names) {
-    Waits waits = terms.waits();
-    return Forward.newBuilder()
-        .setRules(terms.rules())
-        .setCorrectionBlocks(waits == null ? 0 : waits.correction())
-        .setLongStop(waits == null ? 0 : waits.longStop())
-        .setBuyer(end(terms.buyer()))
-        .setIndex(terms.index())
-        .setPublisher(names.nameOf(terms.publisher()))
-        .setMonth(monthOf(terms).toString())
-        .addAllDates(
-            terms.dates().all().stream().map(day -> LocalDate.ofEpochDay(day).toString()).toList())
-        .setCutOff(terms.cutOff())
-        .setLots(terms.lots())
-        .setUnit(Forward.Unit.valueOf(terms.unit().name()))
-        .setPrice(terms.price())
-        .setStep(terms.step())
-        .setBuyerCollateral(terms.buyerCollateral())
-        .setSellerCollateral(terms.sellerCollateral())
-        .build();
-  }
-
-  private static ForwardPosition show(ForwardState state) {
-    return ForwardPosition.newBuilder()
-        .setLots(state.lots())
-        .setBuyerCollateral(state.buyerCollateral())
-        .setSellerCollateral(state.sellerCollateral())
-        .setRealised(state.realised())
-        .setMark(state.mark())
-        .build();
   }
 
   private static ByteString bytes(Blob blob) {

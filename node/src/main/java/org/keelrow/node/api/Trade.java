@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.keelrow.api.Maturity;
 import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -18,15 +20,16 @@ import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.StripTerms;
 import org.keelrow.rules.Waits;
 
-/** A forward as one desk's blotter has it. The price is in cents a lot. */
+/** A forward or a strip as one desk's blotter has it. The price is in cents a lot. */
 record Trade(
     int peer,
     boolean buying,
     String index,
     int publisher,
-    YearMonth month,
+    Period period,
     long lots,
     LotUnit unit,
     long price,
@@ -34,15 +37,19 @@ record Trade(
     long theirCollateral)
     implements Writable {
 
+  /** How a period's first month is stored: after the 12 months come 12 for each longer length. */
+  private static final List<Integer> LENGTHS = List.of(1, 3, 12);
+
   /** A contract's terms as the given end would have entered them. */
-  static Trade of(ForwardTerms terms, Side side, int peer) {
+  static Trade of(StripTerms strip, Side side, int peer) {
+    ForwardTerms terms = strip.first();
     boolean buying = terms.buyer() == side;
     return new Trade(
         peer,
         buying,
         terms.index(),
         terms.publisher(),
-        TermsMapping.monthOf(terms),
+        TermsMapping.periodOf(strip),
         terms.lots(),
         terms.unit(),
         terms.price(),
@@ -56,7 +63,7 @@ record Trade(
         in.flag(),
         in.text(ForwardTerms.MAX_INDEX_BYTES),
         in.id(),
-        readMonth(in),
+        readPeriod(in),
         in.count(),
         in.choice(LotUnit.values()),
         in.cents(),
@@ -65,12 +72,17 @@ record Trade(
   }
 
   /** With this desk as the first end. Refuses what the rules would. */
-  ForwardTerms terms(long cutOff, long leaseBlocks) {
+  StripTerms terms(long cutOff, long leaseBlocks, long blockMs) {
+    return new StripTerms(
+        firstMonth(cutOff, leaseBlocks), Maturity.laterCutOffs(period, cutOff, blockMs));
+  }
+
+  private ForwardTerms firstMonth(long cutOff, long leaseBlocks) {
     return new ForwardTerms(
         buying ? Side.FIRST : Side.SECOND,
         index,
         publisher,
-        PricingDates.weekdaysOf(month),
+        PricingDates.weekdaysOf(period.first()),
         cutOff,
         lots,
         unit,
@@ -84,7 +96,7 @@ record Trade(
   /** With the sides swapped, as the counterparty would enter it. */
   Trade mirrored() {
     return new Trade(
-        peer, !buying, index, publisher, month, lots, unit, price, theirCollateral, ownCollateral);
+        peer, !buying, index, publisher, period, lots, unit, price, theirCollateral, ownCollateral);
   }
 
   /** Empty exactly when the two are the same trade. Both are from this desk's side. */
@@ -103,15 +115,16 @@ record Trade(
   @Override
   public void write(Out out) {
     out.count(peer).flag(buying).text(index).count(publisher);
-    out.count(month.getYear()).count(month.getMonthValue()).count(lots).choice(unit);
+    int month = period.first().getMonthValue() + 12 * LENGTHS.indexOf(period.months());
+    out.count(period.first().getYear()).count(month).count(lots).choice(unit);
     out.count(price).count(ownCollateral).count(theirCollateral);
   }
 
-  private static YearMonth readMonth(In in) {
+  private static Period readPeriod(In in) {
     int year = (int) in.upTo(Year.MAX_VALUE);
-    int month = (int) in.upTo(12);
+    int month = (int) in.upTo(12L * LENGTHS.size());
     Malformed.unless(month > 0, "no such month");
-    return YearMonth.of(year, month);
+    return new Period(YearMonth.of(year, (month - 1) % 12 + 1), LENGTHS.get((month - 1) / 12));
   }
 
   private record Column(String name, Function<Trade, String> show) {}
@@ -122,7 +135,7 @@ record Trade(
         new Column("you as", trade -> trade.buying ? "the buyer" : "the seller"),
         new Column("index", Trade::index),
         new Column("publisher", trade -> nameOf.apply(trade.publisher)),
-        new Column("month", trade -> trade.month.toString()),
+        new Column("month", trade -> trade.period.toString()),
         new Column(
             "lots",
             trade ->

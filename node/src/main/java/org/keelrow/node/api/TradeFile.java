@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.Period;
@@ -54,23 +53,17 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     }
   }
 
-  /** A note for each of the row's months. Throws a {@link SheetException} that names the line. */
-  List<TradeNote> read(Row row, TradeKind kind) {
+  /** Throws a {@link SheetException} that names the line. */
+  TradeNote read(Row row, TradeKind kind) {
     kind.check(row);
     Period period = row.read("month", Period::read);
-    List<String> ids = Period.references(row.read("trade_id", TradeFile::id), period.months());
-    return IntStream.range(0, period.months())
-        .mapToObj(month -> read(row, kind, ids.get(month), period, month))
-        .toList();
-  }
-
-  private TradeNote read(Row row, TradeKind kind, String id, Period period, int month) {
+    String id = row.read("trade_id", TradeFile::id);
     try {
       return new TradeNote(
           Inputs.text("trade_id", id, TradeNote.MAX_LABEL),
           row.optional("trade_time").isEmpty() ? "" : row.date("trade_time").toString(),
           Inputs.text("book", row.optional("book"), TradeNote.MAX_LABEL),
-          trade(row, period, month),
+          trade(row, period),
           kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
           Hash.ZERO,
           "",
@@ -91,7 +84,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
         .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
   }
 
-  private Trade trade(Row row, Period period, int month) {
+  private Trade trade(Row row, Period period) {
     Forward.Unit quoted = row.read("unit", Units::read);
     BigDecimal size = row.number("lots");
     Lots lots = row.read("lots", _ -> Lots.of(size, quoted));
@@ -103,14 +96,14 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
             row.read("side", TradeFile::isBuy),
             Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES),
             publisher(row),
-            Inputs.month(period.first().plusMonths(month).toString()),
+            Inputs.period(period.toString()),
             lots.count(),
             unit,
             row.read("price", _ -> Lots.price(wholeLot, lots.unit())),
-            period.share(row.cents("own_collateral", 1), month),
-            period.share(row.cents("their_collateral", 1), month));
+            row.cents("own_collateral", 1),
+            row.cents("their_collateral", 1));
     Inputs.require(trade.peer() != account, "the counterparty is this party itself");
-    trade.terms(1, Params.DEFAULT.lease());
+    trade.terms(1, Params.DEFAULT.lease(), Params.DEFAULT.blockMs());
     return trade;
   }
 

@@ -4,11 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -71,46 +68,15 @@ final class TradeImport {
     return receipt.setSaved(mayBeSaved()).build();
   }
 
-  /** Takes all of a row's months, or none. */
-  private void take(Row row, List<TradeNote> months) {
-    String tradeId = row.optional("trade_id");
+  private void take(Row row, TradeNote entered) {
     // Even an exact repeat may be a second trade with a mistyped id, so it is not passed over.
-    for (String id :
-        Stream.concat(Stream.of(tradeId), months.stream().map(TradeNote::id)).toList()) {
-      long earlier = lines.computeIfAbsent(id, _ -> row.line());
-      if (earlier != row.line()) {
-        throw TradeFile.problem(
-            row, "the trade_id " + Inputs.quoted(id) + " is also on line " + earlier);
-      }
+    Long earlier = lines.putIfAbsent(entered.id(), row.line());
+    if (earlier != null) {
+      throw TradeFile.problem(
+          row, "the trade_id " + Inputs.quoted(entered.id()) + " is also on line " + earlier);
     }
-    for (int other : Period.LENGTHS) {
-      if (other != months.size() && isEntered(Period.references(tradeId, other))) {
-        throw TradeFile.problem(
-            row,
-            Inputs.quoted(tradeId) + " is entered for another length of period; cancel it first");
-      }
-    }
-    months.stream()
-        .map(entered -> change(row, entered))
-        .toList()
-        .forEach(change -> take(change.known, change.entered, change.next));
-  }
-
-  private record Change(@Nullable TradeNote known, TradeNote entered, TradeNote next) {}
-
-  private Change change(Row row, TradeNote entered) {
     TradeNote known = saved.apply(entered.id());
-    return new Change(known, entered, merge(row, known, entered));
-  }
-
-  private boolean isEntered(List<String> ids) {
-    return ids.stream()
-        .map(saved)
-        .takeWhile(Objects::nonNull)
-        .anyMatch(note -> note.state() != State.CANCELLED);
-  }
-
-  private void take(@Nullable TradeNote known, TradeNote entered, TradeNote next) {
+    TradeNote next = merge(row, known, entered);
     if (next.state() == State.ENTERED
         && (known == null
             || known.state() == State.EXPIRED
@@ -157,7 +123,7 @@ final class TradeImport {
               .formatted(Inputs.quoted(known.id()), String.join("; ", changed)));
     }
     if (matching.isOver(entered.trade())) {
-      throw TradeFile.problem(row, "the month " + entered.trade().month() + " is over");
+      throw TradeFile.problem(row, "the month " + entered.trade().period().first() + " is over");
     }
     return entered
         .with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), "")

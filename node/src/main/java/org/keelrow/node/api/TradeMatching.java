@@ -19,6 +19,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.PricingDates;
+import org.keelrow.rules.StripTerms;
 import org.keelrow.rules.Waits;
 
 /**
@@ -99,7 +100,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   }
 
   long cutOff(Trade trade) {
-    return clock.heightAt(Maturity.usualFor(trade.month()));
+    return clock.heightAt(Maturity.usualFor(trade.period().first()));
   }
 
   private TradeNote opened(TradeNote note, ContractView contract) {
@@ -187,13 +188,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   }
 
   /** What this desk offers for a row. */
-  ForwardTerms terms(Trade trade) {
-    return trade.terms(cutOff(trade), leaseBlocks);
+  StripTerms terms(Trade trade) {
+    return trade.terms(cutOff(trade), leaseBlocks, clock.blockMs());
   }
 
   /** What differs, worded for the side that made the offer. */
   private String objection(Trade trade, ContractView offer) {
-    ForwardTerms terms = TermsMapping.forwardOf(offer.terms());
+    StripTerms terms = TermsMapping.forwardOf(offer.terms());
     List<String> found =
         terms == null
             ? List.of()
@@ -229,17 +230,18 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
 
   /** Covers every term, also those that a blotter has no column for. */
   private List<String> differences(Trade trade, ContractView contract) {
-    ForwardTerms terms = TermsMapping.forwardOf(contract.terms());
-    if (terms == null) {
+    StripTerms strip = TermsMapping.forwardOf(contract.terms());
+    if (strip == null) {
       return List.of("terms that are not a forward's");
     }
+    ForwardTerms terms = strip.first();
     Trade offered =
-        Trade.of(terms, contract.side(), contract.terms().account(contract.side().other()));
+        Trade.of(strip, contract.side(), contract.terms().account(contract.side().other()));
     List<String> found = new ArrayList<>(trade.differences(offered, nameOf));
     if (found.isEmpty() && offered.unit() != trade.unit()) {
       found.add("lots of half days");
     }
-    if (!terms.dates().equals(PricingDates.weekdaysOf(offered.month()))) {
+    if (!terms.dates().equals(PricingDates.weekdaysOf(offered.period().first()))) {
       found.add("pricing dates that are not the month's weekdays");
     }
     if (terms.step() != 1) {
@@ -250,9 +252,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
       return found;
     }
     long tolerance = CUT_OFF_TOLERANCE.toMillis() / clock.blockMs();
-    if (Math.abs(terms.cutOff() - cutOff(offered)) > tolerance) {
-      found.add(
-          "a maturity at " + clock.timeOf(terms.cutOff()) + ", not three days after the month");
+    for (ForwardTerms month : strip.months()) {
+      long usual = clock.heightAt(Maturity.usualFor(month.dates().month()));
+      if (Math.abs(month.cutOff() - usual) > tolerance) {
+        found.add(
+            "a maturity at " + clock.timeOf(month.cutOff()) + ", not three days after the month");
+        break;
+      }
     }
     if (!Waits.usual(terms.cutOff(), leaseBlocks).equals(terms.waits())) {
       found.add("rules for late values that are not the usual ones of " + ForwardRules.NAME_2);

@@ -91,7 +91,7 @@ record TradeNote(
         .setBuying(trade.buying())
         .setIndex(trade.index())
         .setPublisher(names.nameOf(trade.publisher()))
-        .setMonth(trade.month().toString())
+        .setMonth(trade.period().toString())
         .setLots(trade.lots())
         .setUnit(Forward.Unit.valueOf(trade.unit().name()))
         .setPrice(trade.price())

@@ -25,8 +25,9 @@ import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardOperation;
-import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripOperation;
+import org.keelrow.rules.StripRules;
 
 /**
  * Keeps a trading token from paying its party's money away. It deals only in forwards, and each
@@ -148,7 +149,7 @@ record TradingLimits(Host host) {
     long conceded = Math.max(0, -effect.gainOf(own));
     boolean settles = step.kind() == Step.Kind.SETTLE;
     ForwardOperation operation =
-        settles || step.isPathOnly() ? null : ForwardOperation.of(step.operation());
+        settles || step.isPathOnly() ? null : StripOperation.of(step.operation()).operation();
     if (operation instanceof ForwardOperation.Collateral) {
       // What the other end takes out can no longer be won.
       long freed = effect.stakesBefore().of(own.other()) - effect.stakes().of(own.other());
@@ -194,7 +195,7 @@ record TradingLimits(Host host) {
   }
 
   private static ContractRules forward(String rules) {
-    if (!ForwardRules.isForward(rules)) {
+    if (!StripRules.isStripOrForward(rules)) {
       throw forbidden("a trading token deals only in forwards; this needs the role ADMIN");
     }
     return StandardRules.BOOK.named(rules);

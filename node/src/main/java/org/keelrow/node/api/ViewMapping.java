@@ -30,9 +30,8 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.ContractRules;
-import org.keelrow.rules.ForwardState;
-import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.StandardRules;
+import org.keelrow.rules.StripTerms;
 
 /** Shows a party's objects in the schema's terms. */
 record ViewMapping(Host host, Names names) {
@@ -132,11 +131,8 @@ record ViewMapping(Host host, Names names) {
         shown.setAskedRatePpm(asked);
       }
     }
-    ForwardTerms forward = TermsMapping.forwardOf(terms);
+    StripTerms forward = TermsMapping.forwardOf(terms);
     if (forward != null) {
-      ForwardState now = ForwardState.of(state);
-      shown.setBuyerRunsOutAt(now.buyerRunsOutAt(forward));
-      shown.setSellerRunsOutAt(now.sellerRunsOutAt(forward));
       new ForwardReport(forward, host.directory().fixings()).addTo(shown, view, host);
     }
     dispute(view.status()).ifPresent(shown::setDispute);

@@ -64,7 +64,7 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
-  void aQuarterOrAYearIsOneRowAMonthAndSharesItsCollateral() {
+  void aQuarterOrAYearIsOneRow() {
     for (String quarter : List.of("Q2-99", "2099-Q2", "2Q99", "q2 2099")) {
       assertThat(
               send(upload(HEADER + GOOD.replace("2099-03", quarter)).setDryRun(true)).getRowsList())
@@ -76,11 +76,10 @@ class BlotterImportTest extends ScriptedApiTestBase {
                           row.getMonth(),
                           row.getLots(),
                           row.getTheirCollateral()))
-          .containsExactly(
-              "T1#1of3 2099-04 5 26667", "T1#2of3 2099-05 5 26667", "T1#3of3 2099-06 5 26666");
+          .containsExactly("T1 2099-Q2 5 80000");
     }
-    assertThat(send(upload(HEADER + GOOD.replace("2099-03", "Cal 99"))).getAdded()).isEqualTo(12);
-    assertThat(savedIds()).hasSize(12).contains("T1#12of12");
+    assertThat(send(upload(HEADER + GOOD.replace("2099-03", "Cal 99"))).getAdded()).isEqualTo(1);
+    assertThat(savedIds()).containsExactly("T1");
   }
 
   @Test

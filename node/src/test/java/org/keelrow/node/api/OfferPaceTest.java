@@ -2,8 +2,8 @@ package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.YearMonth;
 import org.junit.jupiter.api.Test;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
@@ -12,7 +12,7 @@ import org.keelrow.rules.LotUnit;
 class OfferPaceTest {
   @Test
   void aNoticeInTheBlockOfARejectedOfferIsAnsweredInTheNextBlock() {
-    var trade = new Trade(1, true, "C5", 2, YearMonth.of(2030, 3), 5, LotUnit.DAY, 100, 30, 40);
+    var trade = new Trade(1, true, "C5", 2, Period.read("2030-03"), 5, LotUnit.DAY, 100, 30, 40);
     var rejected = new TradeNote("T1", "", "", trade, State.DIFFERS, Hash.ZERO, "", 0);
     Hash notice = Hash.of(new byte[1]);
     OfferPace pace = new OfferPace(Params.DEFAULT);

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.YearMonth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
@@ -102,7 +103,7 @@ class TradeMatchingTest {
 
   @Test
   void aRejectionWordsTheDifferencesForTheBuyer() {
-    var offered = new Trade(SELLER, true, "C5", 2, MONTH, 5, LotUnit.DAY, 101, 31, 30);
+    var offered = new Trade(SELLER, true, "C5", 2, Period.of(MONTH), 5, LotUnit.DAY, 101, 31, 30);
     assertThat(matching.next(sell, List.of(invitation(usual(offered, cutOff)))).decisions())
         .map(decision -> ((Command.Decide) decision).reason())
         .containsExactly(
@@ -186,12 +187,13 @@ class TradeMatchingTest {
   private static TradeNote row(boolean buying, long price) {
     int peer = buying ? SELLER : BUYER;
     long own = buying ? 30 : 40;
-    var trade = new Trade(peer, buying, "C5", 2, MONTH, 5, LotUnit.DAY, price, own, 70 - own);
+    var trade =
+        new Trade(peer, buying, "C5", 2, Period.of(MONTH), 5, LotUnit.DAY, price, own, 70 - own);
     return new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "", 0);
   }
 
   private static ForwardTerms usual(Trade trade, long cutOff) {
-    return trade.terms(cutOff, 86_400);
+    return trade.terms(cutOff, 86_400, 2000).first();
   }
 
   private ForwardTerms terms(Side buyer, PricingDates dates, long step) {

@@ -34,8 +34,9 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    *     default
    * @param ratePpm for an open, the most that its hubs may charge together; null for their rates
    *     when the command is taken
+   * @param pricedAt for an open with no rate, the height whose rates the owner accepted; 0 for now
    */
-  public record Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm) {
+  public record Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt) {
     /** For an owner that has not said what it saw, and is taken to know only the terms. */
     public static final long AS_OPENED = -1;
 
@@ -44,6 +45,10 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
 
     public Scope(long seenVersion, long lifetimeMs) {
       this(seenVersion, lifetimeMs, null);
+    }
+
+    public Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm) {
+      this(seenVersion, lifetimeMs, ratePpm, 0);
     }
   }
 

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.rules;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
@@ -11,6 +12,9 @@ import org.keelrow.protocol.doc.Side;
  * and nothing else. A gain is what the first end wins from the second, in cents.
  */
 public interface ContractRules {
+  /** The band of a party that trusts the other end at any price. */
+  long ANY_PRICE = Long.MAX_VALUE;
+
   /** The name in a contract's terms. A changed layout or formula takes a new name. */
   String name();
 
@@ -64,6 +68,15 @@ public interface ContractRules {
   /** The gain at maturity, which needs no signature. */
   long outcome(Blob params, Blob state, Fixings fixings);
 
+  /**
+   * The next operation that frees collateral and cannot change the {@link #outcome}, because a part
+   * of the contract matures before the rest. The ends agree on it with no person. Null if there is
+   * none to come.
+   */
+  default @Nullable Due due(Blob params, Blob state, Fixings fixings, long height) {
+    return null;
+  }
+
   /** How the operation is agreed. */
   Manner manner(Blob operation);
 
@@ -97,6 +110,9 @@ public interface ContractRules {
   default boolean settlesWithNoPrice() {
     return false;
   }
+
+  /** Until that part has matured, the operation is empty and the height is the next to look at. */
+  record Due(long height, Blob operation) {}
 
   /** How an operation is agreed. */
   enum Manner {

@@ -97,7 +97,6 @@ public final class ContractAsks {
     Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
     if (ask != null && ask.stage() != Ask.Stage.GRANTED) {
       grant(c, contract, ask);
-      Strips.onGranted(c, contract);
     }
   }
 
@@ -241,7 +240,6 @@ public final class ContractAsks {
       contract.reason = failed.detail();
       c.journal.note(
           Event.Kind.CONTRACT_FAILED, contract.address, 0, failed.code() + ": " + failed.detail());
-      Strips.onFailed(c, contract, failed);
     } else if (contract.isOpened() && failed.code() == Refusal.REJECTED) {
       c.journal.note(Event.Kind.ASK_REJECTED, contract.address, step.id(), failed.detail());
     }
@@ -333,6 +331,7 @@ public final class ContractAsks {
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.add(ask);
     if (!needsApproval(contract, ask)
+        || DueOperations.isDue(c, contract, step)
         || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step))) {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);

@@ -99,7 +99,9 @@ public final class ContractClaims {
   }
 
   private static void dispute(Context c, ContractState contract, String reason) {
-    contract.reason = reason;
+    if (contract.endedAt == 0) {
+      contract.reason = reason;
+    }
     contract.since = c.height;
     c.journal.note(Event.Kind.CONTRACT_DISPUTED, contract.address, 0, reason);
     c.changed(contract);

@@ -56,10 +56,7 @@ public final class ContractMoves {
       contract.leasesBehind = true;
       c.contracts.changed(contract);
     }
-    if (move == null
-        || contract.side != Side.FIRST
-        || contract.isDisputed()
-        || Strips.waits(c, contract)) {
+    if (move == null || contract.side != Side.FIRST || contract.isDisputed()) {
       return;
     }
     LeaseState candidate = contract.candidate == null ? null : c.lease(contract.candidate);

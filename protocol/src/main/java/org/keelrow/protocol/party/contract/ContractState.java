@@ -80,6 +80,9 @@ public final class ContractState extends Stored {
 
   List<Overtaken> overtaken = List.of();
 
+  /** When the first end may ask again for an operation that is due. Not saved. */
+  long dueAskAt;
+
   /** Whether its owner has been told that its maturity waits. */
   boolean toldOfDelay;
 

@@ -95,7 +95,10 @@ public final class ContractSteps {
     boolean agreed = ask != null && step.fulfils(ask.step()) && isAgreed(contract, ask);
     // Standing policy does not overrule the owner.
     Refusal.REJECTED.unless(
-        ask == null || ask.stage() != Ask.Stage.REJECTED, "rejected by this end");
+        ask == null
+            ? !AskBases.wasRejected(c, contract, step.id())
+            : ask.stage() != Ask.Stage.REJECTED,
+        "rejected by this end");
     Side proposer = contract.side.other();
     Blob params = contract.terms.params();
     Refusal.CONTRACT_ENDED.unless(
@@ -108,13 +111,12 @@ public final class ContractSteps {
                       || guarded(
                           () ->
                               rules.manner(step.operation()) != ContractRules.Manner.NEGOTIATED
-                                  && (Trust.takesAnyPrice(c, contract)
-                                      || rules.isAcceptable(
-                                          params,
-                                          state,
-                                          step.operation(),
-                                          c.directory.fixings(),
-                                          c.policy().trading().markBandPpm())))),
+                                  && rules.isAcceptable(
+                                      params,
+                                      state,
+                                      step.operation(),
+                                      c.directory.fixings(),
+                                      Trust.markBand(c, contract)))),
               "the other end must approve this");
       case SETTLE ->
           Refusal.REJECTED.unless(
@@ -128,10 +130,7 @@ public final class ContractSteps {
       case MOVE ->
           Refusal.REJECTED.unless(
               proposer == Side.FIRST
-                  && (agreed
-                      || (step.by() == proposer
-                          && isPlainMove(contract, step)
-                          && !AskBases.wasRejected(c, contract, step.id()))),
+                  && (agreed || (step.by() == proposer && isPlainMove(contract, step))),
               "not an agreed move");
     }
   }

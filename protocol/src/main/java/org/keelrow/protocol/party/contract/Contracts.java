@@ -62,6 +62,7 @@ public final class Contracts {
     Maturities.tellOfDelay(c, contract, maturity);
     if (contract.phase() == ContractView.Phase.LIVE) {
       settleAtMaturity(c, contract, maturity, repeat);
+      DueOperations.advance(c, contract);
     } else if (!contract.versions.pending.isEmpty() && !contract.isDisputed()) {
       giveUpWaiting(c, contract);
     }

@@ -55,7 +55,7 @@ public final class HubPrices {
     if (named != null && !contract.isOpened()) {
       contract.price = new HubPrice(named, 0);
     } else {
-      contract.pricedAt = Math.max(1, c.height);
+      contract.pricedAt = Math.max(1, scope.pricedAt() > 0 ? scope.pricedAt() : c.height);
     }
   }
 

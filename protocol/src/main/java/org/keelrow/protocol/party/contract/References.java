@@ -55,13 +55,6 @@ public final class References {
     };
   }
 
-  /** The contract with the same counterparty that holds another reference. */
-  @Nullable ContractState beside(Context c, ContractState contract, String reference) {
-    Hash address = holders.get(keyOf(contract.peer(), reference));
-    ContractState other = address == null ? null : c.contract(address);
-    return other != null && holds(other.phase()) ? other : null;
-  }
-
   public void set(ContractState contract, boolean held) {
     for (long key : keysOf(contract)) {
       if (held) {

@@ -32,7 +32,8 @@ public final class Trust {
     boolean open = contract.standing().lease().isZero();
     if (!isTrusted(c, contract)
         || (open && !mayOpen(c, contract, limits))
-        || !(limits.anyPrice() || isFair(c, contract, step, c.policy().trading().markBandPpm()))) {
+        || !((limits.anyPrice() && !ContractRepeats.isMark(c, contract, step))
+            || isFair(c, contract, step, markBand(c, contract)))) {
       return false;
     }
     AskEffect effect =
@@ -61,9 +62,11 @@ public final class Trust {
     return true;
   }
 
-  /** Whether the other end's marks are taken at any price. */
-  static boolean takesAnyPrice(Context c, ContractState contract) {
-    return c.policy().trustLimits().anyPrice() && isTrusted(c, contract);
+  /** How far from the published price the other end's marks are taken. */
+  static long markBand(Context c, ContractState contract) {
+    return c.policy().trustLimits().anyPrice() && isTrusted(c, contract)
+        ? ContractRules.ANY_PRICE
+        : c.policy().trading().markBandPpm();
   }
 
   /** The contract has paid out or failed. What came back of its stake is free again. */

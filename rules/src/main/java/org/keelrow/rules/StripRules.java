@@ -1,0 +1,171 @@
+package org.keelrow.rules;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Fixings;
+
+/**
+ * A quarter or a calendar year of a freight forward. It is one contract, so one signature opens all
+ * its months or none. Each month settles on its own fixings, as a {@code forward.2} would.
+ */
+public final class StripRules implements ContractRules {
+  public static final String NAME = "strip.1";
+
+  private final ForwardRules forward;
+
+  StripRules(ForwardRules forward) {
+    this.forward = forward;
+  }
+
+  /** Whether {@link StripTerms} and {@link StripState} can read a contract under these rules. */
+  public static boolean isStripOrForward(String rules) {
+    return ForwardRules.isForward(rules) || rules.equals(NAME);
+  }
+
+  @Override
+  public String name() {
+    return NAME;
+  }
+
+  @Override
+  public Blob start(Blob params) {
+    return terms(params).opening().toBlob();
+  }
+
+  @Override
+  public Blob apply(Blob params, Blob state, Side by, Blob operation) {
+    return StripState.of(state).after(terms(params), StripOperation.of(operation)).toBlob();
+  }
+
+  @Override
+  public Amounts stakes(Blob params, Blob state) {
+    return StripState.of(state).whole().stakes(terms(params).first());
+  }
+
+  @Override
+  public long value(Blob params, Blob state) {
+    return StripState.of(state).gainAt(terms(params), StripState.Holding::mark);
+  }
+
+  @Override
+  public long maturity(Blob params) {
+    return terms(params).lastCutOff();
+  }
+
+  @Override
+  public long maturity(Blob params, Fixings fixings, long height) {
+    StripTerms terms = terms(params);
+    return height < terms.lastCutOff()
+        ? terms.lastCutOff()
+        : terms.months().stream()
+            .mapToLong(month -> month.maturity(fixings, height))
+            .max()
+            .orElseThrow();
+  }
+
+  @Override
+  public long latestMaturity(Blob params) {
+    return last(params).longStop();
+  }
+
+  @Override
+  public String awaited(Blob params, Fixings fixings) {
+    return forward.awaited(last(params).toBlob(), fixings);
+  }
+
+  @Override
+  public String doubt(Blob params, Fixings fixings) {
+    ForwardTerms first = terms(params).first();
+    return fixings.height() >= first.cutOff()
+        ? "its first month is over"
+        : forward.doubt(first.toBlob(), fixings);
+  }
+
+  @Override
+  public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
+    return doubt(params, fixings).isEmpty()
+        && forward.mayOpenUnseen(terms(params).first().toBlob(), fixings, leaseBlocks);
+  }
+
+  @Override
+  public long outcome(Blob params, Blob state, Fixings fixings) {
+    return StripState.of(state).gainAt(terms(params), month -> price(month.terms(), fixings));
+  }
+
+  /** The earliest month that has lots is unwound at its settlement price, unless it is the last. */
+  @Override
+  public @Nullable Due due(Blob params, Blob state, Fixings fixings, long height) {
+    List<StripState.Month> months = StripState.of(state).months();
+    List<StripState.Month> open = months.stream().filter(month -> month.lots() > 0).toList();
+    if (open.size() < 2) {
+      return null;
+    }
+    ForwardTerms month = terms(params).month(months.indexOf(open.getFirst()));
+    long maturity = month.maturity(fixings, height);
+    if (height < maturity) {
+      return new Due(maturity, Blob.EMPTY);
+    }
+    long lots = open.getFirst().lots();
+    long price = price(month, fixings);
+    if (price > In.MAX_CENTS / lots) {
+      // No unwind can name such a price, so the month waits for the last.
+      return null;
+    }
+    var unwind = new ForwardOperation.Unwind(lots, price);
+    return new Due(maturity, new StripOperation(unwind, month.dates().month()).toBlob());
+  }
+
+  @Override
+  public Manner manner(Blob operation) {
+    return forward.manner(StripOperation.of(operation).operation().toBlob());
+  }
+
+  @Override
+  public boolean isAcceptable(
+      Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
+    ForwardOperation asked = StripOperation.of(operation).operation();
+    return ForwardRules.isAcceptable(terms(params).first(), asked, fixings, bandPpm);
+  }
+
+  @Override
+  public boolean isFair(Blob params, Blob state, Blob operation, Fixings fixings, long bandPpm) {
+    return ForwardRules.isFair(
+        terms(params), StripState.of(state), StripOperation.of(operation), fixings, bandPpm);
+  }
+
+  @Override
+  public boolean isFairGain(Blob params, Blob state, long gain, Fixings fixings, long bandPpm) {
+    return Band.isFairGain(terms(params), StripState.of(state), gain, fixings, bandPpm);
+  }
+
+  @Override
+  public List<Integer> publishers(Blob params) {
+    return List.of(terms(params).first().publisher());
+  }
+
+  @Override
+  public long publishedValue(Blob params, Blob state, Fixings fixings) {
+    return ForwardRules.publishedValue(terms(params), StripState.of(state), fixings);
+  }
+
+  private static long price(ForwardTerms month, Fixings fixings) {
+    return month.settlementPrice(fixings).orElse(month.price());
+  }
+
+  private static ForwardTerms last(Blob params) {
+    StripTerms terms = terms(params);
+    return terms.month(terms.length() - 1);
+  }
+
+  private static StripTerms terms(Blob params) {
+    StripTerms terms = StripTerms.of(params);
+    Malformed.unless(terms.isStrip(), "the terms are a single forward's");
+    return terms;
+  }
+}
