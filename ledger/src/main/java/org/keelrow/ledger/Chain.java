@@ -69,11 +69,10 @@ final class Chain implements Machine<Chain.Applied> {
         receipts = locked(_ -> checked.stream().map(this::offer).toList());
         receipts.forEach(receipt -> outcome.flag(receipt.isQueued()));
       }
-      case Entry.Tick(long height, int blankClaims, boolean packsHandOffs, long epochMs) -> {
+      case Entry.Tick(long height, int ration, boolean packsHandOffs, long epochMs) -> {
         if (height == ledger.height() + 1) {
           ticker.blockMade(System.nanoTime());
-          outcome.put(
-              feed.add(locked(state -> state.nextBlock(epochMs, blankClaims, packsHandOffs))));
+          outcome.put(feed.add(locked(state -> state.nextBlock(epochMs, ration, packsHandOffs))));
         }
       }
       case Entry.Adopt(Edition edition) -> {

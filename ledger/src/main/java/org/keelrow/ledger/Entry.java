@@ -27,11 +27,11 @@ sealed interface Entry extends Writable {
   /**
    * Makes this block. A repeat does nothing, so retries cannot hurry the ledger.
    *
-   * @param blankClaims its bound on lease claims that show nothing; logs of release 0.1.0 have none
+   * @param ration its bound on claims that risk no bond; logs of release 0.1.0 have none
    * @param packsHandOffs false in logs of releases up to 0.2.0, where a place held one transaction
    * @param epochMs the leader's clock; 0 under the first edition, whose blocks have no time
    */
-  record Tick(long height, int blankClaims, boolean packsHandOffs, long epochMs) implements Entry {
+  record Tick(long height, int ration, boolean packsHandOffs, long epochMs) implements Entry {
     static final int UNBOUNDED = Integer.MAX_VALUE;
 
     public Tick {
@@ -41,13 +41,13 @@ sealed interface Entry extends Writable {
     @Override
     public void write(Out out) {
       if (epochMs > 0) {
-        out.u8(5).count(height).count(blankClaims).count(epochMs - 1);
+        out.u8(5).count(height).count(ration).count(epochMs - 1);
       } else if (packsHandOffs) {
-        out.u8(4).count(height).count(blankClaims);
-      } else if (blankClaims == UNBOUNDED) {
+        out.u8(4).count(height).count(ration);
+      } else if (ration == UNBOUNDED) {
         out.u8(1).count(height);
       } else {
-        out.u8(3).count(height).count(blankClaims);
+        out.u8(3).count(height).count(ration);
       }
     }
   }

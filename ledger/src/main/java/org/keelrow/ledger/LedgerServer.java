@@ -47,7 +47,7 @@ public final class LedgerServer implements AutoCloseable {
   private final Desk desk;
   private final Problems problems = new Problems();
   private final Monitor monitor;
-  private final int blankClaims;
+  private final int ration;
   private final Duration longestGap;
   private boolean led;
 
@@ -66,7 +66,7 @@ public final class LedgerServer implements AutoCloseable {
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
     this.links = new ReplicaLinks(transport, network, config.ledger());
-    this.blankClaims = Capacity.blankClaimsPerBlock(genesis.params());
+    this.ration = Capacity.rationedClaimsPerBlock(genesis.params());
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
     this.ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
     this.chain = new Chain(genesis, book, feed, ticker);
@@ -105,7 +105,7 @@ public final class LedgerServer implements AutoCloseable {
       Thread.sleep(wait);
     } else if (log.leads()) {
       long now = chain.rules().edition().isFirst() ? 0 : System.currentTimeMillis();
-      log.append(new Entry.Tick(height + 1, blankClaims, true, now).encode());
+      log.append(new Entry.Tick(height + 1, ration, true, now).encode());
     } else {
       Thread.sleep(GLANCE);
     }

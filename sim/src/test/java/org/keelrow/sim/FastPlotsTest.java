@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
@@ -29,6 +30,7 @@ import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.StandardRules;
 
 /**
  * Attacks with fast hand-offs that random cheats seldom time right. Everyone cheats but the first
@@ -202,7 +204,8 @@ class FastPlotsTest {
 
   @Test
   void anEndJoinsNoLeaseThatMayHaveAPotUnknownToIt() {
-    scene = Scene.withCheats(List.of(ALICE, HUB, NEXT));
+    Params params = new Params(Plan.BLOCK_MS, 40, 12, LEASE, Params.AS_MANY_AS_FIT, 1, 500);
+    scene = new Scene(1, false, params, List.of(ALICE, HUB, NEXT), StandardRules.BOOK.latest());
     world = scene.world;
     world.wires.gates.add(
         letter ->
@@ -212,10 +215,10 @@ class FastPlotsTest {
     askToOpen();
     world.run(3);
     LeaseTerms terms = ((LeaseMessage.Offer) withheld.getFirst().message()).terms();
-    until(world.plan.params().lastJoin(terms.armBy()));
+    until(params.lastJoin(terms.armBy()));
     assertThat(world.chain.submitNow(ALICE, new Item.FastHandOff(terms, 0))).isNull();
     world.run(2);
-    assertThat(world.height()).isEqualTo(terms.armBy());
+    assertThat(world.height()).isLessThan(terms.armBy() - 1);
     world.wires.gates.clear();
     world.wires.deliver(withheld.getFirst());
     world.run(1);

@@ -123,7 +123,7 @@ record Plan(
 
   /** How many rationed claims a block opens. */
   int ration() {
-    return isOverworked() ? 3 : Capacity.blankClaimsPerBlock(params);
+    return isOverworked() ? 3 : Capacity.rationedClaimsPerBlock(params);
   }
 
   int parties() {

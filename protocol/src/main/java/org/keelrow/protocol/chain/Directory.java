@@ -183,8 +183,7 @@ public final class Directory implements Keyring {
 
   /** What the ledger would now burn for an item, if that is more than the fee. */
   public long priceOf(Item item, Params params) {
-    return Prices.of(
-        item, edition(), params, new Prices.Counts(accounts(), channelsMade, fixings.size()));
+    return Prices.of(item, params, this, channelsMade);
   }
 
   public FixingBook fixings() {

@@ -21,18 +21,19 @@ public final class Prices {
   private static final Tariff CHANNEL = new Tariff(100, 250_000);
   private static final Tariff FIXING = new Tariff(10, 250_000);
 
-  /** How many of each kind the ledger has ever made. */
-  public record Counts(long accounts, long channels, long fixings) {}
-
   private Prices() {}
 
-  /** The price of an account, a channel or a fixing, and 0 for any other item. */
-  public static long of(Item item, Edition edition, Params params, Counts made) {
-    long fee = edition.isFirst() ? 0 : params.fee();
+  /**
+   * The price of an account, a channel or a fixing, and 0 for any other item.
+   *
+   * @param channels how many have ever been made, which the ledger's own directory is not told
+   */
+  public static long of(Item item, Params params, Directory directory, int channels) {
+    long fee = directory.edition().isFirst() ? 0 : params.fee();
     return switch (item) {
-      case Item.Register _ -> ACCOUNT.after(made.accounts, fee);
-      case Item.OpenChannel _ -> CHANNEL.after(made.channels, fee);
-      case Item.PostFixing _ -> FIXING.after(made.fixings, fee);
+      case Item.Register _ -> ACCOUNT.after(directory.accounts(), fee);
+      case Item.OpenChannel _ -> CHANNEL.after(channels, fee);
+      case Item.PostFixing _ -> FIXING.after(directory.fixings().size(), fee);
       default -> 0;
     };
   }

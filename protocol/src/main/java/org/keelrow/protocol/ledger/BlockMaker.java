@@ -28,21 +28,16 @@ final class BlockMaker {
   private final boolean packsHandOffs;
   private final int[] byLane = new int[Lane.values().length];
   private int placesLeft;
-  private int blankClaimsLeft;
+  private int rationLeft;
   private long blockBytes;
 
   /** The places used so far, each counted by its budget for windows if that is more. */
   private double charged;
 
   BlockMaker(
-      State state,
-      Answers answers,
-      TxQueue queue,
-      long height,
-      int blankClaims,
-      boolean packsHandOffs) {
+      State state, Answers answers, TxQueue queue, long height, int ration, boolean packsHandOffs) {
     this.packsHandOffs = packsHandOffs;
-    this.blankClaimsLeft = blankClaims;
+    this.rationLeft = ration;
     this.state = state;
     this.answers = answers;
     this.queue = queue;
@@ -226,7 +221,7 @@ final class BlockMaker {
         return false;
       }
       // Every place can still open one, so that a flood takes no more from others than its places.
-      if (plan.rationed() && items > 0 && blankClaimsLeft <= 0) {
+      if (plan.rationed() && items > 0 && rationLeft <= 0) {
         return false;
       }
       long end = plan.opensWindow() ? state.budget.endFor(plan, height) : height;
@@ -241,7 +236,7 @@ final class BlockMaker {
       blockBytes += entry.size() + (items == 0 ? Tx.OVERHEAD : 0);
       items++;
       bytes += entry.size();
-      blankClaimsLeft -= plan.rationed() ? 1 : 0;
+      rationLeft -= plan.rationed() ? 1 : 0;
       return true;
     }
   }

@@ -14,11 +14,11 @@ public final class Capacity {
   }
 
   /**
-   * Lease claims that show nothing cost no bond, yet each voids a live lease unless its answer is
-   * read, sent and checked in time. So a block opens far fewer than it could answer: 500 for each
-   * second.
+   * Claims on pots, and others that show nothing, cost no bond, yet each does harm unless its
+   * answer is read, sent and checked in time. So a block opens far fewer than it could answer: 500
+   * for each second.
    */
-  public static int blankClaimsPerBlock(Params params) {
+  public static int rationedClaimsPerBlock(Params params) {
     return params.blockMs() / 2;
   }
 }

@@ -132,20 +132,20 @@ public final class Ledger {
 
   /** The next block, on the beat of those before it. */
   public Block nextBlock() {
-    return nextBlock(0, Capacity.blankClaimsPerBlock(network.params()), true);
+    return nextBlock(0, Capacity.rationedClaimsPerBlock(network.params()), true);
   }
 
   /**
    * Fills a block from the queue, and decides the disputes whose windows end in it.
    *
    * @param epochMs its time by the leader's clock, or 0 if the log gives none
-   * @param blankClaims the bound on claims that show nothing
+   * @param ration the bound on claims that risk no bond
    * @param packsHandOffs whether a place is filled up from its sender's other hand-offs
    */
-  public Block nextBlock(long epochMs, int blankClaims, boolean packsHandOffs) {
+  public Block nextBlock(long epochMs, int ration, boolean packsHandOffs) {
     long next = height + 1;
     state.beginBlock(next, epochMs);
-    BlockMaker maker = new BlockMaker(state, answers, queue, next, blankClaims, packsHandOffs);
+    BlockMaker maker = new BlockMaker(state, answers, queue, next, ration, packsHandOffs);
     List<Integer> byLane = maker.fill();
     recentBytes.addLast(maker.bytes());
     if (recentBytes.size() > SIZES_KEPT) {

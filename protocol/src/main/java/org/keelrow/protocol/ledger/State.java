@@ -114,10 +114,8 @@ final class State {
    */
   Plan plan(int sender, Item item, long height) {
     Plan plan = effectOf(sender, item, height);
-    Directory directory = accounts.directory();
-    var made =
-        new Prices.Counts(directory.accounts(), channels.count(), directory.fixings().size());
-    return plan.at(Math.max(plan.price(), Prices.of(item, edition(), params, made)));
+    long price = Prices.of(item, params, accounts.directory(), channels.count());
+    return plan.at(Math.max(plan.price(), price));
   }
 
   private Plan effectOf(int sender, Item item, long height) {

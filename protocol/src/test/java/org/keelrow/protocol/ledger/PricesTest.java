@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Prices;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.rules.Refusal;
 
 class PricesTest {
@@ -52,8 +56,11 @@ class PricesTest {
   @Test
   void whatEveryNodeHearsOfGetsDearerAsItPilesUp() {
     Item open = new Item.OpenChannel(H1, 1, 0);
-    assertThat(List.of(249_999L, 250_000L, 2_000_000L, Long.valueOf(Integer.MAX_VALUE)))
-        .map(made -> Prices.of(open, Bet.BOOK.latest(), PARAMS, new Prices.Counts(0, made, 0)))
+    Directory directory = new Directory(Ed25519.SCHEME);
+    directory.apply(
+        new Block(1, false, List.of(), List.of(new Status.Rules(Bet.BOOK.latest(), 1))));
+    assertThat(List.of(249_999, 250_000, 2_000_000, Integer.MAX_VALUE))
+        .map(made -> Prices.of(open, PARAMS, directory, made))
         .containsExactly(100L, 200L, 25_600L, 1L << 53);
   }
 

@@ -36,7 +36,7 @@ final class JudgingPace {
     double places = channels + pots / Math.min(CLAIMS_PER_TX, params.itemsPerTx());
     return (long)
         Math.max(
-            pots / (SHARE_OF_RATION * Capacity.blankClaimsPerBlock(params)),
+            pots / (SHARE_OF_RATION * Capacity.rationedClaimsPerBlock(params)),
             places / Math.max(1, SHARE_OF_PLACES * params.blockCap()));
   }
 

@@ -116,7 +116,7 @@ public final class PotClaims {
     if (urgent.size() + leisurely.size() == 0) {
       return;
     }
-    room = Math.max(1, 3L * Capacity.blankClaimsPerBlock(c.params)) - sent.size();
+    room = Math.max(1, 3L * Capacity.rationedClaimsPerBlock(c.params)) - sent.size();
     if (isRested(c)) {
       pace.atBlock(leisurely.size(), span(c));
     }
