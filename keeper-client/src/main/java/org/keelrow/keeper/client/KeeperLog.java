@@ -16,7 +16,7 @@ public interface KeeperLog extends AutoCloseable {
   /** The most that one batch may hold, counting keys, values and six bytes a write. */
   int MAX_BATCH_BYTES = 12 << 20;
 
-  /** The same once it is sealed, which adds up to 56 bytes a write. */
+  /** The same once it is sealed, which adds up to 40 bytes a write. */
   int MAX_SEALED_BYTES = 15 << 20;
 
   /**

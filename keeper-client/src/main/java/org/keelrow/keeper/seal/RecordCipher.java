@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.interfaces.ECPrivateKey;
 import java.util.Arrays;
+import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.KDF;
 import javax.crypto.Mac;
 import javax.crypto.SecretKey;
-import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.HKDFParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
+import javax.crypto.spec.IvParameterSpec;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Records;
@@ -22,52 +23,47 @@ import org.keelrow.protocol.store.Write;
  * Encrypts a node's records for its keepers, with keys derived from its identity. One thread uses
  * it at a time.
  *
- * <p>A sealed value is the answer in clear if there is one, the rest under AES-GCM, a salt, and the
- * length of the clear part. The salt is a MAC of the record, and the AES key a MAC of the salt. So
- * no key encrypts two different things, there is no counter to lose with a disk, and the same
- * record always seals to the same bytes, which the {@link StateDigest} relies on.
+ * <p>A sealed value is the answer in clear if there is one, the rest under AES-CTR, a tag, and the
+ * length of the clear part. The tag is an HMAC of the whole record, and is also where the counter
+ * starts: this is the SIV construction (Rogaway and Shrimpton, 2006). So there is no counter to lose
+ * with a disk, and the same record always seals to the same bytes, which the {@link StateDigest}
+ * relies on.
  *
  * <p>A record key that a watchtower does not look up is replaced by its account and its AES key
  * wrap (RFC 5649).
  */
 public final class RecordCipher {
   /** The most that sealing adds to a write. */
-  public static final int OVERHEAD = 56;
+  public static final int OVERHEAD = 40;
 
-  private static final int SALT = 16;
   private static final int TAG = 16;
   private static final int LEAST_WRAPPED = 16;
-  private static final int TRAILER = SALT + Integer.BYTES;
-  private static final GCMParameterSpec ONLY_NONCE = new GCMParameterSpec(8 * TAG, new byte[12]);
+
+  /** The tag, and three bytes of length, which is enough for the largest batch. */
+  private static final int TRAILER = TAG + 3;
 
   /** In place of the kind of a key that is hidden. */
   private static final byte HIDDEN = 0x7F;
 
   private static final int KIND_AT = Integer.BYTES;
 
-  private final Mac salts;
-  private final Mac valueKeys;
+  private final Mac tags;
+  private final SecretKey forValues;
+  private final Cipher counter;
   private final Cipher wrap;
   private final Cipher unwrap;
-  private final Cipher gcm;
-
-  /** The JDK refuses to encrypt twice in a row under one key, even the same bytes. */
-  private final SecretKey between = new SecretKeySpec(new byte[32], "AES");
-
-  private byte[] lastSalt = new byte[0];
 
   public RecordCipher(Identity node) {
     try {
-      salts = Mac.getInstance("HmacSHA256");
-      salts.init(derive(node, "salts", "HmacSHA256"));
-      valueKeys = Mac.getInstance("HmacSHA256");
-      valueKeys.init(derive(node, "values", "HmacSHA256"));
+      tags = Mac.getInstance("HmacSHA256");
+      tags.init(derive(node, "tags", "HmacSHA256"));
+      forValues = derive(node, "values", "AES");
+      counter = Cipher.getInstance("AES/CTR/NoPadding");
       SecretKey forKeys = derive(node, "keys", "AES");
       wrap = Cipher.getInstance("AES/KWP/NoPadding");
       wrap.init(Cipher.ENCRYPT_MODE, forKeys);
       unwrap = Cipher.getInstance("AES/KWP/NoPadding");
       unwrap.init(Cipher.DECRYPT_MODE, forKeys);
-      gcm = Cipher.getInstance("AES/GCM/NoPadding");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the platform lacks a cipher", e);
     }
@@ -119,46 +115,43 @@ public final class RecordCipher {
 
   private byte[] sealValue(byte[] key, byte[] value) throws GeneralSecurityException {
     int clear = Records.mayHoldAnswer(key) ? Records.answerLength(value) : 0;
-    byte[] framedKey = framed(key);
-    salts.update(framedKey);
-    byte[] salt = Arrays.copyOf(salts.doFinal(value), SALT);
-    if (Arrays.equals(salt, lastSalt)) {
-      gcm.init(Cipher.ENCRYPT_MODE, between, ONLY_NONCE);
-    }
-    lastSalt = salt;
-    byte[] sealed = new byte[value.length + TAG + TRAILER];
-    start(Cipher.ENCRYPT_MODE, salt, framedKey, value, clear, sealed);
-    gcm.doFinal(value, clear, value.length - clear, sealed, clear);
-    ByteBuffer.wrap(sealed, value.length + TAG, TRAILER).put(salt).putInt(clear);
+    byte[] tag = tag(key, clear, value);
+    byte[] sealed = new byte[value.length + TRAILER];
+    crypt(tag, value, clear, value.length, sealed);
+    ByteBuffer.wrap(sealed, value.length, TRAILER)
+        .put(tag)
+        .put((byte) (clear >> Short.SIZE))
+        .putShort((short) clear);
     return sealed;
   }
 
   private byte[] openValue(byte[] key, byte[] sealed) throws GeneralSecurityException {
-    int length = sealed.length - TAG - TRAILER;
+    int length = sealed.length - TRAILER;
     Malformed.unless(length >= 0, "a sealed record is cut short");
-    byte[] salt = new byte[SALT];
-    int clear = ByteBuffer.wrap(sealed, length + TAG, TRAILER).get(salt).getInt();
+    byte[] tag = new byte[TAG];
+    ByteBuffer trailer = ByteBuffer.wrap(sealed, length, TRAILER).get(tag);
+    int clear = trailer.get() << Short.SIZE | Short.toUnsignedInt(trailer.getShort());
     Malformed.unless(clear >= 0 && clear <= length, "a sealed record has a wrong length");
     byte[] value = new byte[length];
-    start(Cipher.DECRYPT_MODE, salt, framed(key), sealed, clear, value);
-    gcm.doFinal(sealed, clear, length + TAG - clear, value, clear);
+    crypt(tag, sealed, clear, length, value);
+    if (!MessageDigest.isEqual(tag, tag(key, clear, value))) {
+      throw new AEADBadTagException();
+    }
     return value;
   }
 
-  /** Binds the key and the clear part, and copies the latter. */
-  private void start(int mode, byte[] salt, byte[] framedKey, byte[] from, int clear, byte[] to)
-      throws GeneralSecurityException {
-    gcm.init(mode, new SecretKeySpec(valueKeys.doFinal(salt), "AES"), ONLY_NONCE);
-    gcm.updateAAD(framedKey);
-    gcm.updateAAD(from, 0, clear);
-    System.arraycopy(from, 0, to, 0, clear);
+  private byte[] tag(byte[] key, int clear, byte[] value) {
+    tags.update(ByteBuffer.allocate(Long.BYTES).putInt(key.length).putInt(clear).array());
+    tags.update(key);
+    return Arrays.copyOf(tags.doFinal(value), TAG);
   }
 
-  private static byte[] framed(byte[] key) {
-    return ByteBuffer.allocate(Short.BYTES + key.length)
-        .putShort((short) key.length)
-        .put(key)
-        .array();
+  /** Copies the clear part, and encrypts or decrypts the rest, which in this mode is the same. */
+  private void crypt(byte[] tag, byte[] from, int clear, int length, byte[] to)
+      throws GeneralSecurityException {
+    System.arraycopy(from, 0, to, 0, clear);
+    counter.init(Cipher.ENCRYPT_MODE, forValues, new IvParameterSpec(tag));
+    counter.doFinal(from, clear, length - clear, to, clear);
   }
 
   private static SecretKey derive(Identity node, String use, String algorithm)
