@@ -25,7 +25,7 @@ import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
 
 /** Three keepers on real sockets and disks, which a test can stop, wipe and roll back. */
-final class Keepers implements AutoCloseable {
+public final class Keepers implements AutoCloseable {
   /** A short log, so that tests also reach reused files and full copies. */
   static final Limits SMALL = new Limits(64 << 10, 4, 1 << 20);
 
@@ -56,7 +56,7 @@ final class Keepers implements AutoCloseable {
     running.values().forEach(server -> server.serve(served()));
   }
 
-  static void await(String what, BooleanSupplier condition) throws InterruptedException {
+  public static void await(String what, BooleanSupplier condition) throws InterruptedException {
     long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0) {

@@ -25,9 +25,9 @@ import org.keelrow.protocol.store.Write;
  *
  * <p>A sealed value is the answer in clear if there is one, the rest under AES-CTR, a tag, and the
  * length of the clear part. The tag is an HMAC of the whole record, and is also where the counter
- * starts: this is the SIV construction (Rogaway and Shrimpton, 2006). So there is no counter to lose
- * with a disk, and the same record always seals to the same bytes, which the {@link StateDigest}
- * relies on.
+ * starts: this is the SIV construction (Rogaway and Shrimpton, 2006). So there is no counter to
+ * lose with a disk, and the same record always seals to the same bytes, which the {@link
+ * StateDigest} relies on.
  *
  * <p>A record key that a watchtower does not look up is replaced by its account and its AES key
  * wrap (RFC 5649).

@@ -52,7 +52,9 @@ final class Database implements AutoCloseable {
 
   private final Path folder;
   private final Tuning tuning = new Tuning();
+  private final Limits limits;
   private final RocksDB db;
+  private final Merges merges;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final List<ColumnFamilyHandle> families;
 
@@ -64,6 +66,7 @@ final class Database implements AutoCloseable {
 
   Database(Path folder, Limits limits) throws IOException {
     this.folder = folder;
+    this.limits = limits;
     try (var unfinished = Files.newDirectoryStream(folder, "*" + NEW_FILE)) {
       for (Path file : unfinished) {
         Files.delete(file);
@@ -71,12 +74,13 @@ final class Database implements AutoCloseable {
     }
     List<ColumnFamilyDescriptor> all = new ArrayList<>();
     for (int family = 0; family < Family.COUNT; family++) {
-      all.add(new ColumnFamilyDescriptor(Family.name(family).getBytes(UTF_8), tuning.of(family)));
+      all.add(new ColumnFamilyDescriptor(Family.name(family).getBytes(UTF_8), tuning.records));
     }
     all.add(new ColumnFamilyDescriptor("accounts".getBytes(UTF_8), tuning.small));
     all.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small));
     db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
     families = handles.subList(0, Family.COUNT);
+    merges = new Merges(db, families, tuning, limits);
     accountKeys = handles.get(Family.COUNT);
     try (RocksIterator each = db.newIterator(accountKeys)) {
       each.seekToFirst();
@@ -84,7 +88,7 @@ final class Database implements AutoCloseable {
         noteAccount(ByteBuffer.wrap(key).getLong());
       }
     }
-    moveRecordsOfLayout1(limits);
+    moveRecordsOfLayout1();
   }
 
   /**
@@ -107,16 +111,20 @@ final class Database implements AutoCloseable {
           }
         };
     Map<ColumnFamilyHandle, Path> files = new HashMap<>();
+    long[] garbage = new long[Family.COUNT];
     long written = 0;
     for (int family = 0; family < Family.COUNT; family++) {
       long before = written;
       Path path = folder.resolve(filesWritten.incrementAndGet() + NEW_FILE);
+      ColumnFamilyHandle handle = families.get(family);
+      GarbageSample sample = new GarbageSample(limits, key -> storedBytes(handle, key));
       try (SortedFile file =
           new SortedFile(tuning, path, note, bytes -> afterStep.accept(before + bytes))) {
-        stage.visitSorted(family, file);
+        stage.visitSorted(family, file.and(sample));
+        garbage[family] = sample.bytes();
         written += file.bytes();
         if (file.finish()) {
-          files.put(families.get(family), path);
+          files.put(handle, path);
         }
       }
     }
@@ -134,7 +142,10 @@ final class Database implements AutoCloseable {
                   () -> db.ingestExternalFile(family, List.of(path.toString()), tuning.ingestion)));
       then.run();
     }
-    tuning.paceMerges(families.stream().mapToLong(this::filesIn).max().orElseThrow());
+    for (int family = 0; family < Family.COUNT; family++) {
+      merges.noteGarbage(family, garbage[family]);
+    }
+    merges.review();
   }
 
   /** Stores the checkpoints and drops the spaces, in one step and on disk. */
@@ -150,7 +161,13 @@ final class Database implements AutoCloseable {
             }
           }
         });
-    dropped.forEach(accountsBySpace::remove);
+    for (int space : dropped) {
+      accountsBySpace.remove(space);
+      for (int family = 0; family < Family.COUNT; family++) {
+        merges.noteGarbage(family, bytes(space, families.get(family)));
+      }
+      merges.review();
+    }
   }
 
   byte @Nullable [] get(int space, byte[] key) {
@@ -190,17 +207,12 @@ final class Database implements AutoCloseable {
 
   /** About how much disk a space takes, with the old values that wait for a merge. */
   long bytes(int space) {
-    try (Slice from = new Slice(prefix(space));
-        Slice to = new Slice(prefix(space + 1))) {
-      List<Range> range = List.of(new Range(from, to));
-      return families.stream()
-          .mapToLong(family -> db.getApproximateSizes(family, range, INCLUDE_FILES)[0])
-          .sum();
-    }
+    return families.stream().mapToLong(family -> bytes(space, family)).sum();
   }
 
   @Override
   public void close() {
+    merges.close();
     handles.forEach(ColumnFamilyHandle::close);
     db.close();
     tuning.close();
@@ -214,8 +226,16 @@ final class Database implements AutoCloseable {
     return key(space, EMPTY);
   }
 
-  private long filesIn(ColumnFamilyHandle family) {
-    return db.getColumnFamilyMetaData(family).fileCount();
+  private long bytes(int space, ColumnFamilyHandle family) {
+    try (Slice from = new Slice(prefix(space));
+        Slice to = new Slice(prefix(space + 1))) {
+      return db.getApproximateSizes(family, List.of(new Range(from, to)), INCLUDE_FILES)[0];
+    }
+  }
+
+  private int storedBytes(ColumnFamilyHandle family, byte[] key) {
+    int length = Rocks.call(() -> db.get(family, key, EMPTY));
+    return length == RocksDB.NOT_FOUND ? 0 : key.length + length;
   }
 
   /** Takes a space and an account as one number, and says whether they are to be stored. */
@@ -226,7 +246,7 @@ final class Database implements AutoCloseable {
   }
 
   /** Layout 1 had all records in the default family. After a crash this starts again. */
-  private void moveRecordsOfLayout1(Limits limits) {
+  private void moveRecordsOfLayout1() {
     try (RocksIterator old = db.newIterator(tuning.uncached)) {
       old.seek(prefix(CHECKPOINTS + 1));
       if (Cursor.keyAt(old) == null) {

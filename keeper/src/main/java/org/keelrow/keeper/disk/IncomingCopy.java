@@ -14,7 +14,7 @@ public final class IncomingCopy implements AutoCloseable {
   IncomingCopy(Database database, int space, Limits limits) {
     this.database = database;
     this.space = space;
-    this.stageBytes = limits.stageBytes() / 2; // Several copies are made at once.
+    this.stageBytes = limits.copyBytes();
   }
 
   public void add(byte[] run) {

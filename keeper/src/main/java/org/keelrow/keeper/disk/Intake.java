@@ -25,7 +25,7 @@ final class Intake implements AutoCloseable {
   private long nextHandOver = System.nanoTime();
 
   Intake(Limits limits) {
-    mostWaiting = (int) Math.max(GATHER_BYTES, limits.stageBytes() / 2);
+    mostWaiting = (int) Math.max(GATHER_BYTES, limits.intakeBytes());
     room = new Semaphore(mostWaiting);
   }
 

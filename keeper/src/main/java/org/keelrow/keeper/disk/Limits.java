@@ -6,15 +6,25 @@ package org.keelrow.keeper.disk;
  *
  * @param segmentBytes the size of a file of the log
  * @param segments how many files are retained
- * @param stageBytes how much is gathered on the heap for one write to the database. Three such can
- *     be held, and half as much for the {@link Intake} and for each of three full copies
+ * @param stageBytes how much is gathered on the heap for one write to the database. Two such are
+ *     held. The more it is, the fewer old values and files the database gets
  */
 public record Limits(int segmentBytes, int segments, long stageBytes) {
   public static final Limits DEFAULT =
-      new Limits(16 << 20, 64, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12));
+      new Limits(16 << 20, 64, Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 6));
 
   /** The heap for all nodes' entries that are not known to be saved. The largest always fits. */
   long unsavedBytes() {
-    return Math.max(72 << 20, 3 * stageBytes);
+    return Math.max(72 << 20, stageBytes * 3 / 2);
+  }
+
+  /** The heap for writes that wait for room in a stage. */
+  long intakeBytes() {
+    return stageBytes / 4;
+  }
+
+  /** The heap for each of three full copies. */
+  long copyBytes() {
+    return stageBytes / 8;
   }
 }

@@ -18,8 +18,12 @@ final class Rocks {
     try {
       return call.get();
     } catch (RocksDBException e) {
-      throw new IllegalStateException("the keeper's database failed: " + e.getMessage(), e);
+      throw failure(e);
     }
+  }
+
+  static IllegalStateException failure(RocksDBException e) {
+    return new IllegalStateException("the keeper's database failed: " + e.getMessage(), e);
   }
 
   static void run(Action action) {

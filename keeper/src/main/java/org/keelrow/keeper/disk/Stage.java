@@ -19,13 +19,20 @@ import org.keelrow.protocol.store.Write;
  * The last write of each key, gathered until there are enough for a file of the {@link Database}.
  *
  * <p>It is a hash table over a few large arrays that are used again and again. A write costs no
- * object, so the collector has nothing to copy, and a rewrite that fits takes the old one's place.
+ * object, so the collector has nothing to copy, and a place that a record has left is used again.
  */
 final class Stage {
   /** Takes one record, which is a space and a key, and then the value. */
   interface Visitor {
     /** A negative {@code valueLength} is a deletion. */
     void visit(byte[] bytes, int at, int keyLength, int valueLength);
+
+    default Visitor and(Visitor next) {
+      return (bytes, at, keyLength, valueLength) -> {
+        visit(bytes, at, keyLength, valueLength);
+        next.visit(bytes, at, keyLength, valueLength);
+      };
+    }
   }
 
   private static final VarHandle INT = byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -39,12 +46,19 @@ final class Stage {
   private static final int INDEX_BITS = 28;
   private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
 
-  // A record is three lengths, its space, its key and room for its value.
-  private static final int ROOM = 0;
-  private static final int VALUE_LENGTH = 4;
-  private static final int KEY_LENGTH = 8;
-  private static final int SPACE = 12;
-  private static final int KEY = 16;
+  // A record is two lengths, its space, its key and its value.
+  private static final int VALUE_LENGTH = 0;
+  private static final int KEY_LENGTH = 4;
+  private static final int SPACE = 8;
+  private static final int KEY = 12;
+
+  /** Places are multiples of this, so that one fits many records. */
+  private static final int GRAIN = 16;
+
+  /** A place of this many grains or more is not used again. */
+  private static final int SIZES = 4096;
+
+  private static final int NONE = -1;
 
   /** Nodes choose the keys, so they must not know which ones collide. */
   private final long seed = new SecureRandom().nextLong() | 1;
@@ -55,21 +69,28 @@ final class Stage {
   /** A tag in the high half and an address in the low, or 0. See {@link #tag}. */
   private long[] slots = new long[1 << 10];
 
+  /** By size in grains, the first vacant place. Each holds the address of the next. */
+  private final int[] vacant = new int[SIZES];
+
   private int records;
-  private int chunkUsed = CHUNK_BYTES;
+  private int chunkUsed;
+  private long taken;
   private volatile long bytes;
 
-  /** How much it holds, counting values that were outgrown. From any thread. */
+  Stage() {
+    clear();
+  }
+
+  /** How much it holds, counting vacant places. From any thread. */
   long bytes() {
     return bytes;
   }
 
   void add(int space, byte[] run) {
-    long grown = 0;
     for (Writes each = new Writes(run); each.next(); ) {
-      grown += put(space, run, each.keyAt(), each.keyLength(), each.valueLength());
+      put(space, run, each.keyAt(), each.keyLength(), each.valueLength());
     }
-    bytes = bytes() + grown;
+    bytes = taken;
   }
 
   /** The last write of a key, if there is one here. */
@@ -106,33 +127,44 @@ final class Stage {
     chunks.stream().filter(chunk -> chunk.length == CHUNK_BYTES).forEach(spareChunks::push);
     chunks.clear();
     Arrays.fill(slots, 0);
+    Arrays.fill(vacant, NONE);
     records = 0;
     chunkUsed = CHUNK_BYTES;
+    taken = 0;
     bytes = 0;
   }
 
-  /** Returns how many bytes it took. */
-  private int put(int space, byte[] from, int keyAt, int keyLength, int valueLength) {
-    int room = Math.max(valueLength, 0);
+  private void put(int space, byte[] from, int keyAt, int keyLength, int valueLength) {
     int tag = tag(space, from, keyAt, keyLength);
     int index = probe(tag, space, from, keyAt, keyLength);
-    long slot = slots[index];
-    int taken = 0;
-    if (slot == 0 || (int) INT.get(chunk(slot), offset(slot) + ROOM) < room) {
-      records += slot == 0 ? 1 : 0;
-      taken = KEY + keyLength + room;
-      slot = (long) tag << 32 | Integer.toUnsignedLong(allocate(taken));
-      slots[index] = slot;
-      INT.set(chunk(slot), offset(slot) + ROOM, room);
-      INT.set(chunk(slot), offset(slot) + KEY_LENGTH, keyLength);
-      INT.set(chunk(slot), offset(slot) + SPACE, space);
+    if (slots[index] == 0) {
+      records++;
+    } else {
+      vacate((int) slots[index], keyLength);
     }
-    INT.set(chunk(slot), offset(slot) + VALUE_LENGTH, valueLength);
-    System.arraycopy(from, keyAt, chunk(slot), offset(slot) + KEY, keyLength + room);
+    int address = allocate(grains(keyLength, valueLength));
+    slots[index] = (long) tag << 32 | Integer.toUnsignedLong(address);
+    byte[] chunk = chunk(address);
+    int at = offset(address);
+    INT.set(chunk, at + VALUE_LENGTH, valueLength);
+    INT.set(chunk, at + KEY_LENGTH, keyLength);
+    INT.set(chunk, at + SPACE, space);
+    System.arraycopy(from, keyAt, chunk, at + KEY, keyLength + Math.max(valueLength, 0));
     if (records > slots.length / 2) {
       grow();
     }
-    return taken;
+  }
+
+  private static int grains(int keyLength, int valueLength) {
+    return Math.ceilDiv(KEY + keyLength + Math.max(valueLength, 0), GRAIN);
+  }
+
+  private void vacate(int address, int keyLength) {
+    int grains = grains(keyLength, (int) INT.get(chunk(address), offset(address) + VALUE_LENGTH));
+    if (grains < SIZES) {
+      INT.set(chunk(address), offset(address), vacant[grains]);
+      vacant[grains] = address;
+    }
   }
 
   /** The index of the key's slot, or of the free one where it belongs. */
@@ -186,7 +218,14 @@ final class Stage {
     }
   }
 
-  private int allocate(int length) {
+  private int allocate(int grains) {
+    if (grains < SIZES && vacant[grains] != NONE) {
+      int address = vacant[grains];
+      vacant[grains] = (int) INT.get(chunk(address), offset(address));
+      return address;
+    }
+    int length = grains * GRAIN;
+    taken += length;
     if (length > CHUNK_BYTES - chunkUsed) {
       boolean reuse = length <= CHUNK_BYTES && !spareChunks.isEmpty();
       chunks.add(reuse ? spareChunks.pop() : new byte[Math.max(length, CHUNK_BYTES)]);

@@ -118,7 +118,7 @@ public final class Vault implements AutoCloseable {
     // A full copy starts at a checkpoint, which must be well within the retained log.
     if (checkpointWanted
         || isStageFull()
-        || log.filesSince(checkpointedAt) >= Math.max(1, limits.segments() / 4)) {
+        || log.filesSince(checkpointedAt) >= Math.max(1, limits.segments() * 3 / 8)) {
       checkpoint();
     }
     intake.handOverIfDue();

@@ -1,8 +1,5 @@
 package org.keelrow.keeper.disk;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -11,25 +8,29 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.store.Write;
 
-/** Gathers committed writes, and moves them into the database on a thread of its own. */
+/**
+ * Gathers committed writes in one stage, while a thread of its own moves the other into the
+ * database. The two keep in step, so a slow disk slows saves evenly and does not stop them.
+ */
 final class WriteBehind implements AutoCloseable {
-  /** With this many stages on their way the keeper stops taking writes, which bounds its memory. */
-  private static final int MAX_WAITING = 2;
+  private static final long REST_NANOS = 1_000_000;
 
-  /** The longest rest after each megabyte, so that saves find the disk free. */
-  private static final int REST_MILLIS = 12;
+  /** The most rests after each megabyte, so that saves find the disk free. */
+  private static final int MOST_RESTS = 12;
 
   private final Database database;
   private final Limits limits;
-  private final Semaphore room = new Semaphore(MAX_WAITING);
+  private final Semaphore idle = new Semaphore(1);
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("write-behind").factory());
 
-  // Guarded by this. The newest stage comes first.
-  private final Deque<Stage> waiting = new ArrayDeque<>();
-  private final Deque<Stage> spare = new ArrayDeque<>();
-
+  // These change under the lock.
   private volatile Stage filling = new Stage();
+  private volatile Stage storing = new Stage();
+
+  /** How much of {@link #storing} is still to be written. */
+  private volatile long unwritten;
+
   private volatile long durableBelow;
 
   WriteBehind(Database database, Limits limits) {
@@ -37,8 +38,14 @@ final class WriteBehind implements AutoCloseable {
     this.limits = limits;
   }
 
-  synchronized void add(int space, byte[] run) {
-    filling.add(space, run);
+  /** Once a stage is a third full, it waits for the one before to be written in proportion. */
+  void add(int space, byte[] run) {
+    while (isAhead()) {
+      LockSupport.parkNanos(REST_NANOS);
+    }
+    synchronized (this) {
+      filling.add(space, run);
+    }
   }
 
   /** Whether the stage is full once these bytes, which are on their way, have been added. */
@@ -58,14 +65,14 @@ final class WriteBehind implements AutoCloseable {
    * @param dropped spaces whose records a full copy has replaced
    */
   void store(List<Checkpoint> checkpoints, List<Integer> dropped, long address) {
-    room.acquireUninterruptibly();
-    Stage stage = takeFilling();
+    idle.acquireUninterruptibly();
+    swap();
     thread.execute(
         () -> {
-          database.add(stage, this::restWhileAhead, () -> database.commit(checkpoints, dropped));
+          database.add(storing, this::afterStep, () -> database.commit(checkpoints, dropped));
           durableBelow = address;
-          recycle();
-          room.release();
+          clearStored();
+          idle.release();
         });
   }
 
@@ -75,8 +82,8 @@ final class WriteBehind implements AutoCloseable {
   }
 
   void awaitIdle() {
-    room.acquireUninterruptibly(MAX_WAITING);
-    room.release(MAX_WAITING);
+    idle.acquireUninterruptibly();
+    idle.release();
   }
 
   @Override
@@ -85,33 +92,35 @@ final class WriteBehind implements AutoCloseable {
     thread.close();
   }
 
+  private boolean isAhead() {
+    long left = Math.min(unwritten, limits.stageBytes());
+    return left > 0 && filling.bytes() + left * 2 / 3 > limits.stageBytes();
+  }
+
   private synchronized @Nullable Write find(int space, byte[] key) {
     Write found = filling.find(space, key);
-    for (Iterator<Stage> older = waiting.iterator(); found == null && older.hasNext(); ) {
-      found = older.next().find(space, key);
+    return found != null ? found : storing.find(space, key);
+  }
+
+  private synchronized void swap() {
+    Stage empty = storing;
+    storing = filling;
+    filling = empty;
+    unwritten = storing.bytes();
+  }
+
+  private synchronized void clearStored() {
+    storing.clear();
+    unwritten = 0;
+  }
+
+  /** Writes twice as fast as the next stage fills, so that it never has to hurry. */
+  private void afterStep(long written) {
+    unwritten = storing.bytes() - written;
+    for (int i = 0;
+        i < MOST_RESTS && !idle.hasQueuedThreads() && written > 2 * filling.bytes();
+        i++) {
+      LockSupport.parkNanos(REST_NANOS);
     }
-    return found;
-  }
-
-  private synchronized Stage takeFilling() {
-    waiting.addFirst(filling);
-    filling = spare.isEmpty() ? new Stage() : spare.pop();
-    return waiting.getFirst();
-  }
-
-  private synchronized void recycle() {
-    spare.push(waiting.removeLast());
-    spare.element().clear();
-  }
-
-  /** Writes half as fast again as the next stage fills, so that it never has to hurry. */
-  private void restWhileAhead(long written) {
-    for (int i = 0; i < REST_MILLIS && !isPressed() && written > filling.bytes() * 3 / 2; i++) {
-      LockSupport.parkNanos(1_000_000);
-    }
-  }
-
-  private boolean isPressed() {
-    return room.availablePermits() == 0 || room.hasQueuedThreads();
   }
 }

@@ -223,7 +223,7 @@ class VaultTest {
   }
 
   /** A replica takes no entry before it has heard from its peers. */
-  private static Replica merged(Vault vault) {
+  static Replica merged(Vault vault) {
     Replica replica = vault.replica(NODE);
     for (int peer = 0; peer < Replica.PEERS; peer++) {
       replica.onSummary(

@@ -1,0 +1,137 @@
+package org.keelrow.keeper.disk;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+
+/**
+ * Merges a {@link Family}'s files only for a reason: to free the room of old values, or to keep
+ * look-ups quick. RocksDB's own policies take all new bytes for old values, and so rewrite a
+ * growing book several times. It goes no faster than it must, since saves share the disk.
+ */
+final class Merges implements AutoCloseable {
+  /** A look-up asks the filter of each file. */
+  static final int MOST_FILES = 64;
+
+  /** With too many files, the smallest run of this many becomes one. */
+  private static final int RUN = 16;
+
+  private static final long LEAST_BYTES_A_SECOND = 32 << 20;
+
+  /** The pace is this many times higher once a merge is due twice over. */
+  private static final int MOST_HURRY = 16;
+
+  private final RocksDB db;
+  private final List<ColumnFamilyHandle> families;
+  private final Tuning tuning;
+
+  /** Fewer old values than this in a family are not worth a merge. */
+  private final long leastGarbage;
+
+  /**
+   * About how many bytes of each family are old values. A restart forgets them, and they go with
+   * the family's next whole merge.
+   */
+  private final AtomicLongArray garbage = new AtomicLongArray(Family.COUNT);
+
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("merges").factory());
+  private volatile boolean closed;
+
+  /** How far a family has come towards each kind of merge, which is due at 1. */
+  private record Need(int family, List<SstFileMetaData> files, double forRoom, double forLookUps) {
+    double most() {
+      return Math.max(forRoom, forLookUps);
+    }
+  }
+
+  Merges(RocksDB db, List<ColumnFamilyHandle> families, Tuning tuning, Limits limits) {
+    this.db = db;
+    this.families = families;
+    this.tuning = tuning;
+    this.leastGarbage = limits.stageBytes() / 2;
+  }
+
+  void noteGarbage(int family, long bytes) {
+    garbage.addAndGet(family, bytes);
+  }
+
+  /** Sets the pace, also of a merge under way, and starts those that are due. */
+  void review() {
+    double overdue = Math.clamp(greatestNeed().most() - 1, 0, 1);
+    tuning.paceMerges((long) (LEAST_BYTES_A_SECOND * Math.pow(MOST_HURRY, overdue)));
+    thread.execute(this::mergeWhileDue);
+  }
+
+  /** Breaks off a merge under way. The database can then only be closed. */
+  @Override
+  public void close() {
+    closed = true;
+    db.cancelAllBackgroundWork(false);
+    thread.close();
+  }
+
+  private void mergeWhileDue() {
+    for (Need need; !closed && (need = greatestNeed()).most() >= 1; ) {
+      try {
+        merge(need);
+      } catch (RocksDBException e) {
+        if (!closed) {
+          throw Rocks.failure(e);
+        }
+      }
+    }
+  }
+
+  private void merge(Need need) throws RocksDBException {
+    ColumnFamilyHandle family = families.get(need.family());
+    boolean whole = need.forRoom() >= 1;
+    long freed = whole ? garbage.get(need.family()) : 0;
+    db.flush(tuning.flushAndWait, family); // The deletion of a space is not yet in a file.
+    List<SstFileMetaData> files = whole ? files(need.family()) : smallestRun(need.files());
+    if (!files.isEmpty()) {
+      List<String> names = files.stream().map(SstFileMetaData::fileName).toList();
+      db.compactFiles(tuning.merge, family, names, 0, 0, null);
+    }
+    garbage.addAndGet(need.family(), -freed);
+  }
+
+  private Need greatestNeed() {
+    return IntStream.range(0, Family.COUNT)
+        .mapToObj(this::needOf)
+        .max(Comparator.comparingDouble(Need::most))
+        .orElseThrow();
+  }
+
+  /** Busy records are the smaller part, so room spent on them spares the most writing. */
+  private Need needOf(int family) {
+    List<SstFileMetaData> files = files(family);
+    long old = garbage.get(family);
+    long live = bytes(files) - old;
+    long borne = Math.max(leastGarbage, Family.isBusy(family) ? live : live / 2);
+    return new Need(family, files, (double) old / borne, (double) files.size() / MOST_FILES);
+  }
+
+  /** In the order of their ages. */
+  private List<SstFileMetaData> files(int family) {
+    return db.getColumnFamilyMetaData(families.get(family)).levels().getFirst().files();
+  }
+
+  private static List<SstFileMetaData> smallestRun(List<SstFileMetaData> files) {
+    return IntStream.rangeClosed(0, files.size() - RUN)
+        .mapToObj(first -> files.subList(first, first + RUN))
+        .min(Comparator.comparingLong(Merges::bytes))
+        .orElseThrow();
+  }
+
+  private static long bytes(List<SstFileMetaData> files) {
+    return files.stream().mapToLong(SstFileMetaData::size).sum();
+  }
+}
