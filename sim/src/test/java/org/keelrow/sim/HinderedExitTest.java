@@ -38,7 +38,7 @@ class HinderedExitTest {
     long spare = world.chain.balance(ALICE).free() - scene.summary(ALICE).feeReserve();
     scene.done(scene.clients.ask(ALICE, new Command.Transfer(BOB, spare - 2)));
     world.host(NEAR).retire();
-    park(NEAR, ALICE, 30);
+    scene.park(NEAR, ALICE, 30);
     world.run(2);
     assertThat(scene.channel(NEAR, ALICE).unjudged()).isEqualTo(30);
     world.run(WINDOW + 2L);
@@ -49,7 +49,7 @@ class HinderedExitTest {
   void aHubWaitsForAParkedDepositAndIsRepaidByItsLiveNeighbour() {
     openOld();
     world.host(FAR).retire();
-    park(FAR, NEAR, 1);
+    scene.park(FAR, NEAR, 1);
     world.run(2L * WINDOW);
     assertThat(statuses())
         .as("repaid with no claim, since the ration would make a large hub wait")
@@ -97,21 +97,6 @@ class HinderedExitTest {
     world.host(BOB).start();
     world.run(15L * WINDOW);
     assertThat(requireNonNull(world.chain.ledger.lease(spare.address())).potPaid()).isNotNull();
-  }
-
-  private void park(int cheat, int victim, int pots) {
-    Status.Channel channel = scene.channel(cheat, victim);
-    for (int nonce = 0; nonce < pots; nonce++) {
-      LeaseTerms invented =
-          new LeaseTerms(
-              Hash.ZERO,
-              List.of(victim, cheat, BOB),
-              List.of(channel.id(), channel.id()),
-              new Amounts(channel.holds() / pots, 0),
-              0,
-              nonce);
-      assertThat(world.chain.submitNow(cheat, new Item.FastHandOff(invented, 0))).isNull();
-    }
   }
 
   private void openOld() {

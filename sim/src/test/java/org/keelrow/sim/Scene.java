@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -16,6 +17,7 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
@@ -161,6 +163,22 @@ final class Scene {
     world.clock.after(50, () -> host.onReply = others);
     world.run(1);
     return found.getFirst();
+  }
+
+  /** The cheat empties its channel with the victim into the pots of invented leases. */
+  void park(int cheat, int victim, int pots) {
+    Status.Channel channel = channel(cheat, victim);
+    for (int nonce = 0; nonce < pots; nonce++) {
+      LeaseTerms invented =
+          new LeaseTerms(
+              Hash.ZERO,
+              List.of(victim, cheat, BOB),
+              List.of(channel.id(), channel.id()),
+              new Amounts(channel.holds() / pots, 0),
+              0,
+              nonce);
+      assertThat(world.chain.submitNow(cheat, new Item.FastHandOff(invented, 0))).isNull();
+    }
   }
 
   void restart(int account) {
