@@ -17,6 +17,11 @@ public sealed interface Command {
   /** A command that takes effect once for its request id. The others are safe to repeat anyway. */
   sealed interface Once extends Command, Writable {}
 
+  /** A command on a contract that exists. */
+  sealed interface OnContract extends Once {
+    Hash contract();
+  }
+
   /** Worked out from a request and the present state, so a repeat is known by what was asked. */
   sealed interface Derived extends Once {
     Blob asked();
@@ -70,7 +75,7 @@ public sealed interface Command {
    *
    * @param ageMs how long ago the first try was sent, which is no part of what is asked
    */
-  record Update(Hash contract, Blob operation, long ageMs, Ask.Scope scope) implements Once {
+  record Update(Hash contract, Blob operation, long ageMs, Ask.Scope scope) implements OnContract {
     public Update(Hash contract, Blob operation) {
       this(contract, operation, 0, Ask.Scope.USUAL);
     }
@@ -90,7 +95,7 @@ public sealed interface Command {
    * such as a running balance, may leave it out. Done when the settled version counts or, for a
    * frozen contract, when its pot has paid.
    */
-  record Settle(Hash contract, @Nullable Long gain, Ask.Scope scope) implements Once {
+  record Settle(Hash contract, @Nullable Long gain, Ask.Scope scope) implements OnContract {
     public Settle(Hash contract, @Nullable Long gain) {
       this(contract, gain, Ask.Scope.USUAL);
     }
@@ -102,7 +107,7 @@ public sealed interface Command {
   }
 
   /** Moves a contract, also a handed-off one, to other hubs. Done when a version names them. */
-  record Reroute(Hash contract, Route route, Ask.Scope scope) implements Once {
+  record Reroute(Hash contract, Route route, Ask.Scope scope) implements OnContract {
     public Reroute(Hash contract, Route route) {
       this(contract, route, Ask.Scope.USUAL);
     }
@@ -114,7 +119,7 @@ public sealed interface Command {
   }
 
   /** Lets a contract's hubs together charge up to this yearly rate from now on. Done when saved. */
-  record AcceptRate(Hash contract, long ratePpm) implements Once {
+  record AcceptRate(Hash contract, long ratePpm) implements OnContract {
     @Override
     public void write(Out out) {
       out.u8(40).put(contract).count(ratePpm);
@@ -126,7 +131,7 @@ public sealed interface Command {
    *
    * @param reason goes with a rejection to the other end, once, so it may be lost
    */
-  record Decide(Hash contract, long ask, boolean approve, String reason) implements Once {
+  record Decide(Hash contract, long ask, boolean approve, String reason) implements OnContract {
     public static final int MAX_REASON = 500;
 
     public Decide(Hash contract, long ask, boolean approve) {
@@ -144,7 +149,7 @@ public sealed interface Command {
    * Takes back this end's ask, or its approval of the other end's, unless this end has signed it.
    * Done when saved.
    */
-  record WithdrawAsk(Hash contract, long ask) implements Once {
+  record WithdrawAsk(Hash contract, long ask) implements OnContract {
     @Override
     public void write(Out out) {
       out.u8(17).put(contract).i64(ask);
@@ -155,7 +160,7 @@ public sealed interface Command {
    * Settles without the other end: claims the contract, hands it off, and collects at maturity.
    * Done when the claim is in a block.
    */
-  record Freeze(Hash contract) implements Once {
+  record Freeze(Hash contract) implements OnContract {
     @Override
     public void write(Out out) {
       out.u8(11).put(contract);

@@ -1,9 +1,10 @@
 package org.keelrow.protocol.party;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
@@ -13,17 +14,11 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.account.Errands;
-import org.keelrow.protocol.party.account.Requests;
 import org.keelrow.protocol.party.channel.ChannelClaims;
 import org.keelrow.protocol.party.channel.ChannelFunds;
 import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.channel.Channels;
-import org.keelrow.protocol.party.contract.ContractAsks;
-import org.keelrow.protocol.party.contract.ContractClaims;
-import org.keelrow.protocol.party.contract.ContractCommands;
-import org.keelrow.protocol.party.contract.ContractState;
-import org.keelrow.protocol.party.contract.ContractSteps;
-import org.keelrow.protocol.party.contract.HubPrices;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.lease.LeaseExit;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.rules.Refusal;
@@ -42,7 +37,7 @@ final class Commands {
     Reply reply;
     try {
       reply =
-          ContractSteps.guarded(() -> Optional.ofNullable(start(c, id, requestId, command)))
+          Refused.ifMalformed(() -> Optional.ofNullable(start(c, id, requestId, command)))
               .orElse(null);
     } catch (Refused refused) {
       Reply.Failed failed = Reply.Failed.of(refused);
@@ -60,17 +55,11 @@ final class Commands {
 
   private static @Nullable Reply start(Context c, long id, String requestId, Command command) {
     return switch (command) {
-      case Command.Open open -> ContractCommands.open(c, id, requestId, open);
-      case Command.Update update -> ContractCommands.update(c, id, update);
-      case Command.Settle settle -> ContractCommands.settle(c, id, settle);
-      case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
-      case Command.Decide decide -> atOnce(c, id, decide, () -> decide(c, decide));
-      case Command.WithdrawAsk ask -> atOnce(c, id, ask, () -> withdrawAsk(c, ask));
-      case Command.AcceptRate accept -> atOnce(c, id, accept, () -> HubPrices.accept(c, accept));
-      case Command.Freeze freeze -> freeze(c, id, freeze);
+      case Command.Open open -> c.contracts.onOpen(id, requestId, open);
+      case Command.OnContract on -> c.contracts.onCommand(id, on);
       case Command.HandOff handOff -> handOff(c, id, handOff);
       case Command.DeclineRenewal decline ->
-          atOnce(c, id, decline, () -> declineRenewal(c, lease(c, decline.lease())));
+          c.requests.atOnce(id, decline, () -> declineRenewal(c, lease(c, decline.lease())));
       case Command.CloseChannel close -> closeChannel(c, id, close);
       case Command.OpenChannel open ->
           errand(c, id, open, () -> Errands.openChannel(c, id, open.peer(), open.deposit()));
@@ -101,10 +90,9 @@ final class Commands {
           errand(c, id, sponsor, () -> Errands.sponsor(c, id, sponsor.registration()));
       case Command.Publish publish ->
           errand(c, id, publish, () -> Errands.publish(c, id, publish.profile()));
-      case Command.SetPolicy set -> atOnce(c, id, set, () -> setPolicy(c, set.policy()));
+      case Command.SetPolicy set -> c.requests.atOnce(id, set, () -> setPolicy(c, set.policy()));
       case Command.Refuse refuse ->
-          atOnce(
-              c,
+          c.requests.atOnce(
               id,
               refuse,
               () -> {
@@ -121,49 +109,6 @@ final class Commands {
       start.run();
     }
     return done;
-  }
-
-  /** For a command that is done when it is saved. */
-  private static Reply atOnce(Context c, long id, Command.Once command, Supplier<Reply.Done> work) {
-    Reply.Done done = c.requests.begin(id, command);
-    if (done == null) {
-      done = work.get();
-      c.requests.remember(id, done);
-    }
-    return done;
-  }
-
-  private static Reply.Done decide(Context c, Command.Decide decide) {
-    ContractAsks.decide(
-        c,
-        ContractCommands.find(c, decide.contract()),
-        decide.ask(),
-        decide.approve(),
-        decide.reason());
-    return new Reply.Done(decide.contract(), c.height, null);
-  }
-
-  private static Reply.Done withdrawAsk(Context c, Command.WithdrawAsk ask) {
-    ContractAsks.withdraw(c, ContractCommands.find(c, ask.contract()), ask.ask());
-    return new Reply.Done(ask.contract(), c.height, null);
-  }
-
-  private static @Nullable Reply freeze(Context c, long id, Command.Freeze freeze) {
-    Reply.Done done = c.requests.begin(id, freeze);
-    if (done != null) {
-      return done;
-    }
-    ContractState contract = ContractCommands.find(c, freeze.contract());
-    if (contract.status != null) {
-      done = new Reply.Done(contract.address, contract.status.shown().number(), null);
-      c.requests.succeed(id, done);
-      return done;
-    }
-    Refusal.WRONG_STATE.unless(
-        contract.claimed || !contract.leases.isEmpty(), "the contract holds no money");
-    ContractClaims.claim(c, contract, "this end chose to settle alone");
-    c.requests.follow(ContractClaims.waitId(contract.address), id);
-    return null;
   }
 
   /** The request stays with the lease that it first meant, wherever the contract moves. */
@@ -236,8 +181,9 @@ final class Commands {
   }
 
   private static Hash leaseOf(Context c, Command.HandOff handOff) {
-    ContractState contract = c.contract(handOff.leaseOrContract());
-    return contract == null ? handOff.leaseOrContract() : contract.standing().lease();
+    c.contracts.catchUp(handOff.leaseOrContract());
+    return requireNonNullElse(
+        c.contracts.standingLease(handOff.leaseOrContract()), handOff.leaseOrContract());
   }
 
   private static LeaseState lease(Context c, Hash address) {

@@ -8,9 +8,8 @@ import java.util.function.BiConsumer;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
-import org.keelrow.protocol.party.account.Tally;
 import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.party.lease.LeaseState;
 
 /**
@@ -53,8 +52,7 @@ final class EarlyMail {
 
   private boolean isWelcome(Context c, int from, Message message) {
     if (message instanceof ContractMessage about) {
-      ContractState contract = c.contract(about.contract());
-      return contract != null && contract.peer() == from && !contract.leases.isEmpty();
+      return c.contracts.isFundedWith(about.contract(), from);
     } else if (message instanceof LeaseMessage.Releasing releasing) {
       LeaseState lease = c.lease(releasing.release().lease());
       return lease != null && !lease.isHub() && lease.terms.parties().contains(from);
@@ -68,6 +66,6 @@ final class EarlyMail {
 
   private void count(int from, int more) {
     weight += more;
-    Tally.count(weightFrom, from, more);
+    Counts.add(weightFrom, from, more);
   }
 }

@@ -4,14 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntIntPair;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
-import org.keelrow.protocol.party.account.Journal;
-import org.keelrow.protocol.party.account.RequestState;
 import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.channel.Channels;
-import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.core.Journal;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.party.lease.Repayments;
 import org.keelrow.protocol.store.Records;
@@ -32,7 +30,7 @@ final class Housekeeping {
   private Housekeeping() {}
 
   static void restore(Context c) {
-    c.journal.restore();
+    c.journal.restore(c.setup.store(), c.account);
     scan(
         c,
         Records.Kind.CHANNEL,
@@ -81,23 +79,7 @@ final class Housekeeping {
       channel.slots.tree.rehash();
       channel.unwritten.dropUnless(slot -> unwritten.contains(IntIntPair.of(channel.id(), slot)));
     }
-    scan(
-        c,
-        Records.Kind.CONTRACT,
-        (key, value) -> {
-          ContractState contract = ContractState.decode(c.account, Views.address(key), value);
-          c.tally.add(contract, 1);
-          boolean quiet =
-              contract.versions.pending.isEmpty()
-                  && (contract.endedAt > 0
-                      || (contract.tallied == ContractView.Phase.LIVE
-                          && contract.leases.size() == 1
-                          && contract.asks.isEmpty()));
-          c.contractAgenda.add(contract.scheduled, contract.address);
-          if (!quiet) {
-            c.contractAgenda.add(0, contract.address);
-          }
-        });
+    scan(c, Records.Kind.CONTRACT, (key, value) -> c.contracts.restore(Views.address(key), value));
   }
 
   /**
@@ -133,9 +115,9 @@ final class Housekeeping {
    * nothing.
    */
   static void sweepMarks(Context c) {
-    if (c.marksSinceSweep >= MARKS_PER_RUN) {
-      sweepRequests(c, 3 * c.marksSinceSweep);
-      c.marksSinceSweep = 0;
+    if (c.requests.marksSinceSweep >= MARKS_PER_RUN) {
+      sweepRequests(c, 3 * c.requests.marksSinceSweep);
+      c.requests.marksSinceSweep = 0;
     }
   }
 

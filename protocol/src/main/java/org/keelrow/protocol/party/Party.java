@@ -20,8 +20,7 @@ import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.channel.ChannelVersions;
 import org.keelrow.protocol.party.channel.Channels;
 import org.keelrow.protocol.party.channel.SilentHubs;
-import org.keelrow.protocol.party.contract.ContractState;
-import org.keelrow.protocol.party.contract.Contracts;
+import org.keelrow.protocol.party.core.LedgerTime;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.party.lease.Leases;
 import org.keelrow.protocol.party.lease.Repayments;
@@ -49,6 +48,7 @@ public final class Party {
 
   private record Order(long ticket, String requestId, Command command) implements Input {}
 
+  private final LedgerTime time = new LedgerTime();
   private final Context c;
   private final Deque<Input> inbox = new ArrayDeque<>(2);
 
@@ -67,14 +67,14 @@ public final class Party {
 
   /** Reads the party's records from the store, to rebuild its Merkle trees and its agenda. */
   public Party(Setup setup) {
-    c = new Context(setup);
+    c = new Context(setup, time);
     Housekeeping.restore(c);
   }
 
   /** Every block, in order, with the statuses whose accounts include this party. */
   public void onBlock(long height, List<Status> statuses) {
     c.height = height;
-    if (c.startedAt < 0) {
+    if (time.onBlock(height)) {
       c.startedAt = height;
       sweepAt = height + c.account % c.params.lease();
     }
@@ -83,7 +83,7 @@ public final class Party {
         case Status.Balance balance -> Bookings.onBalance(c, balance, statuses);
         case Status.Channel channel -> c.unseenChannels.put(channel.id(), channel);
         case Status.Lease lease -> c.unseen.add(lease);
-        case Status.Contract contract -> c.unseenContracts.put(contract.address(), contract);
+        case Status.Contract contract -> c.contracts.onStatus(contract.address(), contract);
         default -> {}
       }
     }
@@ -97,7 +97,7 @@ public final class Party {
     blockIsNew |=
         !c.busyChannels.isEmpty()
             || !c.self.errands.isEmpty()
-            || !c.contracts.inMemory().isEmpty()
+            || c.contracts.hasRecordsInMemory()
             || !c.leases.inMemory().isEmpty()
             || !c.potClaims.isIdle()
             || height >= sweepAt
@@ -130,10 +130,10 @@ public final class Party {
 
   /** The writes of this batch and all before it are saved. */
   public void onSaved(long batch) {
-    c.savedBatch = batch;
+    c.batches.onSaved(batch);
     c.channels.saved(batch, c.stirredChannels::add);
     c.leases.saved(batch, lease -> c.stirredLeases.add(lease.address));
-    c.contracts.saved(batch, contract -> c.stirredContracts.add(contract.address));
+    c.contracts.onSaved(batch);
     c.requests.table.saved(batch, _ -> {});
   }
 
@@ -144,7 +144,7 @@ public final class Party {
 
   /** How many statuses of leases and contracts it has yet to take in. */
   public int statusesWaiting() {
-    return c.unseen.size() + c.unseenContracts.size();
+    return c.unseen.size() + c.contracts.statusesWaiting();
   }
 
   /** The weight of the messages that the next flushes will read. */
@@ -199,9 +199,7 @@ public final class Party {
     if (!Channels.takeStatuses(c)) {
       return effects();
     }
-    for (int i = 0; i < mostDue && !c.unseenContracts.isEmpty(); i++) {
-      c.contract(c.unseenContracts.keySet().iterator().next());
-    }
+    c.contracts.takeStatuses(mostDue);
     takeLeaseStatuses(mostDue);
     if (fresh) {
       work(mostDue);
@@ -226,8 +224,8 @@ public final class Party {
       take(c.stirredLeases).forEach(lease -> c.leaseAgenda.add(c.height, lease));
     }
     long longAgo = c.height - c.params.window() / 3 - 1;
-    if (c.leaseAgenda.hasDue(longAgo) || c.contractAgenda.hasDue(longAgo)) {
-      c.lateAt = c.height;
+    if (c.leaseAgenda.hasDue(longAgo) || c.contracts.hasDue(longAgo)) {
+      time.fellBehind();
     }
     c.stirredChannels.addAll(take(c.postponedChannels));
     // What was just saved counts before any new message is read, since messages build on it.
@@ -236,7 +234,7 @@ public final class Party {
       blockIsNew = false;
       atBlock();
     }
-    for (int i = 0; i < INPUTS_PER_FLUSH && !inbox.isEmpty() && c.hasRoomForInput(); i++) {
+    for (int i = 0; i < INPUTS_PER_FLUSH && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
       switch (inbox.remove()) {
         case Order order -> Commands.run(c, order.ticket, order.requestId, order.command);
         case Delivery delivery -> deliver(delivery);
@@ -245,9 +243,7 @@ public final class Party {
     for (int i = 0; i < mostDue && c.leaseAgenda.hasDue(c.height); i++) {
       advanceLease(c.leaseAgenda.take(), true);
     }
-    for (int i = 0; i < mostDue && c.contractAgenda.hasDue(c.height); i++) {
-      advanceContract(c.contractAgenda.take(), true);
-    }
+    c.contracts.advanceDue(mostDue);
     settle(true);
     if (mostDue > 0 && c.potClaims.isDue(c)) {
       c.potClaims.send(c);
@@ -259,7 +255,7 @@ public final class Party {
     c.scheduleHeld();
     silentHubs.atBlock(c);
     Channels.atBlock(c);
-    Contracts.atBlock(c);
+    c.contracts.atBlock();
     Errands.atBlock(c);
     c.potClaims.atBlock(c);
     if (c.height >= sweepAt) {
@@ -276,7 +272,7 @@ public final class Party {
     switch (delivery.message) {
       case ChannelMessage message -> Channels.onMessage(c, delivery.from, message);
       case LeaseMessage message -> Leases.onMessage(c, delivery.from, message);
-      case ContractMessage message -> Contracts.onMessage(c, delivery.from, message);
+      case ContractMessage message -> c.contracts.onMessage(delivery.from, message);
     }
   }
 
@@ -298,7 +294,7 @@ public final class Party {
         return;
       }
       take(c.stirredLeases).forEach(lease -> advanceLease(lease, false));
-      take(c.stirredContracts).forEach(contract -> advanceContract(contract, false));
+      c.contracts.advanceReady();
       if (!isStirred()) {
         for (ChannelState channel : take(channels)) {
           if (!postpone(channel)) {
@@ -313,10 +309,10 @@ public final class Party {
   }
 
   private boolean postpone(ChannelState channel) {
-    if (c.isBatchFull()) {
+    if (c.batches.isFull()) {
       c.postponedChannels.add(channel);
     }
-    return c.isBatchFull();
+    return c.batches.isFull();
   }
 
   private void advanceLease(Hash address, boolean repeat) {
@@ -326,24 +322,16 @@ public final class Party {
     }
   }
 
-  private void advanceContract(Hash address, boolean repeat) {
-    ContractState contract = c.contract(address);
-    if (contract != null) {
-      Contracts.advance(c, contract, repeat);
-    }
-  }
-
   private Effects effects() {
-    long batch = c.batch++;
-    c.changesInBatch = 0;
+    long batch = c.batches.close();
     List<Write> writes = new ArrayList<>(c.looseWrites);
     c.looseWrites.clear();
     c.channels.flush(c.account, batch, writes, _ -> {});
     c.leases.flush(c.account, batch, writes, this::beforeWrite);
     c.tally.noteIfComplete(c);
-    c.contracts.flush(c.account, batch, writes, c.tally::update);
+    c.contracts.flush(batch, writes);
     c.requests.table.flush(c.account, batch, writes, _ -> {});
-    c.journal.flush(writes);
+    c.journal.flush(c.account, writes);
     if (c.self.dirty) {
       c.self.dirty = false;
       writes.add(new Write(c.self.key(c.account), c.self.encode()));
@@ -363,13 +351,11 @@ public final class Party {
   }
 
   private boolean hasBacklog() {
-    return c.hasUnseen() || c.leaseAgenda.hasDue(c.height) || c.contractAgenda.hasDue(c.height);
+    return c.hasUnseen() || c.leaseAgenda.hasDue(c.height) || c.contracts.hasDue(c.height);
   }
 
   private boolean isStirred() {
-    return !(c.stirredChannels.isEmpty()
-        && c.stirredLeases.isEmpty()
-        && c.stirredContracts.isEmpty());
+    return !(c.stirredChannels.isEmpty() && c.stirredLeases.isEmpty() && !c.contracts.hasReady());
   }
 
   /** Empties a set. Removing one at a time costs nothing for the capacity that a burst left. */

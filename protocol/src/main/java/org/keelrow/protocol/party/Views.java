@@ -16,11 +16,11 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
-import org.keelrow.protocol.party.account.Journal;
 import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.contract.ContractState;
-import org.keelrow.protocol.party.contract.HubPrices;
+import org.keelrow.protocol.party.contract.ContractRecord;
+import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.lease.LeaseReading;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -52,8 +52,8 @@ public final class Views {
   }
 
   public @Nullable ContractView contract(Hash address) {
-    ContractState contract = ContractState.load(store, account, address);
-    return contract == null ? null : view(contract);
+    byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
+    return value == null ? null : contractIn(address, value);
   }
 
   /** A note that {@code Command.PutNotes} saved. */
@@ -85,7 +85,7 @@ public final class Views {
     scan(
         Records.Kind.CONTRACT,
         from.encode(),
-        (key, value) -> visitor.test(view(ContractState.decode(account, address(key), value))));
+        (key, value) -> visitor.test(contractIn(address(key), value)));
   }
 
   /** Visits ids and notes. */
@@ -110,6 +110,17 @@ public final class Views {
     return Hash.read(new In(Records.id(key)));
   }
 
+  private ContractView contractIn(Hash address, byte[] value) {
+    return ContractRecord.view(
+        account,
+        address,
+        value,
+        backing -> {
+          LeaseState lease = LeaseState.load(store, account, backing, params);
+          return lease == null ? null : new LeaseReading(lease, params);
+        });
+  }
+
   private void scan(Records.Kind kind, byte[] from, BiPredicate<byte[], byte[]> visitor) {
     store.scan(Records.prefix(account, kind), Records.key(account, kind, from), visitor);
   }
@@ -127,34 +138,13 @@ public final class Views {
         channel.side,
         channel.peer(),
         channel.applied,
-        channel.versions.complete,
+        channel.versions.complete(),
         free.of(channel.side),
         free.of(channel.side.other()),
         channel.owed(),
         channel.proxies,
-        channel.versions.pending.size(),
+        channel.versions.pending().size(),
         channel.reason);
-  }
-
-  private ContractView view(ContractState contract) {
-    // After a freeze, a refund is known before it comes.
-    boolean paid = !contract.leases.contains(contract.versions.held.lease());
-    return new ContractView(
-        contract.address,
-        contract.terms,
-        contract.side,
-        contract.reference,
-        contract.phase(),
-        contract.standing(),
-        contract.versions.complete,
-        contract.stakes,
-        contract.leases,
-        contract.asks,
-        !contract.versions.pending.isEmpty(),
-        contract.status,
-        paid ? contract.payout : 0,
-        contract.reason,
-        HubPrices.of(contract, address -> LeaseState.load(store, account, address, params)));
   }
 
   private LeaseView view(LeaseState lease) {

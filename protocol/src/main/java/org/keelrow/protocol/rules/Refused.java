@@ -1,5 +1,8 @@
 package org.keelrow.protocol.rules;
 
+import java.util.function.Supplier;
+import org.keelrow.protocol.codec.Malformed;
+
 /** An expected refusal, thrown before anything has changed. */
 public final class Refused extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -19,5 +22,14 @@ public final class Refused extends RuntimeException {
 
   public String detail() {
     return detail;
+  }
+
+  /** Runs something on bytes from outside, so that a malformed value is only a refusal. */
+  public static <T> T ifMalformed(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (Malformed malformed) {
+      throw Refusal.INVALID.because(String.valueOf(malformed.getMessage()));
+    }
   }
 }

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.party.account.Journal;
-import org.keelrow.protocol.party.account.PartyState;
-import org.keelrow.protocol.party.account.RequestState;
 import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.contract.ContractCodec;
+import org.keelrow.protocol.party.core.Journal;
+import org.keelrow.protocol.party.core.PartyState;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -25,7 +25,7 @@ public final class RecordCodecs {
       case PARTY -> PartyState.load(holding(value), account).encode();
       case CHANNEL -> ChannelState.decode(account, value).encode();
       case LEASE -> LeaseState.decode(account, Views.address(key), value, params).encode();
-      case CONTRACT -> ContractState.decode(account, Views.address(key), value).encode();
+      case CONTRACT -> ContractCodec.recode(account, Views.address(key), value);
       case REQUEST ->
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
       case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();

@@ -11,8 +11,8 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.contract.ContractState;
 import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.seam.ContractFacts;
 
 /**
  * Ties an end's events to their trades, and notes what changes a ledger account. It reads records
@@ -22,18 +22,13 @@ public final class Bookings {
   private Bookings() {}
 
   /** The subject is in memory, so a hub reads nothing for this. */
-  static @Nullable Booking of(Context c, Event.Kind kind, Hash subject, long amount) {
+  public static @Nullable Booking of(Context c, Event.Kind kind, Hash subject, long amount) {
     return switch (kind) {
       case LEDGER_BALANCE, LOCKED, INTEREST, UNLOCKED, PROXY_PAID, POT_PAID, LEASE_RENEWED -> {
         LeaseState lease = subject.isZero() ? null : c.leases.get(subject);
         yield lease == null || lease.isHub() ? null : ofLease(c, kind, lease, amount);
       }
-      case CONTRACT_OPENED, CONTRACT_ENDED, CONTRACT_FAILED, ASK_REJECTED -> {
-        ContractState contract = c.contracts.get(subject);
-        yield contract == null
-            ? null
-            : new Booking(subject, contract.reference, contract.peer(), 0, 0, null);
-      }
+
       default -> null;
     };
   }
@@ -84,8 +79,8 @@ public final class Bookings {
 
   private static Booking ofLease(Context c, Event.Kind kind, LeaseState lease, long amount) {
     if (lease.reference == null) {
-      ContractState contract = c.contracts.get(lease.terms.contract());
-      lease.reference = contract == null ? "" : contract.reference;
+      ContractFacts contract = c.contracts.facts(lease.terms.contract());
+      lease.reference = contract == null ? "" : contract.reference();
     }
     boolean first = lease.position == 0;
     // After a hand-off the stake comes back from the pot, and not from the proxy.

@@ -16,6 +16,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.core.PartyState;
 import org.keelrow.protocol.rules.Refusal;
 
 /** A party's own business on the ledger: deposits, transfers, its listing and its fixings. */

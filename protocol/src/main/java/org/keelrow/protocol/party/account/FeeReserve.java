@@ -6,6 +6,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.party.lease.LeaseState;
 
 /**
@@ -33,7 +34,7 @@ public final class FeeReserve {
     potBonds += sign * params.bond() * lease.tallied.potBonds();
     if (lease.tallied.stage() != LeaseView.Stage.ENDED) {
       for (int hop : lease.hops()) {
-        Tally.count(leasesByChannel, lease.terms.channels().get(hop), sign);
+        Counts.add(leasesByChannel, lease.terms.channels().get(hop), sign);
       }
     }
   }

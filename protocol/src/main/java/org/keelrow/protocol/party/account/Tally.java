@@ -1,20 +1,13 @@
 package org.keelrow.protocol.party.account;
 
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Summary;
-import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.contract.ContractState;
-import org.keelrow.protocol.party.contract.Pestering;
-import org.keelrow.protocol.party.contract.Places;
-import org.keelrow.protocol.party.contract.References;
-import org.keelrow.protocol.party.contract.Trust;
+import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.party.lease.UnarmedLeases;
 import org.keelrow.protocol.party.lease.UnpaidWork;
@@ -69,10 +62,7 @@ public final class Tally {
   public final FeeReserve reserve;
   public final UnarmedLeases unarmed = new UnarmedLeases();
   public final UnpaidWork unpaid;
-  public final Pestering pestering = new Pestering();
-  public final Places invitations = new Places();
-  public final Places failedInvitations = new Places();
-  public final References references = new References();
+
   private long installing;
   private long lent;
   private long recovering;
@@ -83,11 +73,8 @@ public final class Tally {
   private int recoveringLeases;
   private int atRisk;
   private int unjudgedPots;
-  private int liveContracts;
-  public long renewals;
 
-  /** The sum of the contracts' {@code trustStake}, which {@link Trust} keeps up as they change. */
-  public long trustStakes;
+  public long renewals;
 
   /** The latest height whose lease statuses are all in the totals. */
   private long height;
@@ -126,7 +113,7 @@ public final class Tally {
         lent += sign * entry.principal;
         leases += sign;
         atRisk += entry.atRisk ? sign : 0;
-        count(calendar, span(entry.deadline), sign);
+        Counts.add(calendar, span(entry.deadline), sign);
       }
       case RECOVERING -> {
         recovering += sign * entry.principal;
@@ -136,33 +123,9 @@ public final class Tally {
     }
   }
 
-  public void update(ContractState contract) {
-    ContractView.Phase phase = contract.deleted ? ContractView.Phase.ENDED : contract.phase();
-    if (phase != contract.tallied) {
-      add(contract, -1);
-      contract.tallied = phase;
-      add(contract, 1);
-    }
-  }
-
-  public void add(ContractState contract, int sign) {
-    references.set(contract, sign > 0 && References.holds(contract.tallied));
-    trustStakes += sign * contract.trustStake;
-    liveContracts += contract.tallied == ContractView.Phase.LIVE ? sign : 0;
-    if (contract.tallied == ContractView.Phase.INVITED) {
-      invitations.add(contract.peer(), sign);
-    } else if (contract.tallied == ContractView.Phase.FAILED && contract.side == Side.SECOND) {
-      failedInvitations.add(contract.peer(), sign);
-    }
-  }
-
   /** The principal in leases that have not ended. */
   public long committed() {
     return installing + lent;
-  }
-
-  public int liveContracts() {
-    return liveContracts;
   }
 
   public int openLeases() {
@@ -215,13 +178,13 @@ public final class Tally {
         installingLeases,
         recoveringLeases,
         atRisk,
-        liveContracts,
-        invitations.taken(),
+        c.contracts.live(),
+        c.contracts.invitations(),
         new TreeMap<>(calendar),
         renewals,
         c.journal.last(),
         c.policy(),
-        Trust.used(c),
+        c.contracts.trustUsed(),
         closing,
         owed,
         inPots,
@@ -231,9 +194,5 @@ public final class Tally {
 
   private long span(long height) {
     return height - height % window;
-  }
-
-  public static <K> void count(Map<K, Integer> counts, K key, int sign) {
-    counts.merge(key, sign, (had, more) -> had + more == 0 ? null : had + more);
   }
 }

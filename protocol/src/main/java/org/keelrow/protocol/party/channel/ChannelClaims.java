@@ -11,7 +11,7 @@ import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.Requests;
+import org.keelrow.protocol.party.core.Requests;
 
 /** A channel on the ledger: making a claim, answering one, and taking in how it ended. */
 public final class ChannelClaims {
@@ -71,7 +71,7 @@ public final class ChannelClaims {
       return;
     }
     if (channel.claimed && channel.status.isUsable()) {
-      c.submit(new Item.ClaimChannel(channel.id(), channel.versions.complete));
+      c.submit(new Item.ClaimChannel(channel.id(), channel.versions.complete()));
       channel.repeatAt = c.margins.retry(channel.troubleAt, c.height);
     }
     answer(c, channel);
@@ -109,14 +109,14 @@ public final class ChannelClaims {
             .filter(proposal -> proposal.version().number() == stood)
             .findAny()
             .orElse(null);
-    if (signed != null && stood != channel.versions.held.number()) {
+    if (signed != null && stood != channel.versions.held().number()) {
       channel.versions.adopt(signed.version());
       channel.unapplied =
           signed.changes().stream()
               .map(mine -> new Change(mine.slot(), mine.proxy(), mine.pays(), null))
               .toList();
     }
-    if (!channel.isCurrent() && channel.versions.held.number() == stood) {
+    if (!channel.isCurrent() && channel.versions.held().number() == stood) {
       ChannelProxies.apply(c, channel);
     }
     channel.versions.adopt(channel.applied);

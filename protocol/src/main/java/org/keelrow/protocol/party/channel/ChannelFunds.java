@@ -14,7 +14,7 @@ import org.keelrow.protocol.doc.Withdrawal;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.account.Errands;
-import org.keelrow.protocol.party.account.Requests;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Withdrawals from an open channel, and keeping its balance between the policy's marks. */

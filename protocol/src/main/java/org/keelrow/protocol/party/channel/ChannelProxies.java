@@ -41,14 +41,14 @@ public final class ChannelProxies {
           channel.slots.take(change.slot(), lease.address);
           count(channel, lease, 1);
         }
-        long addedIn = before == null ? channel.versions.held.number() : before.addedIn();
+        long addedIn = before == null ? channel.versions.held().number() : before.addedIn();
         lease.place(hop, new LeaseState.Placed(change.slot(), change.proxy(), false, addedIn));
         c.changed(lease);
       }
     }
     channel.slots.tree.apply(ProxySlots.leaves(channel.unapplied));
-    c.changesInBatch += channel.unapplied.size();
-    channel.applied = channel.versions.held;
+    c.batches.count(channel.unapplied.size());
+    channel.applied = channel.versions.held();
     channel.unapplied = List.of();
     for (Proposal<ChannelVersion, Change> own : channel.overtaken) {
       if (own.version().number() < channel.applied.number()) {

@@ -19,10 +19,11 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.party.core.Versions;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.store.Records;
 
 /** One party's record of a channel. Its proxies are in their leases' records. Always in memory. */
-public final class ChannelState extends Stored {
+public final class ChannelState extends Stored implements ChannelFacts {
   static final int MAX_REASON = 400;
 
   public final Side side;
@@ -94,7 +95,7 @@ public final class ChannelState extends Stored {
     this.status = status;
     this.versions = versions;
     side = versions.side;
-    applied = versions.held;
+    applied = versions.held();
   }
 
   /** A channel as it was before the first deposit. */
@@ -191,10 +192,11 @@ public final class ChannelState extends Stored {
   }
 
   @Nullable Answer answer() {
-    return versions.complete == null ? null : new Answer.OnChannel(versions.complete);
+    return versions.complete() == null ? null : new Answer.OnChannel(versions.complete());
   }
 
   /** Rule 7: whether this party has neither made nor seen a claim. */
+  @Override
   public boolean isUsable() {
     return !claimed && status.isUsable();
   }
@@ -211,7 +213,7 @@ public final class ChannelState extends Stored {
 
   /** Whether the held version counts. */
   boolean isCurrent() {
-    return applied.number() == versions.held.number();
+    return applied.number() == versions.held().number();
   }
 
   /** Each side's free balance in a version. A withdrawal is spent from the moment it is signed. */
@@ -222,9 +224,15 @@ public final class ChannelState extends Stored {
     return version.free(status.deposited(), withdrawn);
   }
 
+  @Override
+  public Amounts freeNow() {
+    Amounts free = free(versions.held());
+    return new Amounts(free.of(side), free.of(side.other()));
+  }
+
   /** The least that a side has free in any version that could still stand. */
   long leastFree(Side of) {
-    long least = Math.min(free(applied).of(of), free(versions.held).of(of));
+    long least = Math.min(free(applied).of(of), free(versions.held()).of(of));
     for (Proposal<ChannelVersion, Change> proposal : proposalsThatCouldStand()) {
       least = Math.min(least, free(proposal.version()).of(of));
     }
@@ -241,7 +249,7 @@ public final class ChannelState extends Stored {
 
   /** What this party has proposed on top of the last version that counts. */
   List<Proposal<ChannelVersion, Change>> proposalsThatCouldStand() {
-    return isCurrent() ? versions.pending : overtaken;
+    return isCurrent() ? versions.pending() : overtaken;
   }
 
   private long withdrawn(Side of, @Nullable Withdrawal signed) {

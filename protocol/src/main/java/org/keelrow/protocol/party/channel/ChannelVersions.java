@@ -35,7 +35,7 @@ public final class ChannelVersions {
       channel.wishes.clear();
       return;
     }
-    if (!channel.isCurrent() && c.isSaved(channel)) {
+    if (!channel.isCurrent() && channel.isSaved()) {
       ChannelProxies.apply(c, channel);
     }
     Proposal<ChannelVersion, Change> parked = channel.parked;
@@ -47,7 +47,7 @@ public final class ChannelVersions {
 
   static void onProposal(
       Context c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
-    if (channel.versions.isOwedATurn() && !c.isBatchFull()) {
+    if (channel.versions.isOwedATurn() && !c.batches.isFull()) {
       propose(c, channel); // Else a slow party would always have the next one to accept first.
     }
     ChannelVersion version = proposal.version();
@@ -79,7 +79,7 @@ public final class ChannelVersions {
       }
       changes.add(new Change(change.slot(), change.proxy(), change.pays(), removal));
     }
-    channel.overtaken = channel.versions.pending;
+    channel.overtaken = channel.versions.pending();
     channel.versions.complete(mine.version(), mine.signature(), accept.signature());
     hold(c, channel, changes, List.of());
   }
@@ -89,7 +89,7 @@ public final class ChannelVersions {
     if (mine == null) {
       return;
     }
-    channel.versions.awaiting = false;
+    channel.versions.onRefused();
     mine.changes().forEach(change -> channel.wishes.add(change.lease()));
     for (Objection objection : refusal.objections()) {
       if (objection.index() < mine.changes().size()) {
@@ -134,7 +134,7 @@ public final class ChannelVersions {
       slot = change.slot() == free ? free : slot;
       changes.add(change);
     }
-    if (!changes.isEmpty() || !versions.pending.isEmpty()) {
+    if (!changes.isEmpty() || !versions.pending().isEmpty()) {
       send(
           c,
           channel,
@@ -206,16 +206,16 @@ public final class ChannelVersions {
         removals.add(c.sign(SignedLease.removalDigest(c.network, change.lease())));
       }
     }
-    if (channel.versions.awaiting) {
+    if (channel.versions.isAwaiting()) {
       channel
           .versions
-          .pending
+          .pending()
           .getLast()
           .changes()
           .forEach(lost -> channel.wishes.add(lost.lease()));
     }
     ChannelVersion version = proposal.version();
-    channel.overtaken = channel.versions.pending;
+    channel.overtaken = channel.versions.pending();
     channel.versions.complete(version, c.sign(version.digest(c.network)), proposal.signature());
     if (!channel.wishes.isEmpty()) {
       channel.versions.passedOver();
@@ -227,9 +227,9 @@ public final class ChannelVersions {
   private static void hold(
       Context c, ChannelState channel, List<Change> changes, List<Signature> given) {
     channel.unapplied = changes;
-    c.changesInBatch += changes.size();
+    c.batches.count(changes.size());
     channel.removalsGiven = given;
-    channel.completedIn = c.batch;
+    channel.completedIn = c.batches.current();
     c.changed(channel);
     ChannelClaims.answer(c, channel);
   }
@@ -260,6 +260,6 @@ public final class ChannelVersions {
     c.outbox.send(
         channel.peer(),
         new ChannelMessage.Accept(
-            channel.versions.held, channel.versions.ownSignature(), channel.removalsGiven));
+            channel.versions.held(), channel.versions.ownSignature(), channel.removalsGiven));
   }
 }

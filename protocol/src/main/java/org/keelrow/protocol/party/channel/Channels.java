@@ -15,7 +15,7 @@ public final class Channels {
 
   /** Takes in as many channels' statuses as the batch has room for, and says if that was all. */
   public static boolean takeStatuses(Context c) {
-    while (!c.unseenChannels.isEmpty() && c.hasRoomForInput()) {
+    while (!c.unseenChannels.isEmpty() && c.batches.hasRoomForInput()) {
       Status.Channel status = c.unseenChannels.pollFirstEntry().getValue();
       if (isChosen(c, status)
           || c.channels.get(status.id()) != null
@@ -48,7 +48,7 @@ public final class Channels {
   }
 
   private static void take(Context c, Status.Channel status) {
-    c.changesInBatch += c.channels.get(status.id()) == null ? 1 : 0;
+
     ChannelClaims.onStatus(c, status);
     if (isChosen(c, status)) {
       c.unchosenChannels.remove(status.id());
@@ -90,7 +90,7 @@ public final class Channels {
    */
   public static void atBlock(Context c) {
     for (ChannelState channel : List.copyOf(c.busyChannels)) {
-      if (c.isBatchFull()) {
+      if (c.batches.isFull()) {
         return;
       }
       c.busyChannels.remove(channel);
@@ -100,7 +100,7 @@ public final class Channels {
       WriteOffs.atBlock(c, channel);
       boolean quiet =
           channel.isUsable()
-              && !channel.versions.awaiting
+              && !channel.versions.isAwaiting()
               && channel.ownWithdrawal == null
               && channel.peerWithdrawal == null;
       if (quiet || (channel.status.closed() && channel.owed() == 0)) {

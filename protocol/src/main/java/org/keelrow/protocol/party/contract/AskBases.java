@@ -5,9 +5,8 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.message.ContractMessage;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.RequestState;
-import org.keelrow.protocol.party.account.Requests;
+import org.keelrow.protocol.party.core.RequestState;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -22,7 +21,7 @@ final class AskBases {
   private AskBases() {}
 
   /** Whether the step changes what an end can win or lose. A mark or a new path does not. */
-  static boolean isChange(Context c, ContractState contract, Step step) {
+  static boolean isChange(ContractContext c, ContractState contract, Step step) {
     return !step.isPathOnly() && !ContractRepeats.isMark(c, contract, step);
   }
 
@@ -36,7 +35,7 @@ final class AskBases {
     Refusal.INVALID.unless(seen <= now || contract.isFrozen(), "there is no such version yet");
     // A record from 0.4.0 counts its last version as a change, and version 1 is always the open.
     Refusal.STALE.unless(
-        seen != Ask.Scope.AS_OPENED || contract.changedIn <= 1,
+        seen != Ask.Scope.AS_OPENED || contract.changedIn() <= 1,
         "the contract has changed since it opened; read it, and give its version as seen_version");
     if (seen > 0 && !isCurrent(contract, seen)) {
       throw Refusal.STALE.because(
@@ -47,7 +46,7 @@ final class AskBases {
 
   /** Whether the ask is on a version that this end has signed and not yet got back. */
   static boolean isEarly(ContractState contract, Ask ask) {
-    return !contract.isFrozen() && ask.basis() > contract.versions.held.number();
+    return !contract.isFrozen() && ask.basis() > contract.versions.held().number();
   }
 
   static boolean isStale(ContractState contract, Ask ask) {
@@ -68,26 +67,26 @@ final class AskBases {
   }
 
   /** Notes that the other end's ask is put to the owner. An open's terms are in its address. */
-  static void shown(Context c, ContractState contract, long ask) {
+  static void shown(ContractContext c, ContractState contract, long ask) {
     if (contract.isOpened() || contract.isFrozen()) {
       spend(c, contract, ask);
     }
   }
 
   /** Keeps the id from later asks, which a second approval of this one would otherwise grant. */
-  static void spend(Context c, ContractState contract, long ask) {
+  static void spend(ContractContext c, ContractState contract, long ask) {
     c.requests.track(recordOf(contract, ask), new Command.Decide(contract.address, ask, true));
   }
 
   /** Keeps why such an ask has ended, for an approval that comes too late. */
-  static void ended(Context c, ContractState contract, long ask, Reply.Failed failed) {
+  static void ended(ContractContext c, ContractState contract, long ask, Reply.Failed failed) {
     if (contract.isOpened() || contract.isFrozen()) {
       c.requests.remember(recordOf(contract, ask), failed);
     }
   }
 
   /** Refuses the id of an ask that was put to the owner and is no longer open. */
-  static void requireUnused(Context c, ContractState contract, long ask) {
+  static void requireUnused(ContractContext c, ContractState contract, long ask) {
     RequestState used =
         contract.isOpened() || contract.isFrozen()
             ? c.requests.table.get(recordOf(contract, ask))
@@ -100,7 +99,7 @@ final class AskBases {
   }
 
   /** Whether the other end's ask was rejected or withdrawn, which outlasts the ask itself. */
-  static boolean wasRejected(Context c, ContractState contract, long ask) {
+  static boolean wasRejected(ContractContext c, ContractState contract, long ask) {
     RequestState used = c.requests.table.get(recordOf(contract, ask));
     return used != null && used.failed != null && used.failed.code() == Refusal.REJECTED;
   }
@@ -109,7 +108,7 @@ final class AskBases {
   private static boolean isCurrent(ContractState contract, long version) {
     return contract.isFrozen()
         ? version == contract.standing().number()
-        : version >= contract.changedIn;
+        : version >= contract.changedIn();
   }
 
   private static long recordOf(ContractState contract, long ask) {

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.List;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
@@ -10,12 +9,11 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
 /** Approval of steps before anyone signs them, by the other end's owner or its standing policy. */
-public final class ContractAsks {
+final class ContractAsks {
   private static final int MOST_PER_END = 16;
   private static final int MOST_INVITATIONS = 100_000;
 
@@ -27,7 +25,7 @@ public final class ContractAsks {
   private ContractAsks() {}
 
   static boolean hasRoom(ContractState contract, Side side) {
-    return contract.asks.stream()
+    return contract.asks.all().stream()
             .filter(ask -> ask.step().by() == side && ask.stage() != Ask.Stage.REJECTED)
             .count()
         < MOST_PER_END;
@@ -39,11 +37,12 @@ public final class ContractAsks {
         || (ask.step().by() == Side.SECOND && !ask.route().equals(Route.ANY));
   }
 
-  static void ask(Context c, ContractState contract, Step step, Route route) {
+  static void ask(ContractContext c, ContractState contract, Step step, Route route) {
     ask(c, contract, step, route, Ask.Scope.USUAL);
   }
 
-  static void ask(Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
+  static void ask(
+      ContractContext c, ContractState contract, Step step, Route route, Ask.Scope scope) {
     Refusal.OVERLOADED.unless(
         hasRoom(contract, contract.side), "too many requests wait for the other end");
     boolean free = contract.side == Side.FIRST && ContractSteps.isPlainMove(contract, step);
@@ -53,21 +52,20 @@ public final class ContractAsks {
         new Ask(
             step,
             route,
-            c.margins.askExpiry(c.height, lifetimeMs),
+            c.margins.askExpiry(c.height(), lifetimeMs),
             free ? Ask.Stage.GRANTED : Ask.Stage.SENT,
             AskBases.basisFor(contract, step, scope));
-    contract.asks.add(ask);
+    contract.asks.put(ask);
     if (ContractMoves.isOwnersChoice(step) && step.kind() == Step.Kind.MOVE) {
       HubPrices.onAsked(c, contract, scope);
     }
-    contract.since = c.height;
-    c.changed(contract);
+    contract.waits.progressed(c.height());
     if (!free) {
       send(c, contract, ask);
     }
   }
 
-  static void onRequest(Context c, int from, ContractMessage.Request request) {
+  static void onRequest(ContractContext c, int from, ContractMessage.Request request) {
     Ask ask = request.ask();
     Step step = ask.step();
     ContractTerms terms = request.terms();
@@ -76,13 +74,13 @@ public final class ContractAsks {
         || !step.lease().isZero()) {
       return;
     }
-    ContractState contract = c.contract(request.contract());
-    ContractState.StepId id = ContractState.StepId.of(step);
-    Ask known = contract == null ? null : contract.ask(id);
+    ContractState contract = c.contracts.get(request.contract());
+    StepId id = StepId.of(step);
+    Ask known = contract == null ? null : contract.asks.get(id);
     if (contract != null && known != null) {
       reply(c, contract, known);
     } else if (contract == null
-        || (contract.recent(id) == null
+        || (contract.recent.get(id) == null
             && !AskBases.isEarly(contract, ask)
             && (contract.isFrozen() || !contract.isDisputed()))) {
       try {
@@ -93,15 +91,15 @@ public final class ContractAsks {
     }
   }
 
-  static void onGrant(Context c, ContractState contract, long id) {
-    Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
+  static void onGrant(ContractContext c, ContractState contract, long id) {
+    Ask ask = contract.asks.get(new StepId(contract.side, id));
     if (ask != null && ask.stage() != Ask.Stage.GRANTED) {
       grant(c, contract, ask);
     }
   }
 
-  static void onDeny(Context c, ContractState contract, ContractMessage.Deny deny) {
-    Ask ask = contract.ask(new ContractState.StepId(deny.by(), deny.id()));
+  static void onDeny(ContractContext c, ContractState contract, ContractMessage.Deny deny) {
+    Ask ask = contract.asks.get(new StepId(deny.by(), deny.id()));
     if (ask == null || ask.stage() == Ask.Stage.REJECTED || Endings.isByRelease(contract, ask)) {
       return;
     }
@@ -115,19 +113,18 @@ public final class ContractAsks {
       detail += deny.reason().isEmpty() ? "" : ": " + deny.reason();
       ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
-      contract.setStage(ask, Ask.Stage.WAITING);
-      c.changed(contract);
+      contract.asks.put(ask.at(Ask.Stage.WAITING));
       c.requests.resolve(deny.id(), Reply.Pending.APPROVAL);
     }
   }
 
   /** The owner's decision on what the other end asked for. */
-  public static void decide(
-      Context c, ContractState contract, long id, boolean approve, String reason) {
-    ContractState.StepId step = new ContractState.StepId(contract.side.other(), id);
-    Ask ask = contract.ask(step);
+  static void decide(
+      ContractContext c, ContractState contract, long id, boolean approve, String reason) {
+    StepId step = new StepId(contract.side.other(), id);
+    Ask ask = contract.asks.get(step);
     if (ask == null) {
-      if (!approve || contract.recent(step) == null) {
+      if (!approve || contract.recent.get(step) == null) {
         AskBases.requireUnused(c, contract, id);
         throw Refusal.NOT_FOUND.because("nothing with this id waits for approval");
       }
@@ -148,13 +145,13 @@ public final class ContractAsks {
   }
 
   /** Only a signature binds, so until this end has given one it may change its mind. */
-  public static void withdraw(Context c, ContractState contract, long id) {
-    Ask own = contract.ask(new ContractState.StepId(contract.side, id));
-    Ask ask = own != null ? own : contract.ask(new ContractState.StepId(contract.side.other(), id));
+  static void withdraw(ContractContext c, ContractState contract, long id) {
+    Ask own = contract.asks.get(new StepId(contract.side, id));
+    Ask ask = own != null ? own : contract.asks.get(new StepId(contract.side.other(), id));
     if (ask == null || (own == null && ask.stage() != Ask.Stage.GRANTED)) {
       throw Refusal.NOT_FOUND.because("this end has no open ask or approval with this id");
     }
-    ContractState.StepId step = ContractState.StepId.of(ask.step());
+    StepId step = StepId.of(ask.step());
     Refusal.WRONG_STATE.unless(
         !contract.isPending(step)
             && contract.overtaken(step) == null
@@ -169,17 +166,16 @@ public final class ContractAsks {
   }
 
   /** Ends asks that are expired or stale, repeats this end's, and queues those that are granted. */
-  static void advance(Context c, ContractState contract, boolean repeat) {
-    for (Ask ask : List.copyOf(contract.asks)) {
+  static void advance(ContractContext c, ContractState contract, boolean repeat) {
+    for (Ask ask : contract.asks.all()) {
       Step step = ask.step();
       boolean own = step.by() == contract.side;
       long expiry =
           (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
               + (own ? 0 : c.margins.window());
-      if (c.height > expiry) {
+      if (c.height() > expiry) {
         if (ask.stage() == Ask.Stage.REJECTED) {
-          contract.asks.remove(ask);
-          c.contracts.changed(contract);
+          contract.asks.forget(ask);
         } else {
           ContractOutcomes.drop(
               c, contract, step, new Reply.Failed(Refusal.EXPIRED, "it was not agreed in time"));
@@ -198,27 +194,27 @@ public final class ContractAsks {
         if (repeat) {
           send(c, contract, ask);
         }
-        contract.wakeBy(c.margins.retry(contract.since, c.height));
+        contract.wakeBy(c.margins.retry(contract.waits.since(), c.height()));
       } else if (own && !move && !contract.isDisputed()) {
-        contract.queue.putIfAbsent(ContractState.StepId.of(step), step);
+        contract.inFlight.queue.putIfAbsent(StepId.of(step), step);
       }
     }
   }
 
   /** Ends an ask that will not be carried out. If it was the open, the contract has failed. */
-  static void close(Context c, ContractState contract, Ask ask, Reply.Failed failed) {
+  static void close(ContractContext c, ContractState contract, Ask ask, Reply.Failed failed) {
     close(c, contract, ask, failed, "");
   }
 
   private static void close(
-      Context c, ContractState contract, Ask ask, Reply.Failed failed, String reason) {
+      ContractContext c, ContractState contract, Ask ask, Reply.Failed failed, String reason) {
     if (ask.stage() == Ask.Stage.REJECTED) {
       return;
     }
     Step step = ask.step();
     if (ask.equals(ContractMoves.current(contract))) {
-      ContractMoves.finished(contract);
-      contract.leasesBehind = true;
+      contract.routing.finish();
+      contract.inFlight.leasesBehind = true;
     }
     if (step.by() != contract.side) {
       if (ask.stage() == Ask.Stage.WAITING) {
@@ -231,19 +227,16 @@ public final class ContractAsks {
     if (step.by() == contract.side
         || failed.code() != Refusal.REJECTED
         || !hasRoomForRejected(contract)) {
-      contract.asks.remove(ask);
+      contract.asks.remove(StepId.of(step));
     } else {
-      contract.setStage(ask, Ask.Stage.REJECTED);
+      contract.asks.put(ask.at(Ask.Stage.REJECTED));
     }
-    if (!contract.isOpened() && contract.failure == null) {
-      contract.failure = failed.code();
-      contract.reason = failed.detail();
-      c.journal.note(
-          Event.Kind.CONTRACT_FAILED, contract.address, 0, failed.code() + ": " + failed.detail());
+    if (!contract.isOpened() && !(contract.phase() instanceof Phase.Failed)) {
+      contract.fail(failed);
+      c.book(Event.Kind.CONTRACT_FAILED, contract, 0, failed.code() + ": " + failed.detail());
     } else if (contract.isOpened() && failed.code() == Refusal.REJECTED) {
-      c.journal.note(Event.Kind.ASK_REJECTED, contract.address, step.id(), failed.detail());
+      c.book(Event.Kind.ASK_REJECTED, contract, step.id(), failed.detail());
     }
-    c.changed(contract);
     c.outbox.send(
         contract.peer(),
         new ContractMessage.Deny(contract.address, step.by(), step.id(), failed.code(), reason));
@@ -252,11 +245,11 @@ public final class ContractAsks {
   /**
    * A frozen contract's pot has paid: this end's request to settle it is done, if it was by that.
    */
-  public static void onPaid(Context c, ContractState contract, LeaseTerms lease) {
-    for (Ask ask : List.copyOf(contract.asks)) {
+  static void onPaid(ContractContext c, ContractState contract, LeaseTerms lease) {
+    for (Ask ask : contract.asks.all()) {
       if (ask.step().kind() == Step.Kind.SETTLE
-          && lease.splitByGain(ask.step().gain()).of(contract.side) == contract.payout) {
-        contract.asks.remove(ask);
+          && lease.splitByGain(ask.step().gain()).of(contract.side) == contract.funding.payout()) {
+        contract.asks.remove(StepId.of(ask.step()));
         if (ask.step().by() == contract.side) {
           c.requests.succeed(
               ask.step().id(),
@@ -269,10 +262,9 @@ public final class ContractAsks {
   }
 
   /** Refuses a step that the contract cannot take, whoever asks for it. */
-  static void check(Context c, ContractState contract, Step step) {
+  static void check(ContractContext c, ContractState contract, Step step) {
     Refusal.CONTRACT_ENDED.unless(
-        contract.failure == null && contract.endedAt == 0 && !contract.standing().settled(),
-        "the contract has ended");
+        !contract.phase().isOver() && !contract.standing().settled(), "the contract has ended");
     if (contract.isFrozen() && step.kind() == Step.Kind.SETTLE) {
       return;
     }
@@ -280,12 +272,12 @@ public final class ContractAsks {
         !contract.isDisputed() && !c.directory.isClaimed(contract.address),
         "the contract is claimed on the ledger");
     Refusal.CONTRACT_ENDED.unless(
-        !ContractSteps.guarded(() -> ContractSteps.isMature(c, contract)),
+        !Refused.ifMalformed(() -> ContractSteps.isMature(c, contract)),
         "the contract has matured");
   }
 
   /** The same, and a trial of the step on the held state. */
-  static void tryOut(Context c, ContractState contract, Step step) {
+  static void tryOut(ContractContext c, ContractState contract, Step step) {
     check(c, contract, step);
     if (step.kind() == Step.Kind.MOVE) {
       long total = new ContractSteps(c, contract).needsAfter(step).total();
@@ -296,24 +288,24 @@ public final class ContractAsks {
     }
   }
 
-  private static ContractState invite(Context c, ContractMessage.Request request) {
+  private static ContractState invite(ContractContext c, ContractMessage.Request request) {
     Step step = request.ask().step();
     Refusal.NOT_FOUND.unless(
         step.by() == Side.FIRST && step.kind() == Step.Kind.MOVE, "no such contract");
     int sender = request.terms().first();
     Refusal.OVERLOADED.unless(
-        c.tally.invitations.hasRoomFor(sender, MOST_INVITATIONS, MOST_PER_END)
-            && c.tally.failedInvitations.hasRoomFor(sender, MOST_FAILED, FAILED_FOR_ANYONE),
+        c.totals.invitations.hasRoomFor(sender, MOST_INVITATIONS, MOST_PER_END)
+            && c.totals.failedInvitations.hasRoomFor(sender, MOST_FAILED, FAILED_FOR_ANYONE),
         "too many invitations");
-    Refusal.NO_CAPACITY.unless(!c.setup.overQuota().getAsBoolean(), "over the keepers' quota");
-    return ContractState.unopened(request.terms(), Side.SECOND, request.reference());
+    Refusal.NO_CAPACITY.unless(!c.overQuota.getAsBoolean(), "over the keepers' quota");
+    return ContractState.unopened(request.terms(), Side.SECOND, request.reference(), false);
   }
 
-  private static void take(Context c, ContractState contract, Ask asked) {
+  private static void take(ContractContext c, ContractState contract, Ask asked) {
     Step step = asked.step();
     Refusal.EXPIRED.unless(
-        asked.expiry() >= c.height
-            && asked.expiry() <= c.margins.askExpiry(c.height) + c.margins.window(),
+        asked.expiry() >= c.height()
+            && asked.expiry() <= c.margins.askExpiry(c.height()) + c.margins.window(),
         "bad expiry");
     Refusal.OVERLOADED.unless(hasRoom(contract, step.by()), "too many asks");
     Refusal.WRONG_STATE.unless(
@@ -323,13 +315,13 @@ public final class ContractAsks {
     AskBases.requireCurrent(!AskBases.isStale(contract, asked));
     tryOut(c, contract, step);
     if (needsApproval(contract, asked)) {
-      c.tally.pestering.admit(c, contract);
+      c.askLimits.admit(c, contract);
     }
-    if (c.contract(contract.address) == null) {
+    if (c.contracts.get(contract.address) == null) {
       c.contracts.add(contract);
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
-    contract.asks.add(ask);
+    contract.asks.put(ask);
     if (!needsApproval(contract, ask)
         || DueOperations.isDue(c, contract, step)
         || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step))) {
@@ -338,33 +330,29 @@ public final class ContractAsks {
     } else {
       AskBases.shown(c, contract, step.id());
       c.journal.note(Event.Kind.APPROVAL_NEEDED, contract.address, step.id(), contract.reference);
-      c.changed(contract);
     }
     reply(c, contract, ask);
   }
 
-  private static void grant(Context c, ContractState contract, Ask ask) {
+  private static void grant(ContractContext c, ContractState contract, Ask ask) {
     long expiry = ask.expiry();
     if (ask.step().by() != contract.side) {
       References.claim(c, contract);
       if (needsApproval(contract, ask)) {
         boolean slow = ask.step().kind() == Step.Kind.MOVE || contract.isFrozen();
-        expiry = c.margins.approvalExpiry(c.height, slow);
+        expiry = c.margins.approvalExpiry(c.height(), slow);
       }
     }
-    // To the end, so that granted asks are in the order in which they were granted.
-    contract.asks.remove(ask);
-    contract.asks.add(ask.until(expiry).at(Ask.Stage.GRANTED));
-    contract.since = c.height;
-    contract.leasesBehind |= contract.isFrozen();
-    c.changed(contract);
+    contract.asks.put(ask.until(expiry).at(Ask.Stage.GRANTED));
+    contract.waits.progressed(c.height());
+    contract.inFlight.leasesBehind |= contract.isFrozen();
   }
 
   private static boolean hasRoomForRejected(ContractState contract) {
-    return contract.asks.size() < 4 * MOST_PER_END;
+    return contract.asks.all().size() < 4 * MOST_PER_END;
   }
 
-  private static void reply(Context c, ContractState contract, Ask ask) {
+  private static void reply(ContractContext c, ContractState contract, Ask ask) {
     Step step = ask.step();
     Refusal code = ask.stage() == Ask.Stage.WAITING ? Refusal.NEEDS_APPROVAL : Refusal.REJECTED;
     c.outbox.send(
@@ -374,7 +362,7 @@ public final class ContractAsks {
             : new ContractMessage.Deny(contract.address, step.by(), step.id(), code));
   }
 
-  private static void send(Context c, ContractState contract, Ask ask) {
+  private static void send(ContractContext c, ContractState contract, Ask ask) {
     c.outbox.send(
         contract.peer(), new ContractMessage.Request(contract.terms, contract.reference, ask));
   }

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.contract;
 
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -10,25 +11,27 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.RequestState;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
 
 /** An end's commands on contracts. Each returns its reply, or null if that is still to come. */
-public final class ContractCommands {
+final class ContractCommands {
   private static final int MOST_QUEUED = 10_000;
 
   private ContractCommands() {}
 
-  public static @Nullable Reply open(Context c, long id, String requestId, Command.Open open) {
+  static ContractState draft(ContractContext c, String requestId, Command.Open open) {
     Refusal.NOT_FOUND.unless(c.directory.listing(open.peer()) != null, "no such party");
     Refusal.INVALID.unless(
         open.reference().getBytes(StandardCharsets.UTF_8).length <= Command.Open.MAX_REFERENCE,
         "a reference is at most 120 bytes");
-    ContractState fresh =
-        ContractState.unopened(open.terms(c.account, requestId), Side.FIRST, open.reference());
-    ContractState known = c.contract(fresh.address);
+    return ContractState.unopened(
+        open.terms(c.account, requestId), Side.FIRST, open.reference(), open.route().stay());
+  }
+
+  static @Nullable Reply open(ContractContext c, long id, Command.Open open, ContractState fresh) {
+    ContractState known = c.contracts.get(fresh.address);
     if (known == null) {
       c.requests.begin(id, open);
       Step step = ContractMoves.plainMove(Side.FIRST, id);
@@ -39,20 +42,20 @@ public final class ContractCommands {
           doubt.isEmpty(),
           doubt + ". If the terms are right, confirm them (--confirm on the command line)");
       References.claim(c, fresh);
-      fresh.stay = open.route().stay();
+
       c.contracts.add(fresh);
       ContractAsks.ask(c, fresh, step, open.route(), open.scope());
     } else if (isRepeat(c, known, id, open)) {
       return underWay(known, id);
-    } else if (known.failure != null) {
-      return new Reply.Failed(known.failure, known.reason);
+    } else if (known.phase() instanceof Phase.Failed failed) {
+      return new Reply.Failed(failed.code(), known.reason());
     } else if (known.isOpened()) {
       ContractRepeats.repeatDone(c, known, id, 1, null);
     }
     return null;
   }
 
-  public static @Nullable Reply update(Context c, long id, Command.Update update) {
+  static @Nullable Reply update(ContractContext c, long id, Command.Update update) {
     ContractState contract = find(c, update.contract());
     ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
     Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
@@ -64,14 +67,16 @@ public final class ContractCommands {
       return underWay(contract, id);
     }
     Refusal.TOO_OLD.unless(
-        request != null || !contract.filesMarks || update.ageMs() <= c.margins.oldestRepeatMs(),
+        request != null
+            || !contract.recent.hasOverflowed()
+            || update.ageMs() <= c.margins.oldestRepeatMs(),
         "too old to tell whether this mark was applied; read the contract, and mark it under a new id");
     requireOpen(c, contract, step);
     if (manner != ContractRules.Manner.NEGOTIATED) {
       Refusal.OVERLOADED.unless(
-          contract.queue.size() < MOST_QUEUED, "too many updates wait for the other end");
-      contract.queue.put(ContractState.StepId.of(step), step);
-      c.stirredContracts.add(contract.address);
+          contract.inFlight.queue.size() < MOST_QUEUED, "too many updates wait for the other end");
+      contract.inFlight.queue.put(StepId.of(step), step);
+      contract.markReady();
     } else if (!needsMore(c, contract, step)) {
       ask(c, contract, step, Route.ANY, update.scope());
     } else {
@@ -85,7 +90,7 @@ public final class ContractCommands {
     return null;
   }
 
-  public static @Nullable Reply settle(Context c, long id, Command.Settle settle) {
+  static @Nullable Reply settle(ContractContext c, long id, Command.Settle settle) {
     ContractState contract = find(c, settle.contract());
     if (isRepeat(c, contract, id, settle)) {
       return underWay(contract, id);
@@ -99,8 +104,8 @@ public final class ContractCommands {
             ? settle.gain()
             : Math.clamp(
                 c.rulesOf(contract).value(contract.terms.params(), contract.standing().state()),
-                -contract.stakes.first(),
-                contract.stakes.second());
+                -contract.funding.stakes().first(),
+                contract.funding.stakes().second());
     ask(
         c,
         contract,
@@ -110,7 +115,7 @@ public final class ContractCommands {
     return null;
   }
 
-  public static @Nullable Reply reroute(Context c, long id, Command.Reroute reroute) {
+  static @Nullable Reply reroute(ContractContext c, long id, Command.Reroute reroute) {
     ContractState contract = find(c, reroute.contract());
     if (isRepeat(c, contract, id, reroute)) {
       return underWay(contract, id);
@@ -121,8 +126,39 @@ public final class ContractCommands {
     return null;
   }
 
-  public static ContractState find(Context c, Hash address) {
-    ContractState contract = c.contract(address);
+  static @Nullable Reply freeze(ContractContext c, long id, Command.Freeze freeze) {
+    Reply.Done done = c.requests.begin(id, freeze);
+    if (done != null) {
+      return done;
+    }
+    ContractState contract = find(c, freeze.contract());
+    Status.Contract status = contract.dispute().status();
+    if (status != null) {
+      done = new Reply.Done(contract.address, status.shown().number(), null);
+      c.requests.succeed(id, done);
+      return done;
+    }
+    Refusal.WRONG_STATE.unless(
+        contract.isDisputed() || !contract.funding.leases().isEmpty(),
+        "the contract holds no money");
+    ContractClaims.claim(c, contract, "this end chose to settle alone");
+    c.requests.follow(ContractClaims.waitId(contract.address), id);
+    return null;
+  }
+
+  static Reply.Done decide(ContractContext c, Command.Decide decide) {
+    ContractAsks.decide(
+        c, find(c, decide.contract()), decide.ask(), decide.approve(), decide.reason());
+    return new Reply.Done(decide.contract(), c.height(), null);
+  }
+
+  static Reply.Done withdrawAsk(ContractContext c, Command.WithdrawAsk ask) {
+    ContractAsks.withdraw(c, find(c, ask.contract()), ask.ask());
+    return new Reply.Done(ask.contract(), c.height(), null);
+  }
+
+  static ContractState find(ContractContext c, Hash address) {
+    ContractState contract = c.contracts.get(address);
     if (contract == null) {
       throw Refusal.NOT_FOUND.because("no such contract");
     }
@@ -130,30 +166,30 @@ public final class ContractCommands {
   }
 
   private static void ask(
-      Context c, ContractState contract, Step step, Route route, Ask.Scope scope) {
+      ContractContext c, ContractState contract, Step step, Route route, Ask.Scope scope) {
     ContractAsks.tryOut(c, contract, step);
     ContractAsks.ask(c, contract, step, route, scope);
   }
 
   /** Not measured against the lease's stakes: a move to a smaller lease may be under way. */
-  private static boolean needsMore(Context c, ContractState contract, Step step) {
+  private static boolean needsMore(ContractContext c, ContractState contract, Step step) {
     ContractSteps held = new ContractSteps(c, contract);
     return !held.needsAfter(ContractMoves.plainMove(contract.side, 0))
         .covers(held.needsAfter(step));
   }
 
-  private static void requireOpen(Context c, ContractState contract, Step step) {
+  private static void requireOpen(ContractContext c, ContractState contract, Step step) {
     ContractAsks.check(c, contract, step);
     Refusal.WRONG_STATE.unless(contract.isOpened(), "the contract is not open yet");
   }
 
   private static boolean isRepeat(
-      Context c, ContractState contract, long id, Command.Once command) {
+      ContractContext c, ContractState contract, long id, Command.Once command) {
     return ContractRepeats.isRepeat(c, contract, id, c.requests.tie(id, command));
   }
 
   private static @Nullable Reply underWay(ContractState contract, long id) {
-    Ask ask = contract.ask(new ContractState.StepId(contract.side, id));
+    Ask ask = contract.asks.get(new StepId(contract.side, id));
     return ask != null && ask.stage() == Ask.Stage.WAITING ? Reply.Pending.APPROVAL : null;
   }
 }

@@ -6,20 +6,16 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.Requests;
-import org.keelrow.protocol.party.lease.Grounds;
-import org.keelrow.protocol.party.lease.LeaseChecks;
-import org.keelrow.protocol.party.lease.LeaseDrafts;
-import org.keelrow.protocol.party.lease.LeaseState;
-import org.keelrow.protocol.party.lease.SpareLeases;
+import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.party.seam.ContractToLease;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -28,7 +24,10 @@ import org.keelrow.protocol.rules.Refused;
  * arms the lease and then proposes the version that names it; the old one is then closed at its
  * stakes.
  */
-public final class ContractMoves {
+final class ContractMoves {
+  /** The most leases of one contract that hold money at a time. */
+  static final int MOST_LEASES = 6;
+
   private static final int MOST_ATTEMPTS = 4;
 
   /** The second end's limit on leases that back nothing. One torn try must not stop the next. */
@@ -40,7 +39,7 @@ public final class ContractMoves {
 
   /** The move that the first end is carrying out: the first that was granted. */
   static @Nullable Ask current(ContractState contract) {
-    for (Ask ask : contract.asks) {
+    for (Ask ask : contract.asks.all()) {
       if (ask.step().kind() == Step.Kind.MOVE && ask.stage() == Ask.Stage.GRANTED) {
         return ask;
       }
@@ -48,38 +47,37 @@ public final class ContractMoves {
     return null;
   }
 
-  static void advance(Context c, ContractState contract) {
+  static void advance(ContractContext c, ContractState contract) {
     Ask move = current(contract);
-    if (move == null && contract.candidate != null) {
+    if (move == null && contract.routing.candidate() != null) {
       // However its move ended, a lease must not be kept for it.
-      finished(contract);
-      contract.leasesBehind = true;
-      c.contracts.changed(contract);
+      contract.routing.finish();
+      contract.inFlight.leasesBehind = true;
     }
     if (move == null || contract.side != Side.FIRST || contract.isDisputed()) {
       return;
     }
-    LeaseState candidate = contract.candidate == null ? null : c.lease(contract.candidate);
-    if (contract.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE)) {
+    Hash trying = contract.routing.candidate();
+    LeaseFacts candidate = trying == null ? null : c.port.lease(trying);
+    if (contract.inFlight.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE)) {
       if (candidate != null) {
-        limitTheWait(c, contract, move.step(), candidate.terms.armBy());
+        limitTheWait(c, contract, move.step(), candidate.terms().armBy());
       }
       return;
     }
-    if (candidate != null && (Grounds.isSpent(candidate) || Grounds.mayBack(c, candidate))) {
-      c.setup.opens().answered(contract.address, c.height);
+    if (candidate != null && (candidate.isSpent() || candidate.mayBack())) {
+      c.opens.answered(contract.address, c.height());
     }
     try {
-      if (candidate == null || Grounds.isSpent(candidate)) {
+      if (candidate == null || candidate.isSpent()) {
         attempt(c, contract, move, candidate);
-      } else if (Grounds.mayBack(c, candidate)) {
+      } else if (candidate.mayBack()) {
         c.pathFailures.armed(candidate);
-        contract.queue.put(
-            ContractState.StepId.of(move.step()), move.step().onto(candidate.address));
-        contract.wakeBy(candidate.terms.armBy() + c.margins.optionWait() - c.margins.window());
+        contract.inFlight.queue.put(StepId.of(move.step()), move.step().onto(candidate.address()));
+        contract.wakeBy(candidate.terms().armBy() + c.margins.optionWait() - c.margins.window());
       }
     } catch (Refused refused) {
-      c.setup.opens().answered(contract.address, c.height);
+      c.opens.answered(contract.address, c.height());
       if (isUnprompted(move.step()) && move.step().by() == Side.FIRST) {
         HubPrices.onStuck(c, contract);
       }
@@ -87,30 +85,22 @@ public final class ContractMoves {
     }
   }
 
-  static void finished(ContractState contract) {
-    contract.candidate = null;
-    contract.attempts = 0;
-    contract.avoid.clear();
-  }
-
-  /** A hub will not renew the backing lease: looks for a path without it. */
-  public static void leave(Context c, LeaseState lease, int hub) {
-    if (leave(c, lease)) {
-      c.contractOf(lease).avoid.add(hub);
+  /** A hub will not renew the lease. If that is the backing one, looks for a path without it. */
+  static void leave(ContractContext c, ContractState contract, Hash lease, int hub) {
+    if (leave(c, contract, lease)) {
+      contract.routing.avoid(hub);
     }
   }
 
   /** Starts to move a contract off its backing lease, and says whether it could. */
-  static boolean leave(Context c, LeaseState lease) {
-    ContractState contract = lease.collected ? null : c.contractOf(lease);
-    return contract != null
-        && mayLeave(c, contract)
-        && contract.versions.held.lease().equals(lease.address)
+  static boolean leave(ContractContext c, ContractState contract, Hash lease) {
+    return mayLeave(c, contract)
+        && contract.versions.held().lease().equals(lease)
         && moveUnprompted(c, contract);
   }
 
-  static boolean mayLeave(Context c, ContractState contract) {
-    return !contract.stay && c.policy().trading().reroute();
+  static boolean mayLeave(ContractContext c, ContractState contract) {
+    return !contract.routing.stays() && c.policy().trading().reroute();
   }
 
   /** Whether the first end's owner asked for a new path: an open, or a re-route of its own. */
@@ -119,52 +109,66 @@ public final class ContractMoves {
   }
 
   /** Frees collateral that the contract no longer needs. */
-  static void shrink(Context c, ContractState contract) {
+  static void shrink(ContractContext c, ContractState contract) {
     Amounts needed =
-        c.rulesOf(contract).stakes(contract.terms.params(), contract.versions.held.state());
-    if (contract.side == Side.FIRST && needed.total() > 0 && !needed.equals(contract.stakes)) {
+        c.rulesOf(contract).stakes(contract.terms.params(), contract.versions.held().state());
+    if (contract.side == Side.FIRST
+        && needed.total() > 0
+        && !needed.equals(contract.funding.stakes())) {
       moveUnprompted(c, contract);
     }
   }
 
   /** Refuses a lease unless the second end has agreed to put up exactly these stakes. */
-  public static void expect(Context c, LeaseState lease) {
-    ContractState contract = c.contract(lease.terms.contract());
-    if (contract == null || contract.side != Side.SECOND || contract.peer() != lease.partyAt(0)) {
+  static void onOffered(ContractContext c, ContractState contract, LeaseTerms lease) {
+    if (contract.side != Side.SECOND || contract.peer() != lease.parties().getFirst()) {
       throw Refusal.NOT_FOUND.because("no such contract");
     }
     Step plain = plainMove(Side.FIRST, 0);
     ContractAsks.check(c, contract, plain);
-    Refusal.OVERLOADED.unless(
-        contract.leases.size() < LeaseChecks.MOST_PER_CONTRACT, "too many leases");
+    Refusal.OVERLOADED.unless(contract.funding.leases().size() < MOST_LEASES, "too many leases");
     List<Step> agreed = new ArrayList<>(contract.isOpened() ? List.of(plain) : List.of());
-    for (Ask ask : contract.asks) {
+    for (Ask ask : contract.asks.all()) {
       if (ask.step().kind() == Step.Kind.MOVE && ContractSteps.isAgreed(contract, ask)) {
         agreed.add(ask.step());
       }
     }
     ContractSteps steps = new ContractSteps(c, contract);
     Refusal.OVERLOADED.unless(
-        !contract.isOpened() || SpareLeases.count(c, contract) < MOST_SPARES,
+        !contract.isOpened() || SpareStakes.count(c, contract) < MOST_SPARES,
         "earlier leases of this contract have not ended yet");
     Refusal.DECLINED.unless(
-        agreed.stream().anyMatch(step -> steps.needsAfter(step).equals(lease.terms.stakes())),
+        agreed.stream().anyMatch(step -> steps.needsAfter(step).equals(lease.stakes())),
         "not the agreed stakes");
+    c.askLimits.admit(c, contract);
+  }
+
+  static void onBegun(ContractState contract, Hash lease) {
+    contract.funding.add(lease, contract.side == Side.FIRST);
+    if (contract.side == Side.FIRST) {
+      contract.routing.attempt(lease);
+    }
   }
 
   static Step plainMove(Side by, long id) {
     return new Step(by, id, Step.Kind.MOVE, Blob.EMPTY, 0, Hash.ZERO);
   }
 
-  private static boolean moveUnprompted(Context c, ContractState contract) {
+  private static Refusal codeOf(LeaseFacts failed) {
+    LeaseFacts.Decline decline = failed.decline();
+    return decline == null ? Refusal.DECLINED : decline.code();
+  }
+
+  private static boolean moveUnprompted(ContractContext c, ContractState contract) {
     boolean may =
         current(contract) == null
-            && contract.phase() == ContractView.Phase.LIVE
+            && contract.isLive()
             && !ContractSteps.isMature(c, contract)
             && ContractAsks.hasRoom(contract, Side.FIRST);
     if (may) {
       long id =
-          Requests.idOf("move", out -> out.put(contract.address).count(contract.leasesMade))
+          Requests.idOf(
+                      "move", out -> out.put(contract.address).count(contract.funding.leasesMade()))
                   << Integer.SIZE
               | UNPROMPTED;
       ContractAsks.ask(c, contract, plainMove(Side.FIRST, id), Route.ANY);
@@ -180,32 +184,33 @@ public final class ContractMoves {
   /**
    * The new lease holds a stake until a version names it. Once signed, only a claim can end that.
    */
-  private static void limitTheWait(Context c, ContractState contract, Step move, long armBy) {
-    if (!contract.isPending(ContractState.StepId.of(move))) {
-      if (c.hasWaited(contract, armBy + c.margins.optionWait())) {
+  private static void limitTheWait(
+      ContractContext c, ContractState contract, Step move, long armBy) {
+    if (!contract.isPending(StepId.of(move))) {
+      if (c.waitUntil(contract, armBy + c.margins.optionWait())) {
         ContractOutcomes.drop(
             c, contract, move, new Reply.Failed(Refusal.EXPIRED, "the other end did not answer"));
       }
-    } else if (c.hasWaited(contract, armBy - c.margins.window() + c.margins.stakeWait())) {
+    } else if (c.waitUntil(contract, armBy - c.margins.window() + c.margins.stakeWait())) {
       ContractClaims.claim(c, contract, "the other end never answered a change of path");
     }
   }
 
   private static void attempt(
-      Context c, ContractState contract, Ask move, @Nullable LeaseState failed) {
+      ContractContext c, ContractState contract, Ask move, @Nullable LeaseFacts failed) {
     boolean chosen = !move.route().via().isEmpty();
-    boolean busy = failed != null && failed.declinedFor == Refusal.OVERLOADED;
-    if (contract.candidate != null) {
-      Refusal code = failed == null ? Refusal.EXPIRED : failed.declinedFor;
+    boolean busy = failed != null && codeOf(failed) == Refusal.OVERLOADED;
+    if (contract.routing.candidate() != null) {
+      Refusal code = failed == null ? Refusal.EXPIRED : codeOf(failed);
       code.unless(
-          (busy || !chosen) && contract.attempts < MOST_ATTEMPTS,
-          failed == null || failed.reason.isEmpty() ? "the lease did not arm" : failed.reason);
+          (busy || !chosen) && contract.routing.attempts() < MOST_ATTEMPTS,
+          failed == null || failed.reason().isEmpty() ? "the lease did not arm" : failed.reason());
     }
     Refusal.OVERLOADED.unless(
         move.step().by() == Side.FIRST
-            || contract.attempts > 0
+            || contract.routing.attempts() > 0
             || ContractAsks.needsApproval(contract, move)
-            || SpareLeases.count(c, contract) == 0,
+            || SpareStakes.count(c, contract) == 0,
         "an earlier lease of this contract has not ended yet");
     Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
     long limit = HubPrices.limit(c, contract, move.step());
@@ -214,12 +219,12 @@ public final class ContractMoves {
     if (!chosen) {
       if (failed != null) {
         c.pathFailures.failed(c, failed);
-      } else if (contract.attempts == 0) {
+      } else if (contract.routing.attempts() == 0) {
         c.pathFailures.forget(contract.address);
       }
       hubs =
           MovePaths.find(c, contract, stakes, risen)
-              .filter(path -> HubPrices.published(c, path) <= limit)
+              .filter(path -> c.publishedRate(path) <= limit)
               .findFirst()
               .or(() -> MovePaths.find(c, contract, stakes).findFirst())
               .orElse(List.of());
@@ -227,22 +232,22 @@ public final class ContractMoves {
     if (failed != null
         && busy
         && (chosen || hubs.isEmpty() || hubs.contains(PathFailures.blamedFor(failed)))) {
-      long at = c.margins.askAgain(failed.since, contract.attempts, failed.address);
-      if (c.height < at) {
+      long at = c.margins.askAgain(failed.since(), contract.routing.attempts(), failed.address());
+      if (c.height() < at) {
         contract.wakeBy(at);
         return;
       }
       // Another path through the busy hub helps only if it was named falsely.
-      hubs = hubs.isEmpty() || contract.attempts == 1 ? MovePaths.hubsOf(failed) : hubs;
+      hubs = hubs.isEmpty() || contract.routing.attempts() == 1 ? failed.hubs() : hubs;
     }
     Refusal.NO_PATH.unless(
         !hubs.isEmpty(),
-        (failed == null || failed.reason.isEmpty() ? "" : failed.reason + "; ")
+        (failed == null || failed.reason().isEmpty() ? "" : failed.reason() + "; ")
             + "no "
             + (failed == null && !contract.isOpened() ? "" : "other ")
             + "path of hubs can carry "
             + Amounts.dollars(stakes.total()));
-    long price = HubPrices.published(c, hubs);
+    long price = c.publishedRate(hubs);
     if (hubs.stream().anyMatch(risen::test)) {
       throw Refusal.RATE_TOO_LOW.because(
           "a hub has raised its rate since this was asked, and the path now costs %s a year"
@@ -254,24 +259,27 @@ public final class ContractMoves {
               .formatted(HubPrices.percent(price), HubPrices.percent(limit)));
     }
     Refusal.OVERLOADED.unless(
-        contract.leases.size() < LeaseChecks.MOST_PER_CONTRACT,
+        contract.funding.leases().size() < MOST_LEASES,
         "earlier leases of this contract have not ended yet");
     if (waitsForItsTurn(c, contract, hubs)) {
-      contract.wakeBy(c.height + 1);
+      contract.wakeBy(c.height() + 1);
       return;
     }
-    List<Integer> via = hubs;
-    contract.candidate =
-        ContractSteps.guarded(() -> LeaseDrafts.open(c, contract, via, stakes, move.route()))
-            .address;
-    contract.attempts++;
-    c.changed(contract);
+    c.port.send(
+        new ContractToLease.LeaseWanted(
+            contract.address,
+            contract.peer(),
+            hubs,
+            stakes,
+            move.route(),
+            contract.funding.leasesMade()));
   }
 
   /** Only the first try of an open waits: any other move may have a deadline to meet. */
-  private static boolean waitsForItsTurn(Context c, ContractState contract, List<Integer> hubs) {
-    return contract.leasesMade == 0
-        && c.height < c.margins.lastTurn(contract.since)
-        && !c.setup.opens().tryBegin(contract.address, hubs, c.height);
+  private static boolean waitsForItsTurn(
+      ContractContext c, ContractState contract, List<Integer> hubs) {
+    return contract.funding.leasesMade() == 0
+        && c.height() < c.margins.lastTurn(contract.waits.since())
+        && !c.opens.tryBegin(contract.address, hubs, c.height());
   }
 }

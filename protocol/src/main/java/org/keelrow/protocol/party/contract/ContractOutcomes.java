@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -14,9 +15,7 @@ import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.lease.LeaseState;
-import org.keelrow.protocol.party.lease.SpareLeases;
+import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -28,93 +27,98 @@ final class ContractOutcomes {
 
   /** Takes in the version that has just become the held one. */
   static void completed(
-      Context c, ContractState contract, ContractVersion before, List<Step> steps) {
-    ContractVersion version = contract.versions.held;
-    contract.completedIn = c.batch;
-    c.changesInBatch += steps.size();
+      ContractContext c, ContractState contract, ContractVersion before, List<Step> steps) {
+    ContractVersion version = contract.versions.held();
+
+    c.batches.count(steps.size());
     if (!version.lease().equals(before.lease())) {
-      LeaseState backing = requireNonNull(c.lease(version.lease()));
-      contract.stakes = backing.terms.stakes();
-      SpareLeases.onMoved(c, contract, before.lease(), backing);
+      contract.funding.standOn(c.lease(version.lease()).terms());
+      c.port.send(new ContractToLease.Named(version.lease()));
+      if (contract.funding.has(before.lease())) {
+        c.port.send(new ContractToLease.Replaced(before.lease()));
+      }
     }
     boolean resized = false;
     for (Step step : steps) {
       resized |= record(c, contract, before, step);
     }
-    for (Map.Entry<ContractState.StepId, Reply.Failed> dead :
-        List.copyOf(contract.doomed.entrySet())) {
-      end(c, contract, requireNonNull(contract.queue.get(dead.getKey())), dead.getValue(), true);
+    for (Map.Entry<StepId, Reply.Failed> dead : List.copyOf(contract.inFlight.givenUp.entrySet())) {
+      end(
+          c,
+          contract,
+          requireNonNull(contract.inFlight.queue.get(dead.getKey())),
+          dead.getValue(),
+          true);
     }
-    contract.leasesBehind |=
-        version.settled() || contract.leases.size() > 1 || !contract.isOpened();
+    contract.inFlight.leasesBehind |=
+        version.settled() || contract.funding.leases().size() > 1 || !contract.isOpened();
     if (version.settled()) {
       dropAll(c, contract, new Reply.Failed(Refusal.CONTRACT_ENDED, "the contract is settled"));
     } else if (resized) {
       ContractMoves.shrink(c, contract);
     }
-    c.changed(contract);
   }
 
   /** Gives up a step. If it is signed, its client hears so only when a higher version counts. */
-  static void drop(Context c, ContractState contract, Step step, Reply.Failed cause) {
-    ContractState.StepId id = ContractState.StepId.of(step);
+  static void drop(ContractContext c, ContractState contract, Step step, Reply.Failed cause) {
+    StepId id = StepId.of(step);
     // A repeat could not revive a failed open, and would ask for any other approval all over again.
-    Ask ask = contract.ask(id);
+    Ask ask = contract.asks.get(id);
     boolean approved = ask != null && ContractAsks.needsApproval(contract, ask);
     Reply.Failed failed =
         approved && cause.code().isTransient()
             ? new Reply.Failed(Refusal.NO_CAPACITY, cause.detail())
             : cause;
-    giveUp(c, contract, step, failed, !c.isSaved(contract) || contract.overtaken(id) != null);
+    giveUp(c, contract, step, failed, !contract.isSaved() || contract.overtaken(id) != null);
   }
 
   /** Gives up every step and ask, now that the contract can take none. */
-  static void dropAll(Context c, ContractState contract, Reply.Failed failed) {
-    List.copyOf(contract.queue.values()).forEach(step -> giveUp(c, contract, step, failed, true));
-    List.copyOf(contract.asks).forEach(ask -> giveUp(c, contract, ask.step(), failed, true));
+  static void dropAll(ContractContext c, ContractState contract, Reply.Failed failed) {
+    List.copyOf(contract.inFlight.queue.values())
+        .forEach(step -> giveUp(c, contract, step, failed, true));
+    contract.asks.all().forEach(ask -> giveUp(c, contract, ask.step(), failed, true));
   }
 
   /** A proposal that was overtaken has stood after all: its steps are done, and no later one is. */
-  static void stood(Context c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+  static void stood(
+      ContractContext c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
     ContractVersion version = proposal.version();
     Reply.Done done = new Reply.Done(contract.address, version.number(), version);
     ContractRepeats.startFiling(c, contract);
     for (Step step : proposal.changes()) {
-      ContractState.StepId id = ContractState.StepId.of(step);
-      contract.asks.remove(contract.ask(id));
-      contract.queue.remove(id);
-      contract.doomed.remove(id);
+      StepId id = StepId.of(step);
+      contract.asks.remove(id);
+      contract.inFlight.queue.remove(id);
+      contract.inFlight.givenUp.remove(id);
       if (AskBases.isChange(c, contract, step)) {
-        contract.changedIn = version.number();
+        contract.positionChanged(version.number());
       }
       if (step.by() == contract.side) {
-        contract.unconfirmed.removeIf(waiting -> waiting.id() == step.id());
+        contract.inFlight.unconfirmed.removeIf(waiting -> waiting.id() == step.id());
         ContractRepeats.done(c, contract, step, done, false);
         c.requests.resolve(step.id(), done);
       }
     }
     if (!version.lease().isZero()) {
-      contract.failure = null;
+      contract.openedAfterAll();
     }
   }
 
   /** Replies once the held version counts. */
   static void confirmLater(ContractState contract, long id, long number, Reply reply) {
-    contract.unconfirmed.add(
-        new ContractState.Unconfirmed(contract.completedIn, number, id, reply));
+    contract.inFlight.unconfirmed.add(
+        new InFlight.Unconfirmed(contract.completedIn(), number, id, reply));
   }
 
   /** Rule 3, for the replies that wait. */
-  static void confirm(Context c, ContractState contract) {
-    long shown = contract.status == null ? -1 : contract.status.shown().number();
-    if (!contract.overtaken.isEmpty() && !contract.isDisputed()) {
-      contract.overtaken =
-          contract.overtaken.stream().filter(signed -> signed.batch() > c.savedBatch).toList();
-    }
-    Iterator<ContractState.Unconfirmed> all = contract.unconfirmed.iterator();
+  static void confirm(ContractContext c, ContractState contract) {
+    Status.Contract status = contract.dispute().status();
+    long shown = status == null ? -1 : status.shown().number();
+    contract.forgetOvertaken(c.batches);
+    Iterator<InFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
     while (all.hasNext()) {
-      ContractState.Unconfirmed next = all.next();
-      if (next.batch() > c.savedBatch) {
+      InFlight.Unconfirmed next = all.next();
+      if (!c.batches.isSaved(next.batch())) {
         return;
       }
       if (!contract.isDisputed() || shown >= next.number()) {
@@ -136,12 +140,12 @@ final class ContractOutcomes {
    * Notes one step of a complete version, and says whether it may have changed the stakes needed.
    */
   private static boolean record(
-      Context c, ContractState contract, ContractVersion before, Step step) {
-    ContractVersion version = contract.versions.held;
-    ContractState.StepId id = ContractState.StepId.of(step);
-    boolean asked = contract.asks.remove(contract.ask(id));
-    contract.queue.remove(id);
-    contract.doomed.remove(id);
+      ContractContext c, ContractState contract, ContractVersion before, Step step) {
+    ContractVersion version = contract.versions.held();
+    StepId id = StepId.of(step);
+    boolean asked = contract.asks.remove(id);
+    contract.inFlight.queue.remove(id);
+    contract.inFlight.givenUp.remove(id);
     boolean open = before.lease().isZero();
     if (asked || step.by() == contract.side) {
       Reply.Done done = new Reply.Done(contract.address, version.number(), version);
@@ -153,49 +157,60 @@ final class ContractOutcomes {
     if (ContractRepeats.isMark(c, contract, step)) {
       return false;
     }
-    contract.since = c.height;
+    contract.waits.progressed(c.height());
     if (!step.isPathOnly()) {
-      contract.changedIn = version.number();
+      contract.positionChanged(version.number());
     }
     if (Side.proposerOf(version.number()) == contract.side) {
-      contract.signedAt = 0;
+      contract.waits.optionEnded();
     }
     switch (step.kind()) {
       case APPLY ->
           c.journal.note(Event.Kind.CONTRACT_UPDATED, contract.address, version.number(), "");
       case MOVE -> {
-        ContractMoves.finished(contract);
+        contract.routing.finish();
         HubPrices.onMoved(c, contract, ContractMoves.isOwnersChoice(step));
-        Event.Kind kind = open ? Event.Kind.CONTRACT_OPENED : Event.Kind.CONTRACT_MOVED;
-        c.journal.note(kind, contract.address, version.number(), "");
+        if (open) {
+          c.book(Event.Kind.CONTRACT_OPENED, contract, version.number(), "");
+        } else {
+          c.journal.note(Event.Kind.CONTRACT_MOVED, contract.address, version.number(), "");
+        }
       }
       case SETTLE -> {
-        contract.reason = asked ? ContractView.BY_AGREEMENT : "settled at maturity";
+        contract.explain(asked ? ContractView.BY_AGREEMENT : "settled at maturity");
         long gain = contract.side.pick(version.gain(), -version.gain());
-        c.journal.note(Event.Kind.CONTRACT_SETTLED, contract.address, gain, contract.reason);
+        c.journal.note(Event.Kind.CONTRACT_SETTLED, contract.address, gain, contract.reason());
       }
     }
     return step.kind() == Step.Kind.APPLY;
   }
 
   private static void giveUp(
-      Context c, ContractState contract, Step step, Reply.Failed failed, boolean onceItCounts) {
-    ContractState.StepId id = ContractState.StepId.of(step);
+      ContractContext c,
+      ContractState contract,
+      Step step,
+      Reply.Failed failed,
+      boolean onceItCounts) {
+    StepId id = StepId.of(step);
     if (contract.isPending(id)) {
-      contract.queue.putIfAbsent(id, step);
-      contract.doomed.putIfAbsent(id, failed);
+      contract.inFlight.queue.putIfAbsent(id, step);
+      contract.inFlight.givenUp.putIfAbsent(id, failed);
     } else {
       end(c, contract, step, failed, onceItCounts);
     }
   }
 
   private static void end(
-      Context c, ContractState contract, Step step, Reply.Failed failed, boolean onceItCounts) {
-    ContractState.StepId id = ContractState.StepId.of(step);
-    contract.queue.remove(id);
-    contract.doomed.remove(id);
+      ContractContext c,
+      ContractState contract,
+      Step step,
+      Reply.Failed failed,
+      boolean onceItCounts) {
+    StepId id = StepId.of(step);
+    contract.inFlight.queue.remove(id);
+    contract.inFlight.givenUp.remove(id);
     ContractRepeats.track(c, contract, step);
-    Ask ask = contract.ask(id);
+    Ask ask = contract.asks.get(id);
     if (ask == null
         && failed.code() == Refusal.NEEDS_APPROVAL
         && step.kind() == Step.Kind.APPLY
@@ -212,7 +227,7 @@ final class ContractOutcomes {
     // In the same write, so that no restart comes between the step's end and the memory of it.
     c.requests.remember(step.id(), failed);
     if (onceItCounts && !contract.isFrozen()) {
-      confirmLater(contract, step.id(), contract.versions.held.number(), failed);
+      confirmLater(contract, step.id(), contract.versions.held().number(), failed);
     } else {
       c.requests.resolve(step.id(), failed);
     }

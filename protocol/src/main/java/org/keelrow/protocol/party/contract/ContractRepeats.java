@@ -5,8 +5,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.RequestState;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.rules.ContractRules;
 
 /**
@@ -19,16 +18,16 @@ import org.keelrow.protocol.rules.ContractRules;
 final class ContractRepeats {
   private ContractRepeats() {}
 
-  static boolean isMark(Context c, ContractState contract, Step step) {
+  static boolean isMark(ContractContext c, ContractState contract, Step step) {
     return step.kind() == Step.Kind.APPLY
         && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.MARK;
   }
 
   /** Whether the request has ended or is under way. Its reply is then thrown, or is to come. */
   static boolean isRepeat(
-      Context c, ContractState contract, long id, @Nullable RequestState request) {
-    ContractState.StepId stepId = new ContractState.StepId(contract.side, id);
-    ContractState.Recent recent = contract.recent(stepId);
+      ContractContext c, ContractState contract, long id, @Nullable RequestState request) {
+    StepId stepId = new StepId(contract.side, id);
+    RecentSteps.Done recent = contract.recent.get(stepId);
     Step overtaken = contract.overtaken(stepId);
     if (request != null && request.done != null) {
       repeatDone(c, contract, id, request.done.number(), request.done.version());
@@ -38,62 +37,63 @@ final class ContractRepeats {
       if (overtaken == null) {
         throw request.failed.code().because(request.failed.detail());
       }
-      replyLater(c, contract, id, contract.versions.held.number(), request.failed);
+      replyLater(c, contract, id, contract.versions.held().number(), request.failed);
     } else if (overtaken != null && contract.isDisputed()) {
       // A restart has emptied the queue. The version that stands will decide it.
-      contract.queue.putIfAbsent(stepId, overtaken);
+      contract.inFlight.queue.putIfAbsent(stepId, overtaken);
     } else {
-      return contract.queue.containsKey(stepId)
-          || contract.ask(stepId) != null
-          || contract.unconfirmed.stream().anyMatch(waiting -> waiting.id() == id);
+      return contract.inFlight.queue.containsKey(stepId)
+          || contract.asks.get(stepId) != null
+          || contract.inFlight.unconfirmed.stream().anyMatch(waiting -> waiting.id() == id);
     }
     return true;
   }
 
   static void repeatDone(
-      Context c, ContractState contract, long id, long number, @Nullable ContractVersion version) {
-    ContractVersion held = contract.versions.held;
+      ContractContext c,
+      ContractState contract,
+      long id,
+      long number,
+      @Nullable ContractVersion version) {
+    ContractVersion held = contract.versions.held();
     Reply.Done done =
         new Reply.Done(contract.address, number, number == held.number() ? held : version);
     replyLater(c, contract, id, number, done);
   }
 
   /** Notes that a complete version has this step: this end's, or one that it was asked for. */
-  static void done(Context c, ContractState contract, Step step, Reply.Done done, boolean open) {
-    if (contract.recent.size() == ContractState.MOST_RECENT) {
+  static void done(
+      ContractContext c, ContractState contract, Step step, Reply.Done done, boolean open) {
+    if (contract.recent.isFull()) {
       startFiling(c, contract);
-      contract.recent.removeFirst();
     }
-    ContractState.StepId id = ContractState.StepId.of(step);
-    contract.recent.remove(contract.recent(id));
-    contract.recent.add(new ContractState.Recent(id, done.number()));
+    contract.recent.add(StepId.of(step), done.number());
     if (step.by() != contract.side) {
       return;
     }
     if (!isMark(c, contract, step)) {
-      if (!open || contract.filesMarks) {
+      if (!open || contract.recent.hasOverflowed()) {
         c.requests.remember(step.id(), done);
       }
-    } else if (contract.filesMarks) {
+    } else if (contract.recent.hasOverflowed()) {
       c.requests.file(step.id(), commandOf(contract, step), done.number());
     }
   }
 
   /** Gives a mark of this end's that has not gone through a record, to hold how it ends. */
-  static void track(Context c, ContractState contract, Step step) {
+  static void track(ContractContext c, ContractState contract, Step step) {
     if (step.by() == contract.side && isMark(c, contract, step)) {
       c.requests.track(step.id(), commandOf(contract, step));
     }
   }
 
   /** Files this end's ids that only the contract's record has, before the first is pushed out. */
-  static void startFiling(Context c, ContractState contract) {
-    if (contract.filesMarks) {
+  static void startFiling(ContractContext c, ContractState contract) {
+    if (contract.recent.hasOverflowed()) {
       return;
     }
-    contract.filesMarks = true;
-    c.contracts.changed(contract);
-    for (ContractState.Recent recent : contract.recent) {
+    contract.recent.overflow();
+    for (RecentSteps.Done recent : contract.recent.all()) {
       if (recent.step().by() == contract.side) {
         c.requests.fileIfNew(recent.step().id(), recent.number());
       }
@@ -105,8 +105,8 @@ final class ContractRepeats {
   }
 
   private static void replyLater(
-      Context c, ContractState contract, long id, long number, Reply reply) {
+      ContractContext c, ContractState contract, long id, long number, Reply reply) {
     ContractOutcomes.confirmLater(contract, id, number, reply);
-    c.stirredContracts.add(contract.address);
+    contract.markReady();
   }
 }

@@ -1,23 +1,15 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Ask;
-import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
-import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
@@ -25,305 +17,163 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.Batches;
+import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.party.core.Versions;
-import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
-import org.keelrow.protocol.store.Store;
 
-/** One end's record of a contract. */
-public final class ContractState extends Stored {
-  /** Names a step: each end chooses the ids of its own. */
-  record StepId(Side by, long id) {
-    static StepId of(Step step) {
-      return new StepId(step.by(), step.id());
-    }
-  }
-
-  /** A step that is in a complete version. */
-  record Recent(StepId step, long number) implements Writable {
-    @Override
-    public void write(Out out) {
-      out.choice(step.by).i64(step.id).count(number);
-    }
-  }
-
-  /** A reply that waits for a complete version to count. */
-  record Unconfirmed(long batch, long number, long id, Reply reply) {}
-
+/**
+ * One end's state of a contract: its {@link Phase}, its {@link Dispute}, and the parts that hold
+ * its versions, asks, leases and waits. {@link ContractRecord} is its stored form.
+ */
+final class ContractState extends Stored {
   /** A proposal of this end's that could still stand, until the batch that overtook it counts. */
   record Overtaken(long batch, Proposal<ContractVersion, Step> proposal) {}
 
-  static final int MOST_RECENT = 8;
+  final Hash address;
+  final ContractTerms terms;
+  final Side side;
+  final String reference;
+  final Versions<ContractVersion, Step> versions;
+  final Asks asks;
+  final RecentSteps recent;
+  final Funding funding;
+  final Routing routing;
+  final Waits waits;
+  final InFlight inFlight = new InFlight();
 
-  public final Hash address;
-  public final ContractTerms terms;
-  public final Side side;
-  public final String reference;
-  public final Versions<ContractVersion, Step> versions;
-
-  /** The stakes of the lease that the held version names. */
-  public Amounts stakes = Amounts.NONE;
-
-  /** Its leases that have not paid this end yet. */
-  public List<Hash> leases = new ArrayList<>();
-
-  /** What either end has asked for. */
-  public List<Ask> asks = new ArrayList<>();
-
-  List<Recent> recent = new ArrayList<>();
-
-  /** Whether the recent steps have overflowed, so that this end's marks are filed too. */
-  boolean filesMarks;
-
-  List<Overtaken> overtaken = List.of();
-
-  /** When the first end may ask again for an operation that is due. Not saved. */
-  long dueAskAt;
-
-  /** Whether its owner has been told that its maturity waits. */
-  boolean toldOfDelay;
-
-  /**
-   * For the first end: the lease that it is opening for a move, and the hubs that have declined.
-   */
-  public @Nullable Hash candidate;
-
-  List<Integer> avoid = new ArrayList<>();
-  int attempts;
-  public long leasesMade;
-
-  /** Whether it takes a hand-off rather than a re-route when a hub declines. */
-  boolean stay;
-
-  /** Whether this end has decided to claim it. */
-  public boolean claimed;
-
-  public Status.@Nullable Contract status;
-
-  /** Why the open failed. */
-  @Nullable Refusal failure;
-
-  /** When all was collected, or the open failed; 0 until then. */
-  public long endedAt;
-
-  /** When it last made progress other than by a mark; repeats are timed from this. */
-  public long since;
-
-  /** When this end first signed a step, other than a mark, that is still undecided; or 0. */
-  long signedAt;
-
-  /** For the first end, from the open on. Records from 0.4.0 have none until they next need it. */
-  @Nullable HubPrice price;
-
-  /** The latest version that changed anything but the marks and the path. */
-  long changedIn;
-
-  /** What approvals by trust have put at stake in it, until it ends. */
-  public long trustStake;
-
-  /** When the owner asked for the path that is being sought, at the rates of then; or 0. */
-  long pricedAt;
-
-  /** When this end first offered to settle it at maturity; or 0. */
-  long settlingSince;
-
-  public long payout;
-  public String reason = "";
-
-  // Not saved.
-  /** Steps that this end is to propose, until they are in a complete version. */
-  final Map<StepId, Step> queue = new LinkedHashMap<>();
-
-  /** Those of them that are refused, but are in a version that could still stand. */
-  final Map<StepId, Reply.Failed> doomed = new LinkedHashMap<>();
-
-  final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>(1);
-
-  /** A proposal that came before its base, or before the lease that it names counts here. */
-  public @Nullable Proposal<ContractVersion, Step> parked;
-
-  /** When the other end last wrote about it, and when to ask again whether it is there. */
-  long heardAt;
-
-  long pingAt;
-
-  /** Whether its leases must hear of a change, once that counts. */
-  boolean leasesBehind;
-
-  public ContractView.Phase tallied = ContractView.Phase.OPENING;
+  private Phase phase;
+  private Dispute dispute;
+  private List<Overtaken> overtaken;
+  private long changedIn;
+  private String reason;
 
   ContractState(
       Hash address,
       ContractTerms terms,
       String reference,
-      Versions<ContractVersion, Step> versions) {
+      Versions<ContractVersion, Step> versions,
+      Asks asks,
+      RecentSteps recent,
+      Funding funding,
+      Routing routing,
+      Waits waits,
+      Phase phase,
+      Dispute dispute,
+      List<Overtaken> overtaken,
+      long changedIn,
+      String reason) {
     this.address = address;
     this.terms = terms;
     this.reference = reference;
-    this.versions = versions;
+    this.versions = own(versions);
+    this.asks = own(asks);
+    this.recent = own(recent);
+    this.funding = own(funding);
+    this.routing = own(routing);
+    this.waits = own(waits);
+    this.phase = phase;
+    this.dispute = dispute;
+    this.overtaken = List.copyOf(overtaken);
+    this.changedIn = changedIn;
+    this.reason = reason;
     side = versions.side;
   }
 
-  static ContractState unopened(ContractTerms terms, Side side, String reference) {
+  static ContractState unopened(ContractTerms terms, Side side, String reference, boolean stays) {
     Hash address = terms.address();
+    OptionalLong never = OptionalLong.empty();
     return new ContractState(
-        address, terms, reference, new Versions<>(side, ContractVersion.initial(address), null));
+        address,
+        terms,
+        reference,
+        new Versions<>(side, ContractVersion.initial(address), null),
+        new Asks(List.of()),
+        new RecentSteps(new ArrayList<>(), false),
+        new Funding(Amounts.NONE, List.of(), 0, 0, 0),
+        new Routing(stays, null, List.of(), 0, null, never),
+        new Waits(0, never, never, false),
+        Phase.OPENING,
+        Dispute.NONE,
+        List.of(),
+        0,
+        "");
   }
 
-  public static @Nullable ContractState load(Store store, int account, Hash address) {
-    byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
-    return value == null ? null : decode(account, address, value);
+  // What it is.
+
+  Phase phase() {
+    return phase;
   }
 
-  public static ContractState decode(int account, Hash address, byte[] value) {
-    In in = new In(value);
-    Answer.OnContract answer = Records.answer(in, Answer.OnContract.class);
-    ContractTerms terms = ContractTerms.read(in);
-    Side side = terms.first() == account ? Side.FIRST : Side.SECOND;
-    ContractState k =
-        new ContractState(
-            address,
-            terms,
-            in.text(Command.Open.MAX_REFERENCE),
-            Versions.read(
-                in,
-                side,
-                answer == null ? null : answer.version(),
-                ContractVersion::read,
-                Step::read));
-    k.stakes = Amounts.read(in);
-    k.leases = in.list(Integer.MAX_VALUE, i -> i.flag() ? Hash.read(i) : k.versions.held.lease());
-    k.asks = in.list(Integer.MAX_VALUE, Ask::read);
-    k.recent = in.list(MOST_RECENT, i -> new Recent(new StepId(Side.read(i), i.i64()), i.count()));
-    k.candidate = in.maybe(Hash::read);
-    k.avoid = in.list(Integer.MAX_VALUE, In::id);
-    k.attempts = in.id();
-    k.leasesMade = in.count();
-    k.stay = in.flag();
-    k.claimed = in.flag();
-    k.status = in.maybe(i -> Status.read(i, Status.Contract.class));
-    k.failure = in.maybe(Refusal::read);
-    k.endedAt = in.count();
-    k.since = in.count();
-    k.scheduled = in.count();
-    k.payout = in.cents();
-    k.reason = in.text(Event.MAX_TEXT);
-    if (!in.isDone()) {
-      k.filesMarks = in.flag();
-      // Whatever is read is saved, so its batch counts.
-      k.overtaken =
-          in.list(
-              Integer.MAX_VALUE,
-              i -> new Overtaken(0, Proposal.read(i, ContractVersion::read, Step::read)));
-    }
-    if (!in.isDone()) {
-      k.signedAt = in.count();
-      k.price = in.maybe(HubPrice::read);
-      k.toldOfDelay = in.flag();
-    }
-    // An older record does not say, so whatever was asked on an earlier version is stale.
-    k.changedIn = in.isDone() ? k.versions.held.number() : in.count();
-    k.trustStake = in.isDone() ? 0 : in.cents();
-    k.pricedAt = in.isDone() ? 0 : in.count();
-    k.settlingSince = in.isDone() ? 0 : in.count();
-    for (Proposal<ContractVersion, Step> signed : k.versions.pending) {
-      signed.changes().forEach(step -> k.queue.put(StepId.of(step), step));
-    }
-    k.tallied = k.phase();
-    return k;
+  Dispute dispute() {
+    return dispute;
   }
 
-  @Override
-  public byte[] encode() {
-    Out out = Records.begin(answer()).put(terms).text(reference);
-    versions.write(out);
-    out.put(stakes).count(leases.size());
-    leases.forEach(lease -> out.maybe(lease.equals(versions.held.lease()) ? null : lease));
-    out.list(asks).list(recent).maybe(candidate).counts(avoid).count(attempts).count(leasesMade);
-    out.flag(stay).flag(claimed).maybe(status).flag(failure != null);
-    if (failure != null) {
-      out.choice(failure);
-    }
-    out.count(endedAt).count(since).count(firstVisit()).count(payout).text(reason);
-    out.flag(filesMarks).list(overtaken.stream().map(Overtaken::proposal).toList());
-    out.count(signedAt).maybe(price).flag(toldOfDelay).count(changedIn).count(trustStake);
-    return out.count(pricedAt).count(settlingSince).toBytes();
-  }
-
-  @Override
-  public byte[] key(int account) {
-    return Records.key(account, Records.Kind.CONTRACT, address);
-  }
-
-  @Override
-  public boolean isPinned() {
-    return !queue.isEmpty()
-        || !unconfirmed.isEmpty()
-        || !versions.pending.isEmpty()
-        || parked != null
-        || leasesBehind;
-  }
-
-  public int peer() {
+  int peer() {
     return terms.account(side.other());
   }
 
-  @Nullable Answer answer() {
-    return versions.complete == null ? null : new Answer.OnContract(versions.complete);
+  /** The latest version that changed anything but the marks and the path. */
+  long changedIn() {
+    return changedIn;
   }
 
-  /** Rule 7: whether this end has made or seen a claim. */
-  public boolean isDisputed() {
-    return claimed || status != null;
-  }
-
-  public boolean isFrozen() {
-    return status != null && status.window() == null;
-  }
-
-  /** The version that stood, or until a freeze the held one. */
-  public ContractVersion standing() {
-    return status != null && isFrozen() && !wasPaidBeforeItFroze() ? status.shown() : versions.held;
-  }
-
-  /** Such a freeze decides nothing. It is the last thing to set {@link #since}. */
-  private boolean wasPaidBeforeItFroze() {
-    return versions.held.settled() && endedAt != 0 && endedAt < since;
+  /** Why it is disputed, or how it has ended, in words; or empty. */
+  String reason() {
+    return reason;
   }
 
   boolean isOpened() {
-    return !versions.held.lease().isZero();
+    return !versions.held().lease().isZero();
   }
 
-  @Nullable Ask ask(StepId id) {
-    for (Ask ask : asks) {
-      if (StepId.of(ask.step()).equals(id)) {
-        return ask;
-      }
-    }
-    return null;
+  boolean isLive() {
+    return phase instanceof Phase.Live && !isDisputed();
   }
 
-  void setStage(Ask ask, Ask.Stage stage) {
-    asks.remove(ask);
-    asks.add(ask.at(stage));
+  /** Whether this end has made or seen a claim. */
+  boolean isDisputed() {
+    return !(dispute instanceof Dispute.None);
   }
 
-  @Nullable Recent recent(StepId id) {
-    for (Recent done : recent) {
-      if (done.step.equals(id)) {
-        return done;
-      }
-    }
-    return null;
+  boolean isFrozen() {
+    return dispute instanceof Dispute.Frozen;
+  }
+
+  /** Rule 3: whether this end may act on the held version. */
+  boolean counts() {
+    return !isDisputed() && isSaved();
+  }
+
+  /** Rule 7. Nor is anything signed above a settled version, on which rule 6 relies. */
+  boolean maySign() {
+    return !isDisputed() && !versions.held().settled();
+  }
+
+  /** The version that stood, or until a freeze the held one. */
+  ContractVersion standing() {
+    return dispute instanceof Dispute.Frozen frozen && !wasPaidBeforeItFroze()
+        ? frozen.status().shown()
+        : versions.held();
+  }
+
+  @Nullable Answer answer() {
+    Cosigned<ContractVersion> complete = versions.complete();
+    return complete == null ? null : new Answer.OnContract(complete);
   }
 
   /** Whether the step is in a proposal of this end's that is built on the held version. */
   boolean isPending(StepId id) {
     return versions.anyPending(signed -> StepId.of(signed).equals(id));
+  }
+
+  List<Overtaken> overtaken() {
+    return overtaken;
   }
 
   /** The step, if it is in an overtaken proposal. */
@@ -338,29 +188,157 @@ public final class ContractState extends Stored {
     return null;
   }
 
+  /** Its phase and its dispute in one word, as its owner sees them. */
+  ContractView.Phase shownPhase() {
+    if (isDisputed() && !phase.isOver()) {
+      return isFrozen() ? ContractView.Phase.FROZEN : ContractView.Phase.DISPUTED;
+    }
+    return switch (phase) {
+      case Phase.Live _ -> ContractView.Phase.LIVE;
+      case Phase.Opening _ -> isInvited() ? ContractView.Phase.INVITED : ContractView.Phase.OPENING;
+      case Phase.Settled _ -> ContractView.Phase.SETTLED;
+      case Phase.Failed _ -> ContractView.Phase.FAILED;
+      case Phase.Ended _ -> ContractView.Phase.ENDED;
+    };
+  }
+
+  // Transitions.
+
   /** Holds a complete version, and keeps the proposals that it overtakes. */
-  void complete(long batch, ContractVersion version, Signature own, Signature others) {
-    for (Proposal<ContractVersion, Step> signed : versions.pending) {
+  void complete(ContractVersion version, Signature own, Signature others) {
+    completed();
+    for (Proposal<ContractVersion, Step> signed : versions.pending()) {
       if (signed.version().number() != version.number()) {
-        overtaken =
-            Stream.concat(overtaken.stream(), Stream.of(new Overtaken(batch, signed))).toList();
+        Overtaken more = new Overtaken(completedIn(), signed);
+        overtaken = Stream.concat(overtaken.stream(), Stream.of(more)).toList();
       }
     }
     versions.complete(version, own, others);
+    phase = phase.isOver() ? phase : Phase.of(version);
   }
 
-  public ContractView.Phase phase() {
-    if (failure != null) {
-      return ContractView.Phase.FAILED;
-    } else if (endedAt > 0) {
-      return ContractView.Phase.ENDED;
-    } else if (isDisputed()) {
-      return isFrozen() ? ContractView.Phase.FROZEN : ContractView.Phase.DISPUTED;
-    } else if (isOpened()) {
-      return versions.held.settled() ? ContractView.Phase.SETTLED : ContractView.Phase.LIVE;
+  /** Holds a version of its own that stood on the ledger, and that it never got back. */
+  void adopt(ContractVersion stood) {
+    completed();
+    versions.adopt(stood);
+    phase = phase.isOver() ? phase : Phase.of(stood);
+  }
+
+  /** A step in this version changes what an end can win or lose. */
+  void positionChanged(long version) {
+    changedIn = version;
+    save();
+  }
+
+  /** Forgets the overtaken proposals that a saved version has killed. */
+  void forgetOvertaken(Batches batches) {
+    if (!overtaken.isEmpty() && !isDisputed()) {
+      overtaken = overtaken.stream().filter(signed -> !batches.isSaved(signed.batch)).toList();
+      saveWithTheNextChange();
     }
-    boolean invited =
-        side == Side.SECOND && !asks.isEmpty() && asks.getFirst().stage() == Ask.Stage.WAITING;
-    return invited ? ContractView.Phase.INVITED : ContractView.Phase.OPENING;
+  }
+
+  /** Decides to claim it. That is saved before the claim leaves, and ends all signing. */
+  void claim(long height) {
+    require(!isDisputed(), "it is claimed only once");
+    dispute = new Dispute.Claiming();
+    waits.progressed(height);
+    changed();
+  }
+
+  /** Takes in what the ledger shows of a claim. */
+  void onLedger(Status.Contract status, long height) {
+    dispute = Dispute.of(status, dispute.claimedHere());
+    waits.progressed(height);
+    changed();
+  }
+
+  /** The freeze has decided every proposal of this end's. */
+  void dropProposals() {
+    overtaken = List.of();
+    versions.dropPending();
+    save();
+  }
+
+  void explain(String words) {
+    reason = words;
+    save();
+  }
+
+  /** The open will not be carried out. */
+  void fail(Reply.Failed why) {
+    require(!isOpened(), "only an open fails");
+    phase = new Phase.Failed(why.code(), phase.endedAt());
+    reason = why.detail();
+    changed();
+  }
+
+  /** An open that this end gave up after signing it has stood on the ledger. */
+  void openedAfterAll() {
+    if (phase instanceof Phase.Failed(_, OptionalLong endedAt)) {
+      phase =
+          endedAt.isPresent() ? new Phase.Ended(endedAt.getAsLong()) : Phase.of(versions.held());
+      save();
+    }
+  }
+
+  /** Its last lease has paid. */
+  void end(long height) {
+    require(funding.leases().isEmpty(), "it ends only once it is paid");
+    phase =
+        phase instanceof Phase.Failed failed
+            ? new Phase.Failed(failed.code(), Heights.of(height))
+            : new Phase.Ended(Heights.of(height).getAsLong());
+    save();
+  }
+
+  @Override
+  protected void checkInvariants() {
+    ContractVersion held = versions.held();
+    require(phase.isOver() || phase.equals(Phase.of(held)), "its phase is its held version's");
+    require(side == Side.FIRST || routing.candidate() == null, "only the first end drafts leases");
+    require(versions.isWhole(), "its signatures and its answer are for versions that it has");
+    assert versions.neverReuseANumber() : "rule 1";
+    assert versions.pending().isEmpty() || !held.settled() : "nothing is signed above a settlement";
+    assert !isFrozen() || (versions.pending().isEmpty() && overtaken.isEmpty())
+        : "a freeze decides every proposal";
+    assert Set.copyOf(funding.leases()).size() == funding.leases().size() : "a lease is there once";
+    assert funding.leases().size() <= ContractMoves.MOST_LEASES : "its leases are few";
+    assert asks.all().stream().allMatch(ask -> ask.equals(asks.get(StepId.of(ask.step()))))
+        : "an id names one ask";
+    assert inFlight.queue.keySet().containsAll(inFlight.givenUp.keySet())
+        : "a step that is given up waits for the version that kills it";
+    assert phase.endedAt().isEmpty() || funding.trustStake() == 0 : "trust is free once it ends";
+  }
+
+  @Override
+  public byte[] encode() {
+    return ContractRecord.encode(this);
+  }
+
+  @Override
+  public byte[] key(int account) {
+    return Records.key(account, Records.Kind.CONTRACT, address);
+  }
+
+  @Override
+  public boolean isPinned() {
+    return !inFlight.isEmpty() || !versions.pending().isEmpty();
+  }
+
+  @Override
+  public String toString() {
+    return "contract " + address;
+  }
+
+  /** Such a freeze decides nothing. It is the last thing to count as progress. */
+  private boolean wasPaidBeforeItFroze() {
+    return versions.held().settled() && phase.endedAt().orElse(Long.MAX_VALUE) < waits.since();
+  }
+
+  private boolean isInvited() {
+    return side == Side.SECOND
+        && !asks.isEmpty()
+        && asks.all().getFirst().stage() == Ask.Stage.WAITING;
   }
 }

@@ -1,23 +1,20 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.function.Supplier;
 import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.lease.Grounds;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 
 /** Works a contract's state through steps, the same way for the proposer and the acceptor. */
-public final class ContractSteps {
-  private final Context c;
+final class ContractSteps {
+  private final ContractContext c;
   private final ContractState contract;
   private final ContractRules rules;
   private Hash lease;
@@ -30,20 +27,20 @@ public final class ContractSteps {
   private boolean changed;
 
   /** Starts from the held version. */
-  ContractSteps(Context c, ContractState contract) {
+  ContractSteps(ContractContext c, ContractState contract) {
     this.c = c;
     this.contract = contract;
     rules = c.rulesOf(contract);
-    ContractVersion held = contract.versions.held;
+    ContractVersion held = contract.versions.held();
     lease = held.lease();
-    stakes = contract.stakes;
+    stakes = contract.funding.stakes();
     state = held.state();
     settled = held.settled();
     gain = held.gain();
   }
 
-  public static boolean isMature(Context c, ContractState contract) {
-    return c.height >= Maturities.of(c, contract);
+  static boolean isMature(ContractContext c, ContractState contract) {
+    return c.height() >= Maturities.of(c, contract);
   }
 
   /** Applies a step, or refuses it and stays as it was. */
@@ -51,7 +48,7 @@ public final class ContractSteps {
     Refusal.CONTRACT_ENDED.unless(!settled, "the contract is settled");
     Refusal.WRONG_STATE.unless(
         !lease.isZero() || step.kind() == Step.Kind.MOVE, "the contract is not open yet");
-    Ask ask = step.isPathOnly() ? null : contract.ask(ContractState.StepId.of(step));
+    Ask ask = step.isPathOnly() ? null : contract.asks.get(StepId.of(step));
     AskBases.requireCurrent(ask == null || !(changed || AskBases.isStale(contract, ask)));
     switch (step.kind()) {
       case APPLY -> {
@@ -68,16 +65,16 @@ public final class ContractSteps {
         gain = step.gain();
       }
       case MOVE -> {
-        LeaseState target = contract.leases.contains(step.lease()) ? c.lease(step.lease()) : null;
-        if (target == null || Grounds.isSpent(target)) {
+        LeaseFacts target = contract.funding.has(step.lease()) ? c.lease(step.lease()) : null;
+        if (target == null || target.isSpent()) {
           throw Refusal.WRONG_STATE.because("the new lease has ended");
         }
-        Refusal.NOT_READY.unless(Grounds.mayBack(c, target), "the new lease does not count yet");
+        Refusal.NOT_READY.unless(target.mayBack(), "the new lease does not count yet");
         Blob next = stateAfter(step);
         Refusal.NO_CAPACITY.unless(
-            target.terms.stakes().covers(needs(next)), "the new lease is too small");
+            target.terms().stakes().covers(needs(next)), "the new lease is too small");
         lease = step.lease();
-        stakes = target.terms.stakes();
+        stakes = target.terms().stakes();
         state = next;
       }
     }
@@ -91,7 +88,7 @@ public final class ContractSteps {
 
   /** Refuses a step of the other end's unless this end's owner or policy has consented to it. */
   void requireConsent(Step step) {
-    Ask ask = contract.ask(ContractState.StepId.of(step));
+    Ask ask = contract.asks.get(StepId.of(step));
     boolean agreed = ask != null && step.fulfils(ask.step()) && isAgreed(contract, ask);
     // Standing policy does not overrule the owner.
     Refusal.REJECTED.unless(
@@ -108,7 +105,7 @@ public final class ContractSteps {
           Refusal.NEEDS_APPROVAL.unless(
               step.by() == proposer
                   && (agreed
-                      || guarded(
+                      || Refused.ifMalformed(
                           () ->
                               rules.manner(step.operation()) != ContractRules.Manner.NEGOTIATED
                                   && rules.isAcceptable(
@@ -159,33 +156,24 @@ public final class ContractSteps {
 
   ContractVersion version(long number) {
     return new ContractVersion(
-        contract.address, number, contract.versions.held.number(), lease, settled, gain, state);
+        contract.address, number, contract.versions.held().number(), lease, settled, gain, state);
   }
 
   private Blob stateAfter(Step step) {
     Blob params = contract.terms.params();
     if (lease.isZero()) {
       Refusal.INVALID.unless(step.operation().size() == 0, "an open has no operation");
-      return guarded(() -> rules.start(params));
+      return Refused.ifMalformed(() -> rules.start(params));
     }
     if (step.isPathOnly()) {
       return state;
     }
-    Blob next = guarded(() -> rules.apply(params, state, step.by(), step.operation()));
+    Blob next = Refused.ifMalformed(() -> rules.apply(params, state, step.by(), step.operation()));
     Refusal.INVALID.unless(next.size() <= ContractVersion.MAX_STATE, "the state would be too long");
     return next;
   }
 
   private Amounts needs(Blob of) {
-    return guarded(() -> rules.stakes(contract.terms.params(), of));
-  }
-
-  /** Runs something on bytes from outside, so that a malformed value is only a refusal. */
-  public static <T> T guarded(Supplier<T> work) {
-    try {
-      return work.get();
-    } catch (Malformed malformed) {
-      throw Refusal.INVALID.because(String.valueOf(malformed.getMessage()));
-    }
+    return Refused.ifMalformed(() -> rules.stakes(contract.terms.params(), of));
   }
 }

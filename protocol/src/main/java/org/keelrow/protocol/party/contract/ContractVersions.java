@@ -10,7 +10,6 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Objection;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -20,53 +19,52 @@ final class ContractVersions {
   private ContractVersions() {}
 
   static void onProposal(
-      Context c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+      ContractContext c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
     ContractVersion version = proposal.version();
     Versions.Reception reception = contract.versions.receive(version);
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
       sendAcceptance(c, contract);
     } else if (reception == Versions.Reception.KEEP) {
-      contract.parked = proposal;
+      contract.inFlight.parked = proposal;
     } else if (reception != Versions.Reception.IGNORE
-        && maySign(contract)
+        && contract.maySign()
         && c.isBy(contract.peer(), proposal.signature(), version.digest(c.network))) {
       consider(c, contract, proposal, reception == Versions.Reception.CONSIDER);
     }
   }
 
-  static void onAccept(Context c, ContractState contract, ContractMessage.Accept accept) {
+  static void onAccept(ContractContext c, ContractState contract, ContractMessage.Accept accept) {
     Proposal<ContractVersion, Step> mine = contract.versions.awaited(accept.version().number());
     // After a claim it cannot count. Left pending, its steps are decided by the version that
     // stands.
     if (mine != null
         && !contract.isDisputed()
         && c.isBy(contract.peer(), accept.signature(), mine.version().digest(c.network))) {
-      ContractVersion before = contract.versions.held;
-      contract.complete(c.batch, mine.version(), mine.signature(), accept.signature());
+      ContractVersion before = contract.versions.held();
+      contract.complete(mine.version(), mine.signature(), accept.signature());
       ContractOutcomes.completed(c, contract, before, mine.changes());
     }
   }
 
-  static void onRefuse(Context c, ContractState contract, ContractMessage.Refuse refusal) {
+  static void onRefuse(ContractContext c, ContractState contract, ContractMessage.Refuse refusal) {
     Proposal<ContractVersion, Step> mine = contract.versions.awaited(refusal.number());
     if (mine == null) {
       return;
     }
-    contract.versions.awaiting = false;
+    contract.versions.onRefused();
     for (Objection objection : refusal.objections()) {
       if (objection.index() < mine.changes().size()) {
         Reply.Failed failed = new Reply.Failed(objection.code(), "the other end refused it");
         ContractOutcomes.drop(c, contract, mine.changes().get(objection.index()), failed);
       }
     }
-    c.changed(contract);
   }
 
   /** Considers a parked proposal again, repeats one that is overdue, or proposes the next. */
-  static void advance(Context c, ContractState contract) {
-    Proposal<ContractVersion, Step> parked = contract.parked;
-    contract.parked = null;
-    if (!maySign(contract)) {
+  static void advance(ContractContext c, ContractState contract) {
+    Proposal<ContractVersion, Step> parked = contract.inFlight.parked;
+    contract.inFlight.parked = null;
+    if (!contract.maySign()) {
       return;
     }
     if (parked != null) {
@@ -75,27 +73,23 @@ final class ContractVersions {
     Proposal<ContractVersion, Step> overdue = contract.versions.takeOverdue(c);
     if (overdue != null) {
       send(c, contract, overdue);
-    } else if (maySign(contract)
+    } else if (contract.maySign()
         && contract.versions.mayPropose()
-        && !(contract.queue.isEmpty() && contract.versions.pending.isEmpty())
+        && !(contract.inFlight.queue.isEmpty() && contract.versions.pending().isEmpty())
         && !Unanswered.holdsBack(c, contract)) {
       propose(c, contract);
     }
   }
 
-  /** Rules 6 and 7. */
-  private static boolean maySign(ContractState contract) {
-    return !contract.isDisputed() && !contract.versions.held.settled();
-  }
-
-  private static void propose(Context c, ContractState contract) {
+  private static void propose(ContractContext c, ContractState contract) {
     Versions<ContractVersion, Step> versions = contract.versions;
     ContractSteps next = new ContractSteps(c, contract);
     List<Step> steps = new ArrayList<>();
-    List<Step> queued = contract.queue.values().stream().limit(Proposal.MAX_CHANGES).toList();
+    List<Step> queued =
+        contract.inFlight.queue.values().stream().limit(Proposal.MAX_CHANGES).toList();
     for (Step step : versions.mustProposeNothing() ? List.<Step>of() : queued) {
       try {
-        if (!contract.doomed.containsKey(ContractState.StepId.of(step))) {
+        if (!contract.inFlight.givenUp.containsKey(StepId.of(step))) {
           Step priced = Maturities.repriced(step, next);
           next.apply(priced);
           steps.add(priced);
@@ -104,16 +98,16 @@ final class ContractVersions {
         ContractOutcomes.drop(c, contract, step, Reply.Failed.of(refused));
       }
     }
-    if (!steps.isEmpty() || !versions.pending.isEmpty()) {
+    if (!steps.isEmpty() || !versions.pending().isEmpty()) {
       send(c, contract, versions.propose(c, next.version(versions.nextNumber()), steps));
-      c.contracts.changed(contract);
-    } else if (!contract.queue.isEmpty()) {
-      c.stirredContracts.add(contract.address);
+
+    } else if (!contract.inFlight.queue.isEmpty()) {
+      contract.markReady();
     }
   }
 
   private static void consider(
-      Context c,
+      ContractContext c,
       ContractState contract,
       Proposal<ContractVersion, Step> proposal,
       boolean mayAccept) {
@@ -129,7 +123,7 @@ final class ContractVersions {
         next.apply(step);
       } catch (Refused refused) {
         if (refused.code() == Refusal.NOT_READY && mayAccept) {
-          contract.parked = proposal;
+          contract.inFlight.parked = proposal;
           return;
         }
         objections.add(new Objection(i, refused.code()));
@@ -137,13 +131,13 @@ final class ContractVersions {
     }
     ContractVersion version = proposal.version();
     if (mayAccept && objections.isEmpty() && version.equals(next.version(version.number()))) {
-      ContractVersion before = contract.versions.held;
-      contract.complete(c.batch, version, c.sign(version.digest(c.network)), proposal.signature());
+      ContractVersion before = contract.versions.held();
+      contract.complete(version, c.sign(version.digest(c.network)), proposal.signature());
       ContractOutcomes.completed(c, contract, before, proposal.changes());
       sendAcceptance(c, contract);
     } else {
       contract.versions.refuse(version);
-      c.changed(contract);
+
       c.outbox.send(
           contract.peer(),
           new ContractMessage.Refuse(contract.address, version.number(), objections));
@@ -151,15 +145,15 @@ final class ContractVersions {
   }
 
   private static void send(
-      Context c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+      ContractContext c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
     // Only a settlement at maturity relies on the ledger; a mark must not wait for a block.
-    long height = proposal.version().settled() ? c.height : 0;
+    long height = proposal.version().settled() ? c.height() : 0;
     c.outbox.send(contract.peer(), new ContractMessage.Propose(height, proposal));
   }
 
-  private static void sendAcceptance(Context c, ContractState contract) {
+  private static void sendAcceptance(ContractContext c, ContractState contract) {
     c.outbox.send(
         contract.peer(),
-        new ContractMessage.Accept(contract.versions.held, contract.versions.ownSignature()));
+        new ContractMessage.Accept(contract.versions.held(), contract.versions.ownSignature()));
   }
 }

@@ -6,9 +6,8 @@ import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.Requests;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.ContractRules.Due;
 
 /**
@@ -19,47 +18,46 @@ final class DueOperations {
   private DueOperations() {}
 
   /** For a live contract. It waits a window, so that the other end has seen the same fixings. */
-  static void advance(Context c, ContractState contract) {
+  static void advance(ContractContext c, ContractState contract) {
     long window = c.margins.window();
-    Due due = contract.side == Side.FIRST ? due(c, contract, c.height - window) : null;
+    Due due = contract.side == Side.FIRST ? due(c, contract, c.height() - window) : null;
     if (due == null) {
       return;
     }
     // A whole month's strips are due together.
     long from = due.height() + window + contract.address.spread(c.params.lease() / 16 + 1);
-    long at = Math.max(from, contract.dueAskAt);
-    if (c.height < at || due.operation().size() == 0) {
-      contract.wakeBy(Math.max(at, c.height + 1));
+    long at = Math.max(from, contract.inFlight.dueAskAt);
+    if (c.height() < at || due.operation().size() == 0) {
+      contract.wakeBy(Math.max(at, c.height() + 1));
       return;
     }
-    contract.dueAskAt = c.height + c.params.lease() / 4;
-    contract.wakeBy(contract.dueAskAt);
-    long id = Requests.idOf("due", out -> out.put(contract.address).count(c.height));
+    contract.inFlight.dueAskAt = c.height() + c.params.lease() / 4;
+    contract.wakeBy(contract.inFlight.dueAskAt);
+    long id = Requests.idOf("due", out -> out.put(contract.address).count(c.height()));
     Step step = new Step(Side.FIRST, id, Step.Kind.APPLY, due.operation(), 0, Hash.ZERO);
     if (isOnHubs(c, contract)
         && !ContractSteps.isMature(c, contract)
         && ContractAsks.hasRoom(contract, Side.FIRST)
-        && contract.asks.stream().noneMatch(ask -> isDue(c, contract, ask.step()))) {
+        && contract.asks.all().stream().noneMatch(ask -> isDue(c, contract, ask.step()))) {
       ContractAsks.ask(c, contract, step, Route.ANY);
     }
   }
 
   /** Such a step changes no payout, so it needs no approval. */
-  static boolean isDue(Context c, ContractState contract, Step step) {
+  static boolean isDue(ContractContext c, ContractState contract, Step step) {
     Due due =
-        step.kind() == Step.Kind.APPLY && contract.isOpened() ? due(c, contract, c.height) : null;
+        step.kind() == Step.Kind.APPLY && contract.isOpened() ? due(c, contract, c.height()) : null;
     return due != null && due.operation().size() > 0 && due.operation().equals(step.operation());
   }
 
   /** A smaller lease would start the interest again that a hand-off has ended. */
-  private static boolean isOnHubs(Context c, ContractState contract) {
-    Hash address = contract.versions.held.lease();
-    LeaseState backing = contract.leases.contains(address) ? c.lease(address) : null;
-    return backing != null && backing.pot() == null;
+  private static boolean isOnHubs(ContractContext c, ContractState contract) {
+    LeaseFacts backing = c.backing(contract);
+    return backing != null && !backing.isHandedOff();
   }
 
-  private static @Nullable Due due(Context c, ContractState contract, long height) {
-    ContractVersion held = contract.versions.held;
+  private static @Nullable Due due(ContractContext c, ContractState contract, long height) {
+    ContractVersion held = contract.versions.held();
     return c.rulesOf(contract)
         .due(contract.terms.params(), held.state(), c.directory.fixings(), height);
   }

@@ -6,32 +6,24 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.doc.LeaseTerms;
 
 /** Rule 6: the split at which an end may sign a lease's CLOSED version, or a release of its pot. */
-public final class Endings {
+final class Endings {
   private Endings() {}
 
   /** The left end's share if the contract is done with this lease; null while it may be needed. */
-  public static @Nullable Long leftShare(Context c, LeaseState lease) {
-    if (lease.collected) {
-      return null;
-    }
-    ContractState contract = c.contractOf(lease);
-    if (!isDoneWith(c, contract, lease.address)) {
+  static @Nullable Long leftShare(ContractState contract, Hash lease, LeaseTerms terms) {
+    if (!isDoneWith(contract, lease)) {
       return null;
     }
     ContractVersion version = contract.standing();
-    return lease
-        .terms
-        .splitByGain(version.lease().equals(lease.address) ? version.gain() : 0)
-        .first();
+    return terms.splitByGain(version.lease().equals(lease) ? version.gain() : 0).first();
   }
 
   /** Whether the version that counts settles on this lease, or none that could stand names it. */
-  static boolean isDoneWith(Context c, ContractState contract, Hash lease) {
-    if (!contract.isFrozen() && (contract.isDisputed() || !c.isSaved(contract))) {
+  static boolean isDoneWith(ContractState contract, Hash lease) {
+    if (!contract.isFrozen() && !contract.counts()) {
       return false;
     }
     ContractVersion version = contract.standing();
@@ -39,8 +31,8 @@ public final class Endings {
       return version.settled();
     }
     return contract.isFrozen()
-        || (!lease.equals(contract.candidate)
-            && contract.versions.pending.stream()
+        || (!lease.equals(contract.routing.candidate())
+            && contract.versions.pending().stream()
                 .noneMatch(p -> p.version().lease().equals(lease)));
   }
 
@@ -54,15 +46,15 @@ public final class Endings {
   }
 
   /** The shares at which this end releases the pot. After a freeze they include agreed ones. */
-  public static List<Long> releaseShares(Context c, LeaseState lease) {
-    Long share = leftShare(c, lease);
-    ContractState contract = c.contractOf(lease);
+  static List<Long> releaseShares(
+      ContractState contract, Hash lease, LeaseTerms terms, long height) {
+    Long share = leftShare(contract, lease, terms);
     if (share != null || !contract.isFrozen()) {
       return share == null ? List.of() : List.of(share);
     }
-    return contract.asks.stream()
-        .filter(ask -> isByRelease(contract, ask) && c.height <= ask.expiry())
-        .map(ask -> lease.terms.splitByGain(ask.step().gain()).first())
+    return contract.asks.all().stream()
+        .filter(ask -> isByRelease(contract, ask) && height <= ask.expiry())
+        .map(ask -> terms.splitByGain(ask.step().gain()).first())
         .toList();
   }
 }

@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 
 /** The paths that a first end's node tries when its owner has named none. */
 final class MovePaths {
@@ -19,23 +18,25 @@ final class MovePaths {
    * In order of preference, each found only when it is needed. A resize stays on its path if it
    * can; a re-route leaves all its hubs, or else at least one.
    */
-  static Stream<List<Integer>> find(Context c, ContractState contract, Amounts stakes) {
+  static Stream<List<Integer>> find(ContractContext c, ContractState contract, Amounts stakes) {
     return find(c, contract, stakes, _ -> false);
   }
 
   /** The same, but a new path has none of the barred hubs. */
   static Stream<List<Integer>> find(
-      Context c, ContractState contract, Amounts stakes, IntPredicate barred) {
-    LeaseState backing = contract.isOpened() ? c.lease(contract.versions.held.lease()) : null;
-    List<Integer> old = backing == null ? List.of() : hubsOf(backing);
-    boolean resize = !stakes.equals(contract.stakes);
-    boolean stays = backing != null && resize && contract.attempts == 0 && backing.pot() == null;
+      ContractContext c, ContractState contract, Amounts stakes, IntPredicate barred) {
+    LeaseFacts backing =
+        contract.isOpened() ? c.port.lease(contract.versions.held().lease()) : null;
+    List<Integer> old = backing == null ? List.of() : backing.hubs();
+    boolean resize = !stakes.equals(contract.funding.stakes());
+    boolean stays =
+        backing != null && resize && contract.routing.attempts() == 0 && !backing.isHandedOff();
     List<List<Integer>> shunned = new ArrayList<>();
-    if (backing != null && !resize && contract.avoid.isEmpty()) {
+    if (backing != null && !resize && contract.routing.declinedBy().isEmpty()) {
       shunned.add(old);
       old.forEach(hub -> shunned.add(List.of(hub)));
     }
-    if (shunned.isEmpty() || requireNonNull(backing).pot() != null) {
+    if (shunned.isEmpty() || requireNonNull(backing).isHandedOff()) {
       shunned.add(List.of());
     }
     Stream<List<Integer>> others =
@@ -45,7 +46,7 @@ final class MovePaths {
   }
 
   private static Stream<List<Integer>> without(
-      Context c, ContractState contract, Amounts stakes, IntPredicate shunned) {
+      ContractContext c, ContractState contract, Amounts stakes, IntPredicate shunned) {
     return c.pathFailures.untried(
         c,
         contract.address,
@@ -56,22 +57,14 @@ final class MovePaths {
                 contract.peer(),
                 stakes,
                 c.policy().trading().maxRatePpm(),
-                hub -> shunned.test(hub) || contract.avoid.contains(hub),
+                hub -> shunned.test(hub) || contract.routing.declinedBy().contains(hub),
                 hub -> hasRoomWith(c, hub, stakes),
                 doubts));
   }
 
-  static List<Integer> hubsOf(LeaseState lease) {
-    return lease.terms.parties().subList(1, lease.terms.hubs() + 1);
-  }
-
-  private static boolean hasRoomWith(Context c, int hub, Amounts stakes) {
+  private static boolean hasRoomWith(ContractContext c, int hub, Amounts stakes) {
     Integer id = c.directory.neighbours(c.account).get(hub);
-    ChannelState channel = id == null ? null : c.channels.get(id);
-    return channel != null
-        && channel.isUsable()
-        && channel
-            .free(channel.versions.held)
-            .covers(Amounts.seenBy(channel.side, stakes.first(), stakes.second()));
+    ChannelFacts channel = id == null ? null : c.port.channel(id);
+    return channel != null && channel.isUsable() && channel.freeNow().covers(stakes);
   }
 }

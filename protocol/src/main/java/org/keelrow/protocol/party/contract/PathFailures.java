@@ -10,8 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -19,7 +18,7 @@ import org.keelrow.protocol.rules.Refusal;
  * hub can name any later one as having declined. So a failure bars no hub. It casts doubt on all of
  * the path, and the next path keeps of it only what it must. Not saved.
  */
-public final class PathFailures {
+final class PathFailures {
   /** For so many windows a contract's failures count for it. That outlasts all its tries. */
   private static final int WINDOWS_FOR_A_CONTRACT = 10;
 
@@ -51,30 +50,29 @@ public final class PathFailures {
   private final Map<Integer, Long> silentUntil = new HashMap<>();
 
   /** The hub that is said to have declined the lease, or -1. */
-  static int blamedFor(LeaseState failed) {
-    boolean named = failed.declinedBy >= 1 && failed.declinedBy <= failed.terms.hubs();
-    return named && !isSilence(failed) ? failed.partyAt(failed.declinedBy) : -1;
+  static int blamedFor(LeaseFacts failed) {
+    return isSilence(failed) ? -1 : failed.decliningHub().orElse(-1);
   }
 
-  void failed(Context c, LeaseState lease) {
+  void failed(ContractContext c, LeaseFacts lease) {
     while (!byContract.isEmpty() && !isRecent(c, byContract.firstEntry().getValue().getLast())) {
       byContract.pollFirstEntry();
     }
-    List<Failure> failures = new ArrayList<>(of(c, lease.terms.contract()));
-    if (failures.stream().noneMatch(failure -> failure.lease.equals(lease.address))) {
+    List<Failure> failures = new ArrayList<>(of(c, lease.terms().contract()));
+    if (failures.stream().noneMatch(failure -> failure.lease.equals(lease.address()))) {
 
-      failures.add(new Failure(lease.address, MovePaths.hubsOf(lease), blamedFor(lease), c.height));
-      byContract.putLast(lease.terms.contract(), failures);
+      failures.add(new Failure(lease.address(), lease.hubs(), blamedFor(lease), c.height()));
+      byContract.putLast(lease.terms().contract(), failures);
       if (isSilence(lease)) {
-        long until = c.height + (long) WINDOWS_FOR_A_SILENCE * c.margins.window();
-        MovePaths.hubsOf(lease).forEach(hub -> silentUntil.put(hub, until));
+        long until = c.height() + (long) WINDOWS_FOR_A_SILENCE * c.margins.window();
+        lease.hubs().forEach(hub -> silentUntil.put(hub, until));
       }
     }
   }
 
   /** A lease has armed, which clears its hubs. */
-  void armed(LeaseState lease) {
-    MovePaths.hubsOf(lease).forEach(silentUntil::remove);
+  void armed(LeaseFacts lease) {
+    lease.hubs().forEach(silentUntil::remove);
   }
 
   /** The contract's next move starts afresh. */
@@ -87,27 +85,28 @@ public final class PathFailures {
    * the deposits, and then whatever befell other contracts. Each is found only when it is needed.
    */
   Stream<List<Integer>> untried(
-      Context c, Hash contract, Function<Paths.Doubts, List<Integer>> search) {
+      ContractContext c, Hash contract, Function<Paths.Doubts, List<Integer>> search) {
     List<Failure> failures = of(c, contract);
     return Stream.of(
-            new Doubts(failures, silentUntil, c.height, true),
-            new Doubts(failures, silentUntil, c.height, false),
-            new Doubts(failures, Map.of(), c.height, false))
+            new Doubts(failures, silentUntil, c.height(), true),
+            new Doubts(failures, silentUntil, c.height(), false),
+            new Doubts(failures, Map.of(), c.height(), false))
         .map(search)
         .filter(hubs -> failures.stream().noneMatch(failure -> failure.hubs.equals(hubs)));
   }
 
-  private List<Failure> of(Context c, Hash contract) {
+  private List<Failure> of(ContractContext c, Hash contract) {
     return byContract.getOrDefault(contract, List.of()).stream()
         .filter(failure -> isRecent(c, failure))
         .toList();
   }
 
-  private static boolean isRecent(Context c, Failure failure) {
-    return c.height - failure.height <= (long) WINDOWS_FOR_A_CONTRACT * c.margins.window();
+  private static boolean isRecent(ContractContext c, Failure failure) {
+    return c.height() - failure.height <= (long) WINDOWS_FOR_A_CONTRACT * c.margins.window();
   }
 
-  private static boolean isSilence(LeaseState failed) {
-    return failed.declinedBy == LeaseState.NOBODY || failed.declinedFor == Refusal.EXPIRED;
+  private static boolean isSilence(LeaseFacts failed) {
+    LeaseFacts.Decline decline = failed.decline();
+    return decline == null || decline.code() == Refusal.EXPIRED;
   }
 }

@@ -1,24 +1,20 @@
 package org.keelrow.protocol.party.contract;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.Requests;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.protocol.store.Records;
 
 /**
  * Lets a trade id stand for one contract at a time. A contract holds its reference from when this
  * party offers or approves it until it fails or is settled. Different counterparties may happen to
  * use one id, so their offers do not meet each other; this party's own opens all do.
  */
-public final class References {
+final class References {
   private static final int ANY_PEER = -1;
 
   private final Long2ObjectMap<Hash> holders = new Long2ObjectOpenHashMap<>(0);
@@ -27,35 +23,35 @@ public final class References {
    * Whether standing policy must leave this open alone: its reference is taken, or the owner's
    * blotter has a row under it, which approves the offer only if the two agree.
    */
-  static boolean isSpokenFor(Context c, ContractState contract) {
+  static boolean isSpokenFor(ContractContext c, ContractState contract) {
     if (contract.isOpened() || contract.reference.isEmpty()) {
       return false;
     }
-    byte[] row = Records.key(c.account, Records.Kind.NOTE, contract.reference.getBytes(UTF_8));
-    return c.tally.references.holder(c, contract) != null || c.setup.store().get(row) != null;
+
+    return c.totals.references.holder(c, contract) != null || c.hasBlotterRow(contract.reference);
   }
 
   /** For an open that this party is about to offer or approve. Refuses a reference in use. */
-  static void claim(Context c, ContractState contract) {
+  static void claim(ContractContext c, ContractState contract) {
     if (contract.isOpened() || contract.reference.isEmpty()) {
       return;
     }
-    Hash holder = c.tally.references.holder(c, contract);
+    Hash holder = c.totals.references.holder(c, contract);
     if (holder != null) {
       throw Refusal.ALREADY_DONE.because(
           "the reference '%s' is in use by contract %s".formatted(contract.reference, holder));
     }
-    c.tally.references.set(contract, true);
+    c.totals.references.set(contract, true);
   }
 
-  public static boolean holds(Phase phase) {
+  static boolean holds(ContractView.Phase phase) {
     return switch (phase) {
       case OPENING, LIVE, DISPUTED, FROZEN -> true;
       case INVITED, SETTLED, ENDED, FAILED -> false;
     };
   }
 
-  public void set(ContractState contract, boolean held) {
+  void set(ContractState contract, boolean held) {
     for (long key : keysOf(contract)) {
       if (held) {
         holders.put(key, contract.address);
@@ -65,12 +61,12 @@ public final class References {
     }
   }
 
-  private @Nullable Hash holder(Context c, ContractState contract) {
+  private @Nullable Hash holder(ContractContext c, ContractState contract) {
     for (long key : keysOf(contract)) {
       Hash address = holders.get(key);
       ContractState other =
-          address == null || address.equals(contract.address) ? null : c.contract(address);
-      if (other != null && holds(other.phase())) {
+          address == null || address.equals(contract.address) ? null : c.contracts.get(address);
+      if (other != null && holds(other.shownPhase())) {
         return address;
       }
     }

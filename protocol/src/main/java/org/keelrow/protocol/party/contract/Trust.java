@@ -8,7 +8,6 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 
@@ -20,14 +19,14 @@ import org.keelrow.protocol.rules.Fixings;
  * So does what an unwind or a settlement gives up against the published price, and the interest
  * that a top-up adds.
  */
-public final class Trust {
+final class Trust {
   private Trust() {}
 
   /**
    * Whether it approves the step, which then counts against the limit. The step must have passed
    * {@link ContractAsks#tryOut}.
    */
-  static boolean approve(Context c, ContractState contract, Step step) {
+  static boolean approve(ContractContext c, ContractState contract, Step step) {
     Policy.TrustLimits limits = c.policy().trustLimits();
     boolean open = contract.standing().lease().isZero();
     if (!isTrusted(c, contract)
@@ -46,7 +45,7 @@ public final class Trust {
     long stake = effect.stakes().of(contract.side);
     long raised = stake - effect.stakesBefore().of(contract.side);
     // A top-up that is approved again and again, and never signed, counts once.
-    long staked = Math.max(0, Math.min(raised, stake - contract.trustStake));
+    long staked = Math.max(0, Math.min(raised, stake - contract.funding.trustStake()));
     // Whatever an open's price gives up comes out of its stake.
     long conceded = open ? 0 : Math.max(0, -effect.gainOf(contract.side));
     if (!limits.anyPrice() && raised > 0 && isOneSided(c, contract, effect)) {
@@ -56,69 +55,74 @@ public final class Trust {
     if (staked + conceded > Math.max(0, limits.limit() - used(c))) {
       return false;
     }
-    contract.trustStake += staked;
-    c.tally.trustStakes += staked;
+    contract.funding.stakeByTrust(staked);
+    c.totals.trustStakes += staked;
     lose(c, conceded);
     return true;
   }
 
   /** How far from the published price the other end's marks are taken. */
-  static long markBand(Context c, ContractState contract) {
+  static long markBand(ContractContext c, ContractState contract) {
     return c.policy().trustLimits().anyPrice() && isTrusted(c, contract)
         ? ContractRules.ANY_PRICE
         : c.policy().trading().markBandPpm();
   }
 
   /** The contract has paid out or failed. What came back of its stake is free again. */
-  static void ended(Context c, ContractState contract) {
-    long loss = contract.failure != null ? 0 : contract.stakes.of(contract.side) - contract.payout;
-    lose(c, Math.clamp(loss, 0, contract.trustStake));
-    c.tally.trustStakes -= contract.trustStake;
-    contract.trustStake = 0;
+  static void ended(ContractContext c, ContractState contract) {
+    long loss =
+        contract.phase() instanceof Phase.Failed
+            ? 0
+            : contract.funding.stakes().of(contract.side) - contract.funding.payout();
+    lose(c, Math.clamp(loss, 0, contract.funding.trustStake()));
+    c.totals.trustStakes -= contract.funding.trustStake();
+    contract.funding.releaseTrust();
   }
 
   /** How much of the limit is at stake or has been lost. */
-  public static long used(Context c) {
-    return c.tally.trustStakes + c.self.trustLost;
+  static long used(ContractContext c) {
+    return c.totals.trustStakes + c.self.trustLost;
   }
 
   /** At a fair price, more to lose than to win is still an option for the asker. */
-  private static boolean isOneSided(Context c, ContractState contract, AskEffect effect) {
+  private static boolean isOneSided(ContractContext c, ContractState contract, AskEffect effect) {
     return effect.stakes().of(contract.side) > effect.stakes().of(contract.side.other())
         && !c.rulesOf(contract).publishers(contract.terms.params()).isEmpty();
   }
 
   /** The first end pays the hubs for whatever either end adds, until maturity. */
-  private static long addedInterest(Context c, ContractState contract, AskEffect effect) {
+  private static long addedInterest(ContractContext c, ContractState contract, AskEffect effect) {
     long added = effect.stakes().total() - effect.stakesBefore().total();
     if (contract.side != Side.FIRST || added <= 0) {
       return 0;
     }
-    long life = Math.max(0, c.rulesOf(contract).maturity(contract.terms.params()) - c.height);
+    long life = Math.max(0, c.rulesOf(contract).maturity(contract.terms.params()) - c.height());
     return Interest.cents(added, HubPrices.limit(c, contract), life, c.params.blockMs());
   }
 
-  private static void lose(Context c, long cents) {
+  private static void lose(ContractContext c, long cents) {
     if (cents > 0) {
       c.self.trustLost = Math.min(In.MAX_CENTS, c.self.trustLost + cents);
       c.self.dirty = true;
     }
   }
 
-  private static boolean isTrusted(Context c, ContractState contract) {
+  private static boolean isTrusted(ContractContext c, ContractState contract) {
     Policy.Trading policy = c.policy().trading();
     return policy.trustAnyone() || policy.trusted().contains(contract.peer());
   }
 
-  private static boolean mayOpen(Context c, ContractState contract, Policy.TrustLimits limits) {
+  private static boolean mayOpen(
+      ContractContext c, ContractState contract, Policy.TrustLimits limits) {
     ContractRules rules = c.rulesOf(contract);
     Blob params = contract.terms.params();
     long longest = Duration.ofDays(limits.days()).toMillis() / c.params.blockMs();
     return limits.publishers().containsAll(rules.publishers(params))
-        && rules.latestMaturity(params) - c.height <= longest;
+        && rules.latestMaturity(params) - c.height() <= longest;
   }
 
-  private static boolean isFair(Context c, ContractState contract, Step step, long bandPpm) {
+  private static boolean isFair(
+      ContractContext c, ContractState contract, Step step, long bandPpm) {
     ContractRules rules = c.rulesOf(contract);
     Blob params = contract.terms.params();
     Blob state = contract.standing().state();

@@ -1,9 +1,36 @@
 package org.keelrow.protocol.party.core;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
 
-/** A record of a party's state, and where it stands between memory and the keepers. */
+/**
+ * A record of a party's state, and where it stands between memory and the keepers. Its fields are
+ * private, and each method that sets one calls {@link #save} or {@link #changed}, so no caller can
+ * forget to. Only {@code transient} fields are exempt. A test holds every record to this.
+ */
 public abstract class Stored {
+  /** A group of a record's fields, with the methods that change them. */
+  public abstract static class Part {
+    private @Nullable Stored whole;
+
+    protected final void save() {
+      if (whole != null) {
+        whole.save();
+      }
+    }
+
+    protected final void changed() {
+      if (whole != null) {
+        whole.changed();
+      }
+    }
+  }
+
+  /** Null while it is only being read, or has not been admitted. */
+  @Nullable Table<?, ?> table;
+
   /** Changed since it was last written. */
   public boolean dirty;
 
@@ -25,7 +52,7 @@ public abstract class Stored {
   public long scheduled;
 
   /** While it is being advanced, the earliest height at which it has something to do. */
-  public long wake = Long.MAX_VALUE;
+  private long wake = Long.MAX_VALUE;
 
   /** A wake height that is not on the agenda yet, and for which it stays in memory. */
   public long heldWake = Long.MAX_VALUE;
@@ -39,12 +66,68 @@ public abstract class Stored {
     return false;
   }
 
-  boolean holdsAWake() {
-    return heldWake < Long.MAX_VALUE;
+  /**
+   * Throws if it must not be saved. It runs before each write, so it checks only what is cheap and
+   * holds whatever others send. The rest is asserted, and runs in the simulator and in tests.
+   */
+  protected void checkInvariants() {}
+
+  /** Rule 3: whether its newest complete version is on the keepers' disks. */
+  public final boolean isSaved() {
+    return table == null || table.batches.isSaved(completedIn);
+  }
+
+  public final long completedIn() {
+    return completedIn;
+  }
+
+  public final boolean isDeleted() {
+    return deleted;
+  }
+
+  public final void wakeBy(long height) {
+    wake = Math.min(wake, height);
+  }
+
+  /** Has it advanced before this flush ends. */
+  public final void markReady() {
+    if (table != null) {
+      table.markOwnReady(this);
+    }
+  }
+
+  /** The height at which to visit it after a restart. */
+  public final long firstVisit() {
+    return holdsAWake() ? 0 : scheduled;
+  }
+
+  /**
+   * Puts it on the agenda for its wake height. Most rounds end within their block, and a needless
+   * visit costs a read. So a record that has just moved keeps a near height to itself, in memory,
+   * until it comes to rest or the next block comes.
+   */
+  public final void schedule(MachineContext c, Agenda agenda, Hash address, boolean justMoved) {
+    long at = Math.max(wake, c.height() + 1);
+    wake = Long.MAX_VALUE;
+    if (justMoved && at <= c.height() + c.params.window() + 1) {
+      heldWake = Math.min(heldWake, at);
+    } else {
+      putOn(agenda, address, justMoved ? at : Math.min(at, heldWake), c.height());
+    }
+  }
+
+  /** Puts it on the agenda for the height that it had kept to itself. */
+  public final void scheduleHeld(Agenda agenda, Hash address, long now) {
+    putOn(agenda, address, heldWake, now);
+  }
+
+  /** For a record that has just been read. */
+  public final void restoreFirstVisit(long height) {
+    scheduled = height;
   }
 
   /** Adds it for that height, unless it is there for an earlier one. */
-  public void putOn(Agenda agenda, Hash address, long at, long now) {
+  private void putOn(Agenda agenda, Hash address, long at, long now) {
     heldWake = Long.MAX_VALUE;
     if (at < Long.MAX_VALUE && (scheduled <= now || at < scheduled)) {
       scheduled = at;
@@ -52,12 +135,42 @@ public abstract class Stored {
     }
   }
 
-  /** The height at which to visit it after a restart. */
-  public long firstVisit() {
-    return holdsAWake() ? 0 : scheduled;
+  protected final <P extends Part> P own(P part) {
+    ((Part) part).whole = this;
+    return part;
   }
 
-  public void wakeBy(long height) {
-    wake = Math.min(wake, height);
+  /** Has it written in this batch. */
+  protected final void save() {
+    if (table == null) {
+      dirty = true;
+    } else {
+      table.saveOwn(this);
+    }
+  }
+
+  /** Has it written in this batch, and first advanced, since there may be something new to do. */
+  protected final void changed() {
+    save();
+    markReady();
+  }
+
+  /** For a change that a restart would make again, which can wait for the record's next write. */
+  protected final void saveWithTheNextChange() {}
+
+  /** It holds a new complete version, which this batch saves. */
+  protected final void completed() {
+    completedIn = requireNonNull(table).batches.current();
+    changed();
+  }
+
+  protected final void require(boolean holds, String invariant) {
+    if (!holds) {
+      throw new IllegalStateException(this + " breaks an invariant: " + invariant);
+    }
+  }
+
+  final boolean holdsAWake() {
+    return heldWake < Long.MAX_VALUE;
   }
 }

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +21,28 @@ import org.keelrow.protocol.store.Write;
 public final class Table<K, R extends Stored> {
   private record Written<R>(long batch, R record) {}
 
+  final Batches batches;
+
+  /** How much of a batch's room each record that it writes takes. */
+  private final int weight;
+
   private final Function<K, @Nullable R> loader;
   private final Function<R, K> identify;
   private final Map<K, R> cache = new LinkedHashMap<>();
   private final Deque<Written<R>> unsaved = new ArrayDeque<>(2);
   private final List<R> used = new ArrayList<>();
 
-  public Table(Function<K, @Nullable R> loader, Function<R, K> identify) {
+  /** Records that something has just happened to, in that order. */
+  private final Set<K> ready = new LinkedHashSet<>();
+
+  public Table(Batches batches, Function<K, @Nullable R> loader, Function<R, K> identify) {
+    this(batches, 0, loader, identify);
+  }
+
+  public Table(
+      Batches batches, int weight, Function<K, @Nullable R> loader, Function<R, K> identify) {
+    this.batches = batches;
+    this.weight = weight;
     this.loader = loader;
     this.identify = identify;
   }
@@ -35,21 +52,25 @@ public final class Table<K, R extends Stored> {
     if (record == null || record.deleted) {
       return null;
     }
+    record.table = this;
     list(record);
     return record;
   }
 
   public void add(R record) {
-    cache.put(identify.apply(record), record);
+    hold(record);
+    record.dirty = false;
     changed(record);
   }
 
   /** Takes in a record that was just read from the store. */
   public void hold(R record) {
+    record.table = this;
     cache.put(identify.apply(record), record);
   }
 
   public void changed(R record) {
+    batches.count(record.dirty ? 0 : weight);
     record.dirty = true;
     list(record);
   }
@@ -93,6 +114,7 @@ public final class Table<K, R extends Stored> {
       record.listed = false;
       if (record.dirty) {
         listener.accept(record);
+        record.checkInvariants();
         writes.add(new Write(record.key(account), record.deleted ? null : record.encode()));
         record.dirty = false;
         record.deferred = false;
@@ -120,6 +142,38 @@ public final class Table<K, R extends Stored> {
         release(record);
       }
     }
+  }
+
+  public void markReady(K id) {
+    ready.add(id);
+  }
+
+  public int readyCount() {
+    return ready.size();
+  }
+
+  /** Removing one at a time costs nothing for the capacity that a burst left. */
+  public List<K> takeReady() {
+    if (ready.isEmpty()) {
+      return List.of();
+    }
+    List<K> taken = new ArrayList<>(ready);
+    taken.forEach(ready::remove);
+    return taken;
+  }
+
+  void saveOwn(Stored record) {
+    changed(own(record));
+  }
+
+  void markOwnReady(Stored record) {
+    ready.add(identify.apply(own(record)));
+  }
+
+  /** A record knows only the table that holds it. */
+  @SuppressWarnings("unchecked")
+  private R own(Stored record) {
+    return (R) record;
   }
 
   private void list(R record) {

@@ -2,10 +2,10 @@ package org.keelrow.protocol.party.core;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -14,14 +14,13 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.Context;
 
 /**
  * How two parties agree on the versions of a channel or a contract (rules 1 and 2). Each has at
  * most one proposal out. The first party's numbers are odd and the second's even, so when proposals
  * cross the higher wins with no further message. A refusal is saved, and so is final.
  */
-public final class Versions<V extends Cosigned.Version, C extends Writable> {
+public final class Versions<V extends Cosigned.Version, C extends Writable> extends Stored.Part {
   /** A party that is refused this often in a row stops signing. */
   private static final int MOST_PENDING = 16;
 
@@ -41,16 +40,16 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
   public final Side side;
 
   /** The highest complete version. */
-  public V held;
+  private V held;
 
   /** The same with its signatures, unless it is version 0 or was learnt from the ledger. */
-  public @Nullable Cosigned<V> complete;
+  private @Nullable Cosigned<V> complete;
 
   /** Signed by this party since {@code held} and built on it. Any of them could still stand. */
-  public List<Proposal<V, C>> pending = new ArrayList<>();
+  private List<Proposal<V, C>> pending = List.of();
 
   /** Whether the last pending proposal has had no answer. */
-  public boolean awaiting;
+  private boolean awaiting;
 
   private long refused;
 
@@ -58,12 +57,12 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
    * Whether the held version beat this party's own. It then skips a number, to win the next
    * crossing; otherwise a busy neighbour would win them all. Not saved.
    */
-  private boolean lostCrossing;
+  private transient boolean lostCrossing;
 
   /** When the proposal that is out was made, and when to send it again. Not saved. */
-  long proposedAt;
+  private transient long proposedAt;
 
-  public long resendAt;
+  private transient long resendAt;
 
   public Versions(Side side, V held, @Nullable Cosigned<V> complete) {
     this.side = side;
@@ -79,7 +78,7 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
       Function<In, C> change) {
     Versions<V, C> versions =
         new Versions<>(side, complete == null ? version.apply(in) : complete.body(), complete);
-    versions.pending = in.list(MOST_PENDING, i -> Proposal.read(i, version, change));
+    versions.pending = List.copyOf(in.list(MOST_PENDING, i -> Proposal.read(i, version, change)));
     versions.awaiting = in.flag();
     versions.refused = in.count();
     return versions;
@@ -91,6 +90,52 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
       out.put(held);
     }
     out.list(pending).flag(awaiting).count(refused);
+  }
+
+  public V held() {
+    return held;
+  }
+
+  public @Nullable Cosigned<V> complete() {
+    return complete;
+  }
+
+  public List<Proposal<V, C>> pending() {
+    return pending;
+  }
+
+  public boolean isAwaiting() {
+    return awaiting;
+  }
+
+  /** Whether it is time to send the proposal that is out again. */
+  public boolean isOverdue(long height) {
+    return awaiting && height >= resendAt;
+  }
+
+  /** Whether a restart could read it back, and would find what it waits for. */
+  public boolean isWhole() {
+    return pending.size() <= MOST_PENDING
+        && !(awaiting && pending.isEmpty())
+        && (complete == null || complete.body().equals(held));
+  }
+
+  /**
+   * Rule 1: its own proposals build on the held version, under its own numbers, each higher than
+   * the last.
+   */
+  public boolean neverReuseANumber() {
+    long last = held.number();
+    for (Proposal<V, C> own : pending) {
+      V version = own.version();
+      if (version.number() <= last
+          || version.base() != held.number()
+          || Side.proposerOf(version.number()) != side) {
+        return false;
+      }
+      last = version.number();
+    }
+    return true;
   }
 
   public boolean mayPropose() {
@@ -118,23 +163,22 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
     return Side.proposerOf(next) == side ? next : next + 1;
   }
 
-  public Proposal<V, C> propose(Context c, V version, List<C> changes) {
+  public Proposal<V, C> propose(MachineContext c, V version, List<C> changes) {
     Proposal<V, C> proposal = new Proposal<>(version, changes, c.sign(version.digest(c.network)));
-    pending.add(proposal);
-    c.changesInBatch += changes.size();
-    awaiting = true;
-    proposedAt = c.height;
-    resendAt = c.margins.resend(proposedAt, c.height);
+    await(proposal);
+    c.batches.count(changes.size());
+    proposedAt = c.height();
+    resendAt = c.margins.resend(proposedAt, c.height());
     return proposal;
   }
 
   /** The proposal that is out, if it is time to send it again. */
-  public @Nullable Proposal<V, C> takeOverdue(Context c) {
-    if (!awaiting || c.height < resendAt) {
+  public @Nullable Proposal<V, C> takeOverdue(MachineContext c) {
+    if (!isOverdue(c.height())) {
       return null;
     }
-    proposedAt = Math.max(proposedAt, c.startedAt);
-    resendAt = c.margins.resend(proposedAt, c.height);
+    proposedAt = Math.max(proposedAt, c.startedAt());
+    resendAt = c.margins.resend(proposedAt, c.height());
     return pending.getLast();
   }
 
@@ -159,6 +203,13 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
 
   public void refuse(V version) {
     refused = version.number();
+    changed();
+  }
+
+  /** The other party has refused the proposal that was out, which could still stand. */
+  public void onRefused() {
+    awaiting = false;
+    changed();
   }
 
   /** This party's signature on the held version. */
@@ -181,14 +232,22 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
     lostCrossing = awaiting && Side.proposerOf(version.number()) != side;
     adopt(version);
     complete = Cosigned.of(version, side, own, others);
+    changed();
   }
 
   /** Holds a version whose signatures only the ledger has. */
   public void adopt(V version) {
     held = version;
     complete = null;
-    pending = new ArrayList<>();
+    dropPending();
+    save();
+  }
+
+  /** Only once no proposal of this party's can stand any more. */
+  public void dropPending() {
+    pending = List.of();
     awaiting = false;
+    save();
   }
 
   public boolean anyPending(Predicate<C> test) {
@@ -200,6 +259,13 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> {
       }
     }
     return false;
+  }
+
+  void await(Proposal<V, C> own) {
+    pending =
+        pending.isEmpty() ? List.of(own) : Stream.concat(pending.stream(), Stream.of(own)).toList();
+    awaiting = true;
+    save();
   }
 
   private long passed() {

@@ -16,11 +16,6 @@ public final class FastHandOffs {
   private long height = -1;
   private int inThisBlock;
 
-  /** Whether the latest block was busy with hand-offs. */
-  public static boolean isRush(Context c) {
-    return c.directory.handOffPlaces() > c.params.blockCap() / 10;
-  }
-
   /** Counts a hand-off, and says whether it is to be a fast one. */
   boolean choose(Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
     if (c.params.itemsPerTx() <= MANY || c.directory.edition().isFirst()) {
@@ -31,7 +26,7 @@ public final class FastHandOffs {
       inThisBlock = 0;
     }
     boolean many =
-        ++inThisBlock > MANY || isRush(c) || (!channel.isUsable() && channel.proxies > MANY);
+        ++inThisBlock > MANY || c.isRush() || (!channel.isUsable() && channel.proxies > MANY);
     return many && isSafe(c, lease, term, channel) && canWait(c, lease, term, channel);
   }
 
@@ -57,7 +52,7 @@ public final class FastHandOffs {
       Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
     return c.height > c.params.lastJoin(lease.terms.armBy())
         && c.height + c.margins.window() <= term.deadline()
-        && Grounds.counts(c, lease)
+        && Grounds.counts(lease)
         && !channel.status.bars(c.account)
         && (lease.status == null || !lease.status.potReturned());
   }

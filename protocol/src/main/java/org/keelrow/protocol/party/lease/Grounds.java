@@ -11,14 +11,14 @@ public final class Grounds {
   private Grounds() {}
 
   /** Rule 3: its newest complete version is saved, and no window or verdict is to be seen. */
-  static boolean counts(Context c, LeaseState lease) {
-    return c.isSaved(lease) && lease.window() == null && lease.verdict() == null;
+  static boolean counts(LeaseState lease) {
+    return lease.isSaved() && lease.window() == null && lease.verdict() == null;
   }
 
   /** Rule 6: whether a contract version may name this lease. */
-  public static boolean mayBack(Context c, LeaseState lease) {
+  public static boolean mayBack(LeaseState lease) {
     boolean shown = lease.status != null && lease.status.shown() instanceof LeaseVersion.Active;
-    return lease.term != null && (counts(c, lease) || shown) && !isSpent(lease);
+    return lease.term != null && (counts(lease) || shown) && !isSpent(lease);
   }
 
   /** Whether this lease will never back a contract. */
@@ -42,7 +42,7 @@ public final class Grounds {
     if (lease.closed != null) {
       // Signing a removal while its own hand-off could still land, or is unjudged, would cost this
       // party its bond.
-      boolean safe = counts(c, lease) && c.height >= lease.handOffUntil && !lease.isDrawnOn();
+      boolean safe = counts(lease) && c.height >= lease.handOffUntil && !lease.isDrawnOn();
       return safe ? ((LeaseVersion.Closed) lease.closed.version()).verdict() : null;
     }
     return byPendingHandOff(c, lease);
@@ -62,7 +62,7 @@ public final class Grounds {
     }
     // In an open window, the interest would depend on an answer still getting there in time.
     boolean proven =
-        status.shownRank() == term.number() || (status.unjudged() != null && counts(c, lease));
+        status.shownRank() == term.number() || (status.unjudged() != null && counts(lease));
     return isHighestSigned(lease, term) && proven && pot.height() <= term.deadline()
         ? term.handedOff(pot.hop(), pot.height(), lease.terms.total(), c.params.blockMs())
         : null;

@@ -10,16 +10,13 @@ import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.contract.ContractMoves;
-import org.keelrow.protocol.party.contract.Endings;
+import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Whether a party takes part in a lease, and whether it may sign a version of it (rules 5 to 7).
  */
 public final class LeaseChecks {
-  /** The most leases of one contract that hold money at a time. */
-  public static final int MOST_PER_CONTRACT = 6;
 
   /**
    * Each renewal leaves events, so a lease has this many, and one more for each window of its age.
@@ -56,7 +53,7 @@ public final class LeaseChecks {
       Side left = channel.status.sideOf(lease.partyAt(hop));
       Refusal.NO_CAPACITY.unless(
           channel
-              .free(channel.versions.held)
+              .free(channel.versions.held())
               .covers(Amounts.seenBy(left, locks.first(), locks.second())),
           "a channel has too little free");
     }
@@ -69,8 +66,7 @@ public final class LeaseChecks {
       // It would not know of a fast hand-off from before it had the lease. Hubs stop sooner.
       Refusal.EXPIRED.unless(
           c.height <= c.params.lastJoin(terms.armBy()), "it came too late to arm in time");
-      ContractMoves.expect(c, lease);
-      c.tally.pestering.admit(c, c.contractOf(lease));
+      c.send(new LeaseToContract.Offered(terms.contract(), terms));
     }
   }
 
@@ -141,7 +137,7 @@ public final class LeaseChecks {
 
   static boolean maySign(Context c, LeaseState lease, LeaseVersion version) {
     return isOpenToSigning(c, lease)
-        && Grounds.counts(c, lease)
+        && Grounds.counts(lease)
         && switch (version) {
           case LeaseVersion.Active active -> maySignTerm(c, lease, active);
           case LeaseVersion.Closed closed ->
@@ -157,7 +153,7 @@ public final class LeaseChecks {
         && !isTooOld(c, lease, closed)
         && (lease.position > 0 || closed.asOf() <= c.height)
         && LeaseInterest.isRight(c, lease, term, closed)
-        && (lease.isHub() || Objects.equals(Endings.leftShare(c, lease), closed.leftShare()));
+        && (lease.isHub() || Objects.equals(Pots.leftShare(c, lease), closed.leftShare()));
   }
 
   /** A hub earns nothing after a close's date, so it signs none that is over three windows old. */
@@ -185,8 +181,7 @@ public final class LeaseChecks {
     boolean inTime =
         version.number() == 1 ? c.height <= lease.terms.armBy() : continues(c, lease, version);
     // The second end does not let a lease that backs nothing go on locking its stake.
-    if (!inTime
-        || (lease.isLast() && version.number() > 1 && Endings.leftShare(c, lease) != null)) {
+    if (!inTime || (lease.isLast() && version.number() > 1 && Pots.leftShare(c, lease) != null)) {
       return false;
     }
     for (int hop : lease.hops()) {

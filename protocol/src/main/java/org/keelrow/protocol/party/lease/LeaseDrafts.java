@@ -7,13 +7,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.command.Route;
-import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.contract.ContractState;
-import org.keelrow.protocol.party.contract.Endings;
-import org.keelrow.protocol.party.contract.HubPrices;
+import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -23,11 +20,12 @@ public final class LeaseDrafts {
   private LeaseDrafts() {}
 
   /** Starts a lease for a contract through the given hubs. */
-  public static LeaseState open(
-      Context c, ContractState contract, List<Integer> hubs, Amounts stakes, Route route) {
+  static LeaseState open(Context c, ContractToLease.LeaseWanted wanted) {
+    List<Integer> hubs = wanted.hubs();
+    Route route = wanted.route();
     List<Integer> parties = new ArrayList<>(hubs);
     parties.addFirst(c.account);
-    parties.add(contract.peer());
+    parties.add(wanted.peer());
     List<Integer> channels = new ArrayList<>();
     for (int hop = 0; hop <= hubs.size(); hop++) {
       Integer channel = c.directory.neighbours(parties.get(hop)).get(parties.get(hop + 1));
@@ -43,12 +41,12 @@ public final class LeaseDrafts {
     }
     LeaseTerms terms =
         new LeaseTerms(
-            contract.address,
+            wanted.contract(),
             parties,
             channels,
-            stakes,
+            wanted.stakes(),
             c.margins.armBy(c.height),
-            contract.leasesMade);
+            wanted.nonce());
     LeaseState lease = new LeaseState(terms.address(), terms, c.account);
     List<LeaseVersion.Loan> loans = new ArrayList<>();
     for (int hub : hubs) {
@@ -62,7 +60,7 @@ public final class LeaseDrafts {
         route.deadline() > 0 ? route.deadline() : c.margins.deadline(c.height, lease.address);
     LeaseVersion.Active draft = new LeaseVersion.Active(1, c.height, deadline, loans);
     LeaseChecks.admit(c, lease, draft);
-    contract.leasesMade++;
+
     LeaseRounds.begin(c, lease, draft, route.renewAt());
     return lease;
   }
@@ -79,14 +77,14 @@ public final class LeaseDrafts {
     LeaseVersion.Active term = lease.active();
     LeaseVersion next = lease.draft;
     if (term != null) {
-      Long share = Endings.leftShare(c, lease);
+      Long share = Pots.leftShare(c, lease);
       if (share != null) {
         next = closing(c, lease, term, share);
       } else if (c.height < renewAt(lease, term)) {
         lease.wakeBy(renewAt(lease, term));
       } else if (lease.declinedBy == LeaseState.NOBODY && !(next instanceof LeaseVersion.Closed)) {
         boolean renews =
-            HubPrices.allowsRenewal(c, lease, term)
+            RenewalPrices.clear(c, lease, term)
                 && (next != null || mayBeginRenewal(c, lease, term));
         next = renews ? renewal(c, lease, term) : null;
       }

@@ -152,9 +152,7 @@ public final class LeaseExit {
   private static long outOfTheRush(Context c, long due) {
 
     int window = c.margins.window();
-    return FastHandOffs.isRush(c) && c.height >= due
-        ? Math.min(c.height + window / 3, due + window)
-        : due;
+    return c.isRush() && c.height >= due ? Math.min(c.height + window / 3, due + window) : due;
   }
 
   private static void handOff(Context c, LeaseState lease, LeaseVersion.Active term) {

@@ -136,7 +136,7 @@ public final class LeaseProxies {
     if (term != null
         && term.number() > 1
         && term.number() == lease.signedNumber
-        && Grounds.counts(c, lease)) {
+        && Grounds.counts(lease)) {
       long earned =
           Interest.onHop(term.earnedBy(term.from(), lease.terms.total(), c.params.blockMs()), hop);
       paid = Math.clamp(earned, paid, funded);

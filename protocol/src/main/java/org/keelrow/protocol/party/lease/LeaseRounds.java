@@ -10,8 +10,7 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.contract.ContractMoves;
-import org.keelrow.protocol.party.contract.ContractState;
+import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -172,9 +171,7 @@ public final class LeaseRounds {
     c.leases.add(lease);
     c.tally.update(lease, c.params);
     if (!lease.isHub()) {
-      ContractState contract = c.contractOf(lease);
-      contract.leases.add(lease.address);
-      c.changed(contract);
+      c.send(new LeaseToContract.Begun(lease.terms.contract(), lease.address));
     }
     pass(c, lease, renewAt > 0 ? draft : LeaseChecks.flatten(c, lease, draft));
   }
@@ -260,8 +257,10 @@ public final class LeaseRounds {
     if (lease.term != null) {
       lease.failedAt = lease.failedAt > 0 ? lease.failedAt : Math.max(1, c.height);
       c.journal.note(Event.Kind.LEASE_DECLINED, lease.address, lease.partyAt(by), lease.reason);
-      if (lease.position == 0 && by > 0 && by <= lease.terms.hubs()) {
-        ContractMoves.leave(c, lease, lease.partyAt(by));
+      if (lease.position == 0 && by > 0 && by <= lease.terms.hubs() && !lease.collected) {
+        c.send(
+            new LeaseToContract.RenewalDeclined(
+                lease.terms.contract(), lease.address, lease.partyAt(by)));
       }
     }
     c.changed(lease);
@@ -327,7 +326,7 @@ public final class LeaseRounds {
       dropPassed(lease);
     }
     lease.since = c.height;
-    lease.completedIn = c.batch;
+    lease.completedIn = c.batches.current();
     c.changed(lease);
     LeaseClaims.answer(c, lease);
     boolean lastHopOfOpen = signed.version().rank() == 1 && lease.position == lease.terms.hubs();

@@ -320,6 +320,16 @@ public final class LeaseState extends Stored {
     return terms.parties().get(at);
   }
 
+  /** Which end this party is. Not for a hub. */
+  Side endSide() {
+    return position == 0 ? Side.FIRST : Side.SECOND;
+  }
+
+  /** Not for a hub. */
+  int otherEnd() {
+    return position == 0 ? terms.parties().getLast() : partyAt(0);
+  }
+
   /** The hops next to this party: two for a hub and one for an end. */
   public int[] hops() {
     return isHub() ? new int[] {position - 1, position} : new int[] {Math.max(0, position - 1)};

@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,7 +13,9 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 
 /**
  * Takes a lease as far as its stored facts allow. Messages and statuses only add to those facts.
@@ -33,6 +37,31 @@ public final class Leases {
           with(c, m.lease(), lease -> LeaseRounds.onDecline(c, from, lease, m));
       case LeaseMessage.Releasing m ->
           with(c, m.release().lease(), lease -> Pots.onRelease(c, from, lease, m));
+    }
+  }
+
+  public static void on(Context c, ContractToLease event) {
+    switch (event) {
+      case ContractToLease.LeaseWanted wanted ->
+          Refused.ifMalformed(() -> LeaseDrafts.open(c, wanted));
+      case ContractToLease.ForLease about -> on(c, requireNonNull(c.lease(about.lease())), about);
+    }
+  }
+
+  private static void on(Context c, LeaseState lease, ContractToLease.ForLease event) {
+    switch (event) {
+      case ContractToLease.Named _ -> SpareLeases.onNamed(c, lease);
+      case ContractToLease.Replaced _ -> SpareLeases.startClosing(c, lease);
+      case ContractToLease.NeverNamed _ -> SpareLeases.onNeverNamed(c, lease);
+      case ContractToLease.RateAccepted _ -> c.stirredLeases.add(lease.address);
+      case ContractToLease.PayoutDue _ -> {
+        c.stirredLeases.add(lease.address);
+        PotClaims.want(c, lease);
+      }
+      case ContractToLease.ContractClaimed _ -> {
+        LeaseExit.now(c, lease, "its contract is claimed on the ledger");
+        PotClaims.want(c, lease);
+      }
     }
   }
 
@@ -78,12 +107,12 @@ public final class Leases {
       forgetInTime(c, lease);
     }
     Repayments.advance(c, lease, repeat);
-    if (!c.isSaved(lease) || (!repeat && owesAnAnswer(lease))) {
+    if (!lease.isSaved() || (!repeat && owesAnAnswer(lease))) {
       // In case of a restart before the save is heard of, or of an answer that is lost.
       lease.wakeBy(c.margins.retry(lease.since, c.height));
     }
     boolean justMoved = lease.repaying || (lease.status == null && lease.since == c.height);
-    c.schedule(c.leaseAgenda, lease, lease.address, justMoved);
+    lease.schedule(c, c.leaseAgenda, lease.address, justMoved);
   }
 
   private static boolean owesAnAnswer(LeaseState lease) {

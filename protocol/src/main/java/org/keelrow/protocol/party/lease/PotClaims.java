@@ -93,7 +93,7 @@ public final class PotClaims {
    * @param grounds what it pays its proxies by, if anything
    */
   void advance(Context c, LeaseState lease, Status.Unjudged pot, @Nullable Verdict grounds) {
-    if (lease.window() != null || !c.isSaved(lease) || sent.containsKey(lease.address)) {
+    if (lease.window() != null || !lease.isSaved() || sent.containsKey(lease.address)) {
       return;
     }
     if (isNeeded(c, lease, grounds)) {
@@ -164,7 +164,7 @@ public final class PotClaims {
    * The oldest pot has had a window for its repayments, and the rush is over or has lasted long.
    */
   private boolean isRested(Context c) {
-    long wait = FastHandOffs.isRush(c) ? c.margins.patience() / 2 : c.margins.window();
+    long wait = c.isRush() ? c.margins.patience() / 2 : c.margins.window();
     return leisurely.hasDue(c.height - wait);
   }
 

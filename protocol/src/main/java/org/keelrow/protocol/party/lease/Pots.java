@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -14,12 +13,8 @@ import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.contract.ContractAsks;
-import org.keelrow.protocol.party.contract.ContractClaims;
-import org.keelrow.protocol.party.contract.ContractState;
-import org.keelrow.protocol.party.contract.ContractSteps;
-import org.keelrow.protocol.party.contract.Endings;
-import org.keelrow.protocol.party.contract.HubPrices;
+import org.keelrow.protocol.party.seam.ContractFacts;
+import org.keelrow.protocol.party.seam.LeaseToContract;
 
 /** How an end gets its money out of a lease: from its proxy, or from the pot after a hand-off. */
 final class Pots {
@@ -32,31 +27,25 @@ final class Pots {
       // A mass exit comes by here several times a lease, and the contract has nothing to do yet.
       return;
     }
-    ContractState contract = c.contractOf(lease);
-    if (lease.address.equals(contract.candidate) || contract.parked != null) {
-      c.stirredContracts.add(contract.address);
+    ContractFacts contract = c.contractOf(lease);
+    if (contract.waitsFor(lease.address)) {
+      c.send(new LeaseToContract.Progressed(lease.terms.contract()));
     }
     Amounts paid = lease.status == null ? null : lease.status.potPaid();
     if (paid == null && (verdict == null || verdict instanceof Verdict.HandedOff)) {
       SpareLeases.advance(c, lease, contract);
     }
     if (verdict instanceof Verdict.HandedOff) {
-      HubPrices.onHandedOff(c, lease, contract);
+      c.send(new LeaseToContract.HandedOff(lease.terms.contract(), lease.address));
       if (paid != null) {
-        c.journal.note(Event.Kind.POT_PAID, lease.address, paid.of(contract.side), "");
-        collected(c, lease, contract, paid.of(contract.side));
+        c.journal.note(Event.Kind.POT_PAID, lease.address, paid.of(lease.endSide()), "");
+        collected(c, lease, paid.of(lease.endSide()), paid.of(lease.endSide()));
       } else if (lease.verdict() != null) {
         empty(c, lease, contract, repeat);
       }
     } else if (verdict != null && Leases.areProxiesGone(c, lease)) {
-      long share = verdict.principalOn(lease.terms, 0).of(contract.side);
-      long arrived = requireNonNullElse(lease.recovered, share);
-      if (arrived != share && lease.address.equals(contract.standing().lease())) {
-        contract.reason =
-            "its share was %s, but a stale version of its channel stood"
-                .formatted(Amounts.dollars(share));
-      }
-      collected(c, lease, contract, arrived);
+      long share = verdict.principalOn(lease.terms, 0).of(lease.endSide());
+      collected(c, lease, share, requireNonNullElse(lease.recovered, share));
     }
   }
 
@@ -64,28 +53,35 @@ final class Pots {
     if (lease.isHub() || lease.collected || !(lease.verdict() instanceof Verdict.HandedOff)) {
       return;
     }
-    ContractState contract = c.contractOf(lease);
+    ContractFacts contract = c.contractOf(lease);
     Release release = message.release();
     Hash digest = release.digest(c.network);
-    if (from == contract.peer()
+    if (from == lease.otherEnd()
         && release.expiry() <= c.margins.expiry(c.height)
-        && Endings.releaseShares(c, lease).contains(release.leftShare())
+        && contract.releaseShares(lease.address, lease.terms).contains(release.leftShare())
         && c.isBy(from, message.signature(), digest)) {
       markReleased(c, lease);
       SpareLeases.onRelease(c, lease, release);
       c.submit(
           new Item.ReleasePot(
-              Cosigned.of(release, contract.side, c.sign(digest), message.signature())));
+              Cosigned.of(release, lease.endSide(), c.sign(digest), message.signature())));
     }
   }
 
+  /**
+   * Rule 6: the left end's share if the contract is done with this lease; null while it may be
+   * needed.
+   */
+  static @Nullable Long leftShare(Context c, LeaseState lease) {
+    return lease.collected ? null : c.contractOf(lease).leftShare(lease.address, lease.terms);
+  }
+
   /** The first end goes at once, and the second only if that has come to nothing. */
-  private static void empty(Context c, LeaseState lease, ContractState contract, boolean repeat) {
+  private static void empty(Context c, LeaseState lease, ContractFacts contract, boolean repeat) {
     boolean act = lease.position == 0 || repeat;
-    List<Long> shares = Endings.releaseShares(c, lease);
-    long since = Math.max(lease.since, contract.since);
-    if (contract.isFrozen()
-        && (Endings.leftShare(c, lease) != null || ContractSteps.isMature(c, contract))) {
+    List<Long> shares = contract.releaseShares(lease.address, lease.terms);
+    long since = Math.max(lease.since, contract.since());
+    if (contract.isFrozen() && (Pots.leftShare(c, lease) != null || contract.isMature())) {
       if (act) {
         c.submit(new Item.CollectPot(lease.address));
       }
@@ -94,12 +90,12 @@ final class Pots {
         markReleased(c, lease);
         Release release = new Release(lease.address, shares.getFirst(), c.margins.expiry(c.height));
         c.outbox.send(
-            contract.peer(),
+            lease.otherEnd(),
             new LeaseMessage.Releasing(c.height, release, c.sign(release.digest(c.network))));
       }
       // A contract that goes on elsewhere is claimed for an old pot only by SpareLeases.
-      if (contract.phase() != ContractView.Phase.LIVE && c.height >= c.outOfPatience(since)) {
-        ContractClaims.claim(c, contract, "the other end would not release lease " + lease.address);
+      if (!contract.isLive() && c.height >= c.outOfPatience(since)) {
+        c.send(new LeaseToContract.ReleaseOverdue(lease.terms.contract(), lease.address));
       }
     } else {
       return;
@@ -114,14 +110,11 @@ final class Pots {
     }
   }
 
-  private static void collected(Context c, LeaseState lease, ContractState contract, long arrived) {
+  private static void collected(Context c, LeaseState lease, long share, long arrived) {
     lease.collected = true;
     c.leases.changed(lease);
-    contract.leases.remove(lease.address);
-    if (lease.address.equals(contract.standing().lease())) {
-      contract.payout = arrived;
-      ContractAsks.onPaid(c, contract, lease.terms);
-    }
-    c.changed(contract);
+    c.send(
+        new LeaseToContract.Paid(
+            lease.terms.contract(), lease.address, lease.terms, share, arrived));
   }
 }

@@ -51,7 +51,7 @@ public final class Repayments {
     Status.Unjudged unjudged = lease.unjudged();
     if (!lease.dirty && lease.closed == null && pot != null && unjudged != null) {
       boolean sentByLeft = unjudged.sender() == lease.partyAt(pot.hop());
-      long version = channel.versions.held.number();
+      long version = channel.versions.held().number();
       Removal removal = new Removal(version, pot.hop(), sentByLeft, pot.height(), lease.since);
       if (lease.since >= pot.height()
           && statusAfter(lease, removal).equals(lease.status)

@@ -8,8 +8,8 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.Tally;
 import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -48,7 +48,7 @@ public final class UnarmedLeases {
     Flow flow = Flow.of(lease);
     LeaseView.Stage stage = lease.tallied.stage();
     if (stage == LeaseView.Stage.INSTALLING) {
-      Tally.count(countFrom, flow.from, sign);
+      Counts.add(countFrom, flow.from, sign);
       sum(totalFrom, flow.from, sign * lease.terms.total());
       sum(stakesByFlow, flow, lease.terms.stakes(), sign);
       sum(stakesByChannel, flow.channel, lease.terms.stakes(), sign);
@@ -109,7 +109,7 @@ public final class UnarmedLeases {
   /** The hub's and the next party's, in the order of the stakes. */
   private static Amounts halfOfWhatIsFree(Context c, LeaseState lease) {
     ChannelState onward = c.channelOf(lease, lease.position);
-    Amounts free = onward.free(onward.versions.held);
+    Amounts free = onward.free(onward.versions.held());
     return new Amounts(free.of(onward.side) / 2, free.of(onward.side.other()) / 2);
   }
 

@@ -7,7 +7,7 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.Tally;
+import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -49,7 +49,7 @@ public final class UnpaidWork {
   /** Only for a hub's lease. */
   public void add(LeaseState lease, int sign) {
     if (isSmall(lease) && lease.tallied.stage() != LeaseView.Stage.ENDED) {
-      Tally.count(smallFrom, neighbour(lease), sign);
+      Counts.add(smallFrom, neighbour(lease), sign);
       small += sign;
     }
   }

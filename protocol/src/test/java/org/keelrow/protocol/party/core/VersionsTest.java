@@ -36,9 +36,8 @@ class VersionsTest {
   private static ChannelVersion propose(Versions<ChannelVersion, Change> versions) {
     ChannelVersion next =
         new ChannelVersion(
-            0, versions.nextNumber(), versions.held.number(), 0, Amounts.NONE, Hash.ZERO);
-    versions.pending.add(new Proposal<>(next, List.of(), ANY));
-    versions.awaiting = true;
+            0, versions.nextNumber(), versions.held().number(), 0, Amounts.NONE, Hash.ZERO);
+    versions.await(new Proposal<>(next, List.of(), ANY));
     return next;
   }
 }

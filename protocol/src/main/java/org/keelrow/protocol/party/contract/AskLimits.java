@@ -2,15 +2,14 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.account.Tally;
+import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Limits the asks and new leases that a counterparty puts to an end on contracts that are open.
  * Each leaves events or a record, and costs its maker nothing if it then withdraws it. Not saved.
  */
-public final class Pestering {
+final class AskLimits {
   /** In a lease length; and so many more for each of the end's live contracts, at their most. */
   private static final int FOR_ANYONE = 20_000;
 
@@ -20,19 +19,19 @@ public final class Pestering {
   private long since;
   private int mostContracts;
 
-  public void admit(Context c, ContractState contract) {
+  void admit(ContractContext c, ContractState contract) {
     if (!contract.isOpened()) {
       return;
     }
-    if (c.height >= since + c.params.lease()) {
+    if (c.height() >= since + c.params.lease()) {
       counts.clear();
-      since = c.height;
+      since = c.height();
       mostContracts = 0;
     }
-    mostContracts = Math.max(mostContracts, c.tally.liveContracts());
+    mostContracts = Math.max(mostContracts, c.totals.live());
     Refusal.NO_CAPACITY.unless(
         counts.getOrDefault(contract.peer(), 0) < FOR_ANYONE + (long) PER_CONTRACT * mostContracts,
         "too many asks and moves from this counterparty");
-    Tally.count(counts, contract.peer(), 1);
+    Counts.add(counts, contract.peer(), 1);
   }
 }

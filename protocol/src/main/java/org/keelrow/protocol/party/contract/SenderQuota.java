@@ -2,19 +2,19 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.keelrow.protocol.party.account.Tally;
+import org.keelrow.protocol.party.core.Counts;
 
 /** Counts the records that other accounts have had a party keep, so that none takes all room. */
-public final class Places {
+final class SenderQuota {
   private final Map<Integer, Integer> bySender = new HashMap<>();
   private int taken;
 
-  public void add(int sender, int sign) {
+  void add(int sender, int sign) {
     taken += sign;
-    Tally.count(bySender, sender, sign);
+    Counts.add(bySender, sender, sign);
   }
 
-  public int taken() {
+  int taken() {
     return taken;
   }
 

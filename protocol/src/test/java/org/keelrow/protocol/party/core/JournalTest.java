@@ -1,4 +1,4 @@
-package org.keelrow.protocol.party.account;
+package org.keelrow.protocol.party.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.keelrow.protocol.party.account;
+package org.keelrow.protocol.party.core;
 
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
@@ -8,7 +8,6 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 

@@ -1,4 +1,4 @@
-package org.keelrow.protocol.party.account;
+package org.keelrow.protocol.party.core;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,33 +8,39 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.doc.Domain;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.core.Table;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 
 /** Makes a repeated request take effect once, and finds who waits for an outcome. */
 public final class Requests {
   private static final int MOST_WAITERS = 8;
 
-  private final Context c;
+  private final LedgerTime time;
+  private final Outbox outbox;
   public final Table<Long, RequestState> table;
   private final Map<Long, List<Long>> waiters = new HashMap<>();
 
   /** The requests that wait for one thing, such as a claim. A repeat after a restart joins anew. */
   private final Map<Long, Set<Long>> followers = new HashMap<>();
 
-  public Requests(Context c) {
-    this.c = c;
+  /** Marks filed since old ones were last swept. */
+  public int marksSinceSweep;
+
+  Requests(Store store, int account, Batches batches, LedgerTime time, Outbox outbox) {
+    this.time = time;
+    this.outbox = outbox;
     table =
         new Table<>(
+            batches,
             id -> {
-              byte[] value = c.setup.store().get(Records.key(c.account, Records.Kind.REQUEST, id));
+              byte[] value = store.get(Records.key(account, Records.Kind.REQUEST, id));
               return value == null ? null : RequestState.decode(id, value);
             },
             request -> request.id);
@@ -58,6 +64,16 @@ public final class Requests {
       throw known.failed.code().because(known.failed.detail());
     }
     return known.done;
+  }
+
+  /** For a command that is done when it is saved. */
+  public Reply atOnce(long id, Command.Once command, Supplier<Reply.Done> work) {
+    Reply.Done done = begin(id, command);
+    if (done == null) {
+      done = work.get();
+      remember(id, done);
+    }
+    return done;
   }
 
   /** The id's record, which is made if need be. Refuses an id that is another command's. */
@@ -134,7 +150,7 @@ public final class Requests {
   public void await(long id, long ticket) {
     List<Long> tickets = waiters.computeIfAbsent(id, _ -> new ArrayList<>(1));
     if (tickets.size() == MOST_WAITERS) {
-      c.outbox.reply(
+      outbox.reply(
           tickets.removeFirst(), new Reply.Pending("a later repeat of this request"), true);
     }
     tickets.add(ticket);
@@ -151,7 +167,7 @@ public final class Requests {
     }
     List<Long> tickets = waiters.remove(id);
     if (tickets != null) {
-      tickets.forEach(ticket -> c.outbox.reply(ticket, reply, alreadySaved));
+      tickets.forEach(ticket -> outbox.reply(ticket, reply, alreadySaved));
     }
   }
 
@@ -173,11 +189,11 @@ public final class Requests {
     RequestState request = add(id, command);
     request.done = Reply.Done.with(number);
     request.brief = true;
-    c.marksSinceSweep++;
+    marksSinceSweep++;
   }
 
   private RequestState add(long id, long command) {
-    RequestState request = new RequestState(id, command, c.height);
+    RequestState request = new RequestState(id, command, time.height());
     table.add(request);
     return request;
   }

@@ -1,28 +1,40 @@
-package org.keelrow.protocol.party.account;
+package org.keelrow.protocol.party.core;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /** A party's numbered events. Those of one flush share a record, keyed by the last one's number. */
 public final class Journal {
+  /** Ties an event of an end's lease to its trade. */
+  public interface Bookings {
+    @Nullable Booking of(Event.Kind kind, Hash subject, long amount);
+  }
+
   /** The party's own record notes the count only this often, and a restart reads on from there. */
   private static final int NOTE_EVERY = 1024;
 
-  private final Context c;
+  private final PartyState self;
+  private final LedgerTime time;
+  private Bookings bookings = (_, _, _) -> null;
   private final List<Event> fresh = new ArrayList<>();
   private long last;
 
-  public Journal(Context c) {
-    this.c = c;
+  Journal(PartyState self, LedgerTime time) {
+    this.self = self;
+    this.time = time;
+  }
+
+  public void bookLeasesBy(Bookings leases) {
+    bookings = leases;
   }
 
   /**
@@ -68,11 +80,11 @@ public final class Journal {
     return in.list(Integer.MAX_VALUE, Event::read);
   }
 
-  public void restore() {
-    last = c.self.eventsNoted;
+  public void restore(Store store, int account) {
+    last = self.eventsNoted;
     read(
-        c.setup.store(),
-        c.account,
+        store,
+        account,
         last,
         event -> {
           last = event.number();
@@ -97,25 +109,45 @@ public final class Journal {
       long interest,
       long amount,
       String text) {
-    Booking booking = Bookings.of(c, kind, subject, amount);
-    fresh.add(
+    Booking booking = bookings.of(kind, subject, amount);
+    add(
         new Event(
-            ++last, c.height, kind, subject, channel, change, interest, amount, text, booking));
-    if (last % NOTE_EVERY == 0) {
-      noteCount();
-    }
+            last + 1,
+            time.height(),
+            kind,
+            subject,
+            channel,
+            change,
+            interest,
+            amount,
+            text,
+            booking));
+  }
+
+  public void note(
+      Event.Kind kind, Hash subject, long amount, String text, @Nullable Booking booking) {
+    add(
+        new Event(
+            last + 1, time.height(), kind, subject, Event.LEDGER, 0, 0, amount, text, booking));
   }
 
   public void noteCount() {
-    c.self.eventsNoted = last;
-    c.self.dirty = true;
+    self.eventsNoted = last;
+    self.dirty = true;
   }
 
-  public void flush(List<Write> writes) {
+  public void flush(int account, List<Write> writes) {
     if (!fresh.isEmpty()) {
-      byte[] key = Records.key(c.account, Records.Kind.EVENTS, last);
+      byte[] key = Records.key(account, Records.Kind.EVENTS, last);
       writes.add(new Write(key, Records.begin(null).list(fresh).toBytes()));
       fresh.clear();
+    }
+  }
+
+  private void add(Event event) {
+    fresh.add(event);
+    if (++last % NOTE_EVERY == 0) {
+      noteCount();
     }
   }
 }

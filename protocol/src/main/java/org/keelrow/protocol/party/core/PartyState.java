@@ -1,4 +1,4 @@
-package org.keelrow.protocol.party.account;
+package org.keelrow.protocol.party.core;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,14 +9,13 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Policy;
-import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /** A party's own record: its policy, its ledger account and its errands on the ledger. */
 public final class PartyState extends Stored {
   /** Items that a client asked for, repeated until the ledger shows them or they expire. */
-  record Errand(long id, List<Item> items, long since, long expiry) implements Writable {
+  public record Errand(long id, List<Item> items, long since, long expiry) implements Writable {
     @Override
     public void write(Out out) {
       out.i64(id).list(items).count(since).count(expiry);

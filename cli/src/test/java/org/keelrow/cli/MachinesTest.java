@@ -1,0 +1,130 @@
+package org.keelrow.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
+import com.tngtech.archunit.core.domain.JavaMethod;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.party.Party;
+import org.keelrow.protocol.party.core.Stored;
+
+/** Holds the party to its structure, which docs/architecture.md describes. */
+class MachinesTest {
+  private static final String PARTY = Party.class.getPackageName();
+
+  /** Packages that are not machines of their own yet, and so may still reach into each other. */
+  private static final Set<String> NOT_YET = Set.of("lease", "channel", "account");
+
+  /** Records whose fields others still set. */
+  private static final Set<String> OPEN_RECORDS =
+      Set.of("LeaseState", "ChannelState", "PartyState", "RequestState");
+
+  /** The party's own classes that a machine must not see. The rest are what its host gives it. */
+  private static final Set<String> WIRING =
+      Set.of("Party", "Router", "Context", "Commands", "Views", "Housekeeping");
+
+  private static final Set<String> SAVES =
+      Set.of("save", "changed", "completed", "saveWithTheNextChange");
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages(PARTY);
+
+  private static final DescribedPredicate<JavaClass> RECORDS =
+      assignableTo(Stored.class)
+          .or(assignableTo(Stored.Part.class))
+          .and(describe("not the base", type -> !type.getName().startsWith(Stored.class.getName())))
+          .and(describe("rebuilt", type -> !OPEN_RECORDS.contains(type.getSimpleName())));
+
+  @Test
+  void aMachineSeesOnlyTheCoreAndTheSeam() {
+    Set<String> crossings = new TreeSet<>();
+    for (JavaClass type : CLASSES) {
+      for (Dependency dependency : type.getDirectDependenciesFromSelf()) {
+        if (!maySee(packageOf(type), dependency.getTargetClass().getBaseComponentType())) {
+          crossings.add(dependency.getDescription());
+        }
+      }
+    }
+    assertThat(crossings).isEmpty();
+  }
+
+  @Test
+  void aRecordsFieldsArePrivateOrFinal() {
+    fields()
+        .that()
+        .areDeclaredInClassesThat(RECORDS)
+        .should()
+        .bePrivate()
+        .orShould()
+        .beFinal()
+        .check(CLASSES);
+  }
+
+  @Test
+  void whateverChangesARecordHasItSaved() {
+    assertThat(
+            CLASSES.that(RECORDS).stream()
+                .flatMap(type -> type.getMethods().stream())
+                .filter(method -> !method.getModifiers().contains(JavaModifier.STATIC))
+                .filter(MachinesTest::changesAField))
+        .isNotEmpty()
+        .filteredOn(
+            method ->
+                method.getMethodCallsFromSelf().stream()
+                    .noneMatch(call -> SAVES.contains(call.getName())))
+        .isEmpty();
+  }
+
+  private static boolean maySee(String from, JavaClass target) {
+    if (from.isEmpty() || !target.getPackageName().startsWith(PARTY)) {
+      return true;
+    }
+    String to = packageOf(target);
+    if (to.isEmpty()) {
+      return !WIRING.contains(target.getSimpleName()) || NOT_YET.contains(from);
+    }
+    return to.equals(from)
+        || to.equals("core")
+        || (to.equals("seam") && !from.equals("core"))
+        || (NOT_YET.contains(from)
+            && (NOT_YET.contains(to) || target.getSimpleName().endsWith("Machine")));
+  }
+
+  private static String packageOf(JavaClass type) {
+    return type.getPackageName().substring(PARTY.length()).replace(".", "");
+  }
+
+  /** It sets a field that is stored, or as a command changes a collection. */
+  private static boolean changesAField(JavaMethod method) {
+    return method.getFieldAccesses().stream().anyMatch(MachinesTest::setsAStoredField)
+        || (method.getRawReturnType().isEquivalentTo(void.class)
+            && method.getMethodCallsFromSelf().stream().anyMatch(MachinesTest::changesACollection));
+  }
+
+  private static boolean setsAStoredField(JavaFieldAccess access) {
+    return access.getAccessType() == JavaFieldAccess.AccessType.SET
+        && access.getTarget().resolveMember().stream()
+            .noneMatch(field -> field.getModifiers().contains(JavaModifier.TRANSIENT));
+  }
+
+  private static boolean changesACollection(JavaMethodCall call) {
+    return call.getTargetOwner().isAssignableTo(Collection.class)
+        && call.getName().matches("(add|remove|clear|set).*");
+  }
+}

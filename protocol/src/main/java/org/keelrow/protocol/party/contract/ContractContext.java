@@ -1,0 +1,79 @@
+package org.keelrow.protocol.party.contract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Booking;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.OpenPace;
+import org.keelrow.protocol.party.RoundPace;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Agenda;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.core.Table;
+import org.keelrow.protocol.party.seam.ContractPort;
+import org.keelrow.protocol.party.seam.LeaseFacts;
+import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.RuleBook;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+
+/** All that the contract machine's rules can reach. They are functions of it and a contract. */
+final class ContractContext extends MachineContext {
+  final Table<Hash, ContractState> contracts;
+  final Agenda agenda = new Agenda();
+  final ContractTotals totals = new ContractTotals();
+  final AskLimits askLimits = new AskLimits();
+  final PathFailures pathFailures = new PathFailures();
+  final ContractPort port;
+  final RoundPace pace;
+  final OpenPace opens;
+  final BooleanSupplier overQuota;
+  private final RuleBook rules;
+  private final Store store;
+
+  ContractContext(MachineContext shared, Setup setup, ContractPort port) {
+    super(shared);
+    this.port = port;
+    pace = setup.pace();
+    opens = setup.opens();
+    overQuota = setup.overQuota();
+    rules = setup.rules();
+    store = setup.store();
+    contracts =
+        new Table<>(
+            batches,
+            address -> ContractRecord.load(setup.store(), account, address),
+            contract -> contract.address);
+  }
+
+  ContractRules rulesOf(ContractState contract) {
+    return rules.inForce(contract.terms.rules(), directory.edition());
+  }
+
+  /** A lease that has not paid this end yet. */
+  LeaseFacts lease(Hash address) {
+    return requireNonNull(port.lease(address));
+  }
+
+  /** The lease that the held version names, until it has paid this end. */
+  @Nullable LeaseFacts backing(ContractState contract) {
+    Hash address = contract.versions.held().lease();
+    return contract.funding.has(address) ? lease(address) : null;
+  }
+
+  /** Whether the owner's blotter has a row under this reference. */
+  boolean hasBlotterRow(String reference) {
+    return store.get(Records.key(account, Records.Kind.NOTE, reference.getBytes(UTF_8))) != null;
+  }
+
+  /** Notes an event that the owner's books tie to the trade. */
+  void book(Event.Kind kind, ContractState contract, long amount, String text) {
+    Booking booking =
+        new Booking(contract.address, contract.reference, contract.peer(), 0, 0, null);
+    journal.note(kind, contract.address, amount, text, booking);
+  }
+}

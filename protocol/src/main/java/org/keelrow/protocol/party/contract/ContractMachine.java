@@ -1,0 +1,181 @@
+package org.keelrow.protocol.party.contract;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Machine;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.seam.ContractFacts;
+import org.keelrow.protocol.party.seam.ContractPort;
+import org.keelrow.protocol.party.seam.LeaseToContract;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * A party's contracts. Every command, message, status and event for one comes in here, and only
+ * adds to its facts. {@link Contracts#advance} then does what those allow.
+ */
+public final class ContractMachine extends Machine<ContractState, Status.Contract> {
+  private final ContractContext c;
+
+  public ContractMachine(MachineContext shared, Setup setup, ContractPort port) {
+    this(new ContractContext(shared, setup, port));
+  }
+
+  private ContractMachine(ContractContext c) {
+    super(c, c.contracts, c.agenda);
+    this.c = c;
+  }
+
+  /** Counts a stored contract at a start, and puts it on the agenda. */
+  public void restore(Hash address, byte[] value) {
+    ContractState contract = ContractRecord.decode(c.account, address, value);
+    c.totals.add(contract, 1);
+    boolean atRest =
+        contract.versions.pending().isEmpty()
+            && (contract.phase().endedAt().isPresent()
+                || (contract.isLive()
+                    && contract.funding.leases().size() == 1
+                    && contract.asks.isEmpty()));
+    c.agenda.add(contract.firstVisit(), address);
+    if (!atRest) {
+      c.agenda.add(0, address);
+    }
+  }
+
+  /** Gives the reply, or null if that is still to come. */
+  public @Nullable Reply onOpen(long id, String requestId, Command.Open open) {
+    ContractState fresh = ContractCommands.draft(c, requestId, open);
+    catchUp(fresh.address);
+    return ContractCommands.open(c, id, open, fresh);
+  }
+
+  /** Likewise. */
+  public @Nullable Reply onCommand(long id, Command.OnContract command) {
+    catchUp(command.contract());
+    return switch (command) {
+      case Command.Update update -> ContractCommands.update(c, id, update);
+      case Command.Settle settle -> ContractCommands.settle(c, id, settle);
+      case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
+      case Command.Freeze freeze -> ContractCommands.freeze(c, id, freeze);
+      case Command.Decide decide ->
+          c.requests.atOnce(id, decide, () -> ContractCommands.decide(c, decide));
+      case Command.WithdrawAsk ask ->
+          c.requests.atOnce(id, ask, () -> ContractCommands.withdrawAsk(c, ask));
+      case Command.AcceptRate accept ->
+          c.requests.atOnce(id, accept, () -> HubPrices.accept(c, accept));
+    };
+  }
+
+  public void onMessage(int from, ContractMessage message) {
+    Hash address = message.contract();
+    catchUp(address);
+    if (message instanceof ContractMessage.Request request) {
+      ContractAsks.onRequest(c, from, request);
+      return;
+    }
+    ContractState contract = c.contracts.get(address);
+    if (contract == null || contract.peer() != from) {
+      return;
+    }
+    contract.inFlight.heardAt = c.height();
+    switch (message) {
+      case ContractMessage.Ping m -> Unanswered.onPing(c, contract, m);
+      case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m.proposal());
+      case ContractMessage.Accept m -> ContractVersions.onAccept(c, contract, m);
+      case ContractMessage.Refuse m -> ContractVersions.onRefuse(c, contract, m);
+      case ContractMessage.Grant m -> ContractAsks.onGrant(c, contract, m.id());
+      case ContractMessage.Deny m -> ContractAsks.onDeny(c, contract, m);
+      case ContractMessage.Request _ -> throw new AssertionError();
+    }
+  }
+
+  public void on(LeaseToContract event) {
+    catchUp(event.contract());
+    ContractState contract = c.contracts.get(event.contract());
+    if (contract == null && event instanceof LeaseToContract.Offered) {
+      throw Refusal.NOT_FOUND.because("no such contract");
+    }
+    requireNonNull(contract);
+    switch (event) {
+      case LeaseToContract.Offered e -> ContractMoves.onOffered(c, contract, e.terms());
+      case LeaseToContract.Begun e -> ContractMoves.onBegun(contract, e.lease());
+      case LeaseToContract.Progressed _ -> contract.markReady();
+      case LeaseToContract.RenewalDeclined e ->
+          ContractMoves.leave(c, contract, e.lease(), e.hub());
+      case LeaseToContract.RenewalAffordable _ -> HubPrices.onAffordable(c, contract);
+      case LeaseToContract.RenewalTooDear e ->
+          HubPrices.onTooDear(c, contract, e.lease(), e.askedPpm());
+      case LeaseToContract.HandedOff e -> HubPrices.onHandedOff(c, contract, e.lease());
+      case LeaseToContract.ReleaseOverdue e ->
+          ContractClaims.claim(c, contract, "the other end would not release lease " + e.lease());
+      case LeaseToContract.Paid e -> Contracts.onPaid(c, contract, e);
+    }
+  }
+
+  /** Puts the contracts whose rounds have not ended on the agenda. */
+  public void scheduleHeld() {
+    c.contracts.forEachHolding(held -> held.scheduleHeld(c.agenda, held.address, c.height()));
+  }
+
+  /** A contract with a proposal out stays in memory, so a mark needs no agenda entry. */
+  public void atBlock() {
+    for (ContractState contract : c.contracts.inMemory()) {
+      if (contract.versions.isOverdue(c.height())
+          || (c.height() >= contract.inFlight.nextPing.orElse(Long.MAX_VALUE)
+              && !contract.inFlight.queue.isEmpty())) {
+        contract.markReady();
+      }
+    }
+  }
+
+  public void flush(long batch, List<Write> writes) {
+    c.contracts.flush(c.account, batch, writes, c.totals::update);
+  }
+
+  public @Nullable ContractFacts facts(Hash address) {
+    ContractState contract = c.contracts.get(address);
+    return contract == null ? null : new ContractReading(c, contract);
+  }
+
+  /** The lease that the contract stands on, if there is such a contract. */
+  public @Nullable Hash standingLease(Hash address) {
+    ContractState contract = c.contracts.get(address);
+    return contract == null ? null : contract.standing().lease();
+  }
+
+  /** Whether the contract is with that party, and has money in a lease. */
+  public boolean isFundedWith(Hash address, int party) {
+    ContractState contract = c.contracts.get(address);
+    return contract != null && contract.peer() == party && !contract.funding.leases().isEmpty();
+  }
+
+  public int live() {
+    return c.totals.live();
+  }
+
+  public int invitations() {
+    return c.totals.invitations.taken();
+  }
+
+  public long trustUsed() {
+    return Trust.used(c);
+  }
+
+  @Override
+  protected void take(Status.Contract status) {
+    ContractClaims.onStatus(c, status);
+  }
+
+  @Override
+  protected void advance(ContractState contract, boolean repeat) {
+    Contracts.advance(c, contract, repeat);
+  }
+}

@@ -1,0 +1,85 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.party.seam.ContractFacts;
+
+/** What a lease may read of its contract. */
+record ContractReading(ContractContext c, ContractState contract) implements ContractFacts {
+  @Override
+  public String reference() {
+    return contract.reference;
+  }
+
+  @Override
+  public boolean standsOn(Hash lease) {
+    return lease.equals(contract.standing().lease());
+  }
+
+  @Override
+  public boolean isSettled() {
+    return contract.standing().settled();
+  }
+
+  @Override
+  public boolean holds(Hash lease) {
+    return lease.equals(contract.versions.held().lease());
+  }
+
+  @Override
+  public boolean isMovingTo(Hash lease) {
+    return lease.equals(contract.routing.candidate());
+  }
+
+  @Override
+  public boolean waitsFor(Hash lease) {
+    return isMovingTo(lease) || contract.inFlight.parked != null;
+  }
+
+  @Override
+  public boolean isLive() {
+    return contract.isLive();
+  }
+
+  @Override
+  public boolean isDisputed() {
+    return contract.isDisputed();
+  }
+
+  @Override
+  public boolean isFrozen() {
+    return contract.isFrozen();
+  }
+
+  @Override
+  public boolean isMature() {
+    return ContractSteps.isMature(c, contract);
+  }
+
+  @Override
+  public long earliestMaturity() {
+    return c.rulesOf(contract).maturity(contract.terms.params());
+  }
+
+  @Override
+  public long since() {
+    return contract.waits.since();
+  }
+
+  @Override
+  public long rateLimitPpm() {
+    return HubPrices.limit(c, contract);
+  }
+
+  @Override
+  public @Nullable Long leftShare(Hash lease, LeaseTerms terms) {
+    return Endings.leftShare(contract, lease, terms);
+  }
+
+  @Override
+  public List<Long> releaseShares(Hash lease, LeaseTerms terms) {
+    return Endings.releaseShares(contract, lease, terms, c.height());
+  }
+}

@@ -1,0 +1,186 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.HubPrice;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.Heights;
+import org.keelrow.protocol.party.core.Versions;
+import org.keelrow.protocol.party.seam.LeaseFacts;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+
+/**
+ * A contract's stored form. Later releases added fields at the end, and only this class knows what
+ * a record without them means; docs/formats.md has the list.
+ */
+public final class ContractRecord {
+  private ContractRecord() {}
+
+  /**
+   * What its owner sees of a stored contract.
+   *
+   * @param leases is asked only for a record that has no price
+   */
+  public static ContractView view(
+      int account, Hash address, byte[] value, Function<Hash, @Nullable LeaseFacts> leases) {
+    ContractState contract = decode(account, address, value);
+    Funding funding = contract.funding;
+    // After a freeze, a refund is known before it comes.
+    boolean paid = !funding.has(contract.versions.held().lease());
+    return new ContractView(
+        address,
+        contract.terms,
+        contract.side,
+        contract.reference,
+        contract.shownPhase(),
+        contract.standing(),
+        contract.versions.complete(),
+        funding.stakes(),
+        funding.leases(),
+        contract.asks.all(),
+        !contract.versions.pending().isEmpty(),
+        contract.dispute().status(),
+        paid ? funding.payout() : 0,
+        contract.reason(),
+        HubPrices.of(contract, leases));
+  }
+
+  static @Nullable ContractState load(Store store, int account, Hash address) {
+    byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
+    return value == null ? null : decode(account, address, value);
+  }
+
+  static ContractState decode(int account, Hash address, byte[] value) {
+    In in = new In(value);
+    Answer.OnContract answer = Records.answer(in, Answer.OnContract.class);
+    ContractTerms terms = ContractTerms.read(in);
+    String reference = in.text(Command.Open.MAX_REFERENCE);
+    Versions<ContractVersion, Step> versions =
+        Versions.read(
+            in,
+            terms.first() == account ? Side.FIRST : Side.SECOND,
+            answer == null ? null : answer.version(),
+            ContractVersion::read,
+            Step::read);
+    ContractVersion held = versions.held();
+    Amounts stakes = Amounts.read(in);
+    List<Hash> leases = in.list(Integer.MAX_VALUE, i -> i.flag() ? Hash.read(i) : held.lease());
+    List<Ask> asks = in.list(Integer.MAX_VALUE, Ask::read);
+    List<RecentSteps.Done> recent = in.list(RecentSteps.MOST, RecentSteps.Done::read);
+    Hash candidate = in.maybe(Hash::read);
+    List<Integer> declinedBy = in.list(Integer.MAX_VALUE, In::id);
+    int attempts = in.id();
+    long leasesMade = in.count();
+    boolean stays = in.flag();
+    boolean claimedHere = in.flag();
+    Status.Contract status = in.maybe(i -> Status.read(i, Status.Contract.class));
+    Phase phase = readPhase(in, held);
+    long since = in.count();
+    long firstVisit = in.count();
+    long payout = in.cents();
+    String reason = in.text(Event.MAX_TEXT);
+
+    boolean overflowed = !in.isDone() && in.flag();
+    List<ContractState.Overtaken> overtaken =
+        in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, ContractRecord::readOvertaken);
+    boolean priced = !in.isDone();
+    OptionalLong signedAt = priced ? Heights.read(in) : OptionalLong.empty();
+    HubPrice price = priced ? in.maybe(HubPrice::read) : null;
+    boolean toldOfDelay = priced && in.flag();
+    // An older record does not say, so whatever was asked on an earlier version is stale.
+    long changedIn = in.isDone() ? held.number() : in.count();
+    long trustStake = in.isDone() ? 0 : in.cents();
+    OptionalLong pricedAt = in.isDone() ? OptionalLong.empty() : Heights.read(in);
+    OptionalLong settlingSince = in.isDone() ? OptionalLong.empty() : Heights.read(in);
+
+    ContractState contract =
+        new ContractState(
+            address,
+            terms,
+            reference,
+            versions,
+            new Asks(asks),
+            new RecentSteps(recent, overflowed),
+            new Funding(stakes, leases, leasesMade, payout, trustStake),
+            new Routing(stays, candidate, declinedBy, attempts, price, pricedAt),
+            new Waits(since, signedAt, settlingSince, toldOfDelay),
+            phase,
+            Dispute.of(status, claimedHere),
+            overtaken,
+            changedIn,
+            reason);
+    contract.restoreFirstVisit(firstVisit);
+    for (Proposal<ContractVersion, Step> signed : versions.pending()) {
+      signed.changes().forEach(step -> contract.inFlight.queue.put(StepId.of(step), step));
+    }
+    contract.inFlight.counted = contract.shownPhase();
+    return contract;
+  }
+
+  static byte[] encode(ContractState contract) {
+    Funding funding = contract.funding;
+    Routing routing = contract.routing;
+    Waits waits = contract.waits;
+    Out out = Records.begin(contract.answer()).put(contract.terms).text(contract.reference);
+    contract.versions.write(out);
+    out.put(funding.stakes()).count(funding.leases().size());
+    for (Hash lease : funding.leases()) {
+      out.maybe(lease.equals(contract.versions.held().lease()) ? null : lease);
+    }
+    out.list(contract.asks.all()).list(contract.recent.all());
+    out.maybe(routing.candidate()).counts(routing.declinedBy()).count(routing.attempts());
+    out.count(funding.leasesMade()).flag(routing.stays());
+    out.flag(contract.dispute().claimedHere()).maybe(contract.dispute().status());
+    writePhase(out, contract.phase());
+    out.count(waits.since()).count(contract.firstVisit()).count(funding.payout());
+    out.text(contract.reason()).flag(contract.recent.hasOverflowed());
+    out.count(contract.overtaken().size());
+    for (ContractState.Overtaken signed : contract.overtaken()) {
+      out.put(signed.proposal());
+    }
+    out.count(Heights.stored(waits.signedAt())).maybe(routing.price());
+    out.flag(waits.hasToldOfDelay()).count(contract.changedIn()).count(funding.trustStake());
+    out.count(Heights.stored(routing.pricedAt())).count(Heights.stored(waits.settlingSince()));
+    return out.toBytes();
+  }
+
+  private static Phase readPhase(In in, ContractVersion held) {
+    Refusal failure = in.maybe(Refusal::read);
+    OptionalLong endedAt = Heights.read(in);
+    if (failure != null) {
+      return new Phase.Failed(failure, endedAt);
+    }
+    return endedAt.isPresent() ? new Phase.Ended(endedAt.getAsLong()) : Phase.of(held);
+  }
+
+  private static void writePhase(Out out, Phase phase) {
+    out.flag(phase instanceof Phase.Failed);
+    if (phase instanceof Phase.Failed failed) {
+      out.choice(failed.code());
+    }
+    out.count(Heights.stored(phase.endedAt()));
+  }
+
+  /** Whatever is read is saved, so the batch that overtook it counts. */
+  private static ContractState.Overtaken readOvertaken(In in) {
+    return new ContractState.Overtaken(0, Proposal.read(in, ContractVersion::read, Step::read));
+  }
+}

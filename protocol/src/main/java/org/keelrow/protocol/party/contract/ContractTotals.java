@@ -1,0 +1,43 @@
+package org.keelrow.protocol.party.contract;
+
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.doc.Side;
+
+/** Running totals over a party's contracts, so that nothing has to scan them. */
+final class ContractTotals {
+  final SenderQuota invitations = new SenderQuota();
+  final SenderQuota failedInvitations = new SenderQuota();
+  final References references = new References();
+
+  private int live;
+
+  /** What approvals by trust have at stake, which {@link Trust} keeps up as it changes. */
+  long trustStakes;
+
+  int live() {
+    return live;
+  }
+
+  /** Replaces what the contract added to the totals by what it adds now. */
+  void update(ContractState contract) {
+    ContractView.Phase phase =
+        contract.isDeleted() ? ContractView.Phase.ENDED : contract.shownPhase();
+    if (phase != contract.inFlight.counted) {
+      add(contract, -1);
+      contract.inFlight.counted = phase;
+      add(contract, 1);
+    }
+  }
+
+  void add(ContractState contract, int sign) {
+    ContractView.Phase phase = contract.inFlight.counted;
+    references.set(contract, sign > 0 && References.holds(phase));
+    trustStakes += sign * contract.funding.trustStake();
+    live += phase == ContractView.Phase.LIVE ? sign : 0;
+    if (phase == ContractView.Phase.INVITED) {
+      invitations.add(contract.peer(), sign);
+    } else if (phase == ContractView.Phase.FAILED && contract.side == Side.SECOND) {
+      failedInvitations.add(contract.peer(), sign);
+    }
+  }
+}

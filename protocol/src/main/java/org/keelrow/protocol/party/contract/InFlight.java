@@ -1,0 +1,51 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.message.Proposal;
+
+/** A contract's work that is kept only in memory. After a restart, repeats bring it back. */
+final class InFlight {
+  /**
+   * A reply that waits for the complete version with this number, saved by this batch, to count.
+   */
+  record Unconfirmed(long batch, long number, long id, Reply reply) {}
+
+  /** Steps that this end is to propose, until they are in a complete version. */
+  final Map<StepId, Step> queue = new LinkedHashMap<>();
+
+  /** Those of them that have been given up, but are in a version that could still stand. */
+  final Map<StepId, Reply.Failed> givenUp = new LinkedHashMap<>();
+
+  final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>(1);
+
+  /** A proposal that came before its base, or before the lease that it names counts here. */
+  @Nullable Proposal<ContractVersion, Step> parked;
+
+  /** The last height at which the other end wrote about it. */
+  long heardAt;
+
+  /** While a payment waits for the other end to answer a ping, when to send the next. */
+  OptionalLong nextPing = OptionalLong.empty();
+
+  /** The earliest height at which the first end asks again for an operation that is due. */
+  long dueAskAt;
+
+  /** Whether its leases must hear of a change, once that counts. */
+  boolean leasesBehind;
+
+  /** The phase under which {@link ContractTotals} has counted it. */
+  ContractView.Phase counted = ContractView.Phase.OPENING;
+
+  boolean isEmpty() {
+    return queue.isEmpty() && unconfirmed.isEmpty() && parked == null && !leasesBehind;
+  }
+}

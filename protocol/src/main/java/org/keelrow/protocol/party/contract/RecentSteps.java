@@ -1,0 +1,74 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.core.Stored;
+
+/** The last few steps of a contract that are in complete versions, for requests that repeat. */
+final class RecentSteps extends Stored.Part {
+  static final int MOST = 8;
+
+  /** A step, and the version that has it. */
+  record Done(StepId step, long number) implements Writable {
+    static Done read(In in) {
+      return new Done(new StepId(Side.read(in), in.i64()), in.count());
+    }
+
+    @Override
+    public void write(Out out) {
+      out.choice(step.by()).i64(step.id()).count(number);
+    }
+  }
+
+  /** Oldest first. */
+  private final List<Done> steps;
+
+  private boolean overflowed;
+
+  /** It keeps the list. */
+  RecentSteps(List<Done> steps, boolean overflowed) {
+    this.steps = steps;
+    this.overflowed = overflowed;
+  }
+
+  List<Done> all() {
+    return Collections.unmodifiableList(steps);
+  }
+
+  boolean isFull() {
+    return steps.size() == MOST;
+  }
+
+  /** Whether steps have been pushed out, so that this end's marks are filed as requests too. */
+  boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  @Nullable Done get(StepId id) {
+    for (Done done : steps) {
+      if (done.step.equals(id)) {
+        return done;
+      }
+    }
+    return null;
+  }
+
+  void add(StepId id, long number) {
+    if (isFull()) {
+      steps.removeFirst();
+    }
+    steps.remove(get(id));
+    steps.add(new Done(id, number));
+    save();
+  }
+
+  void overflow() {
+    overflowed = true;
+    save();
+  }
+}

@@ -1,0 +1,72 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.OptionalLong;
+import org.keelrow.protocol.party.core.Heights;
+import org.keelrow.protocol.party.core.Stored;
+
+/** The heights from which a contract's waits are timed. */
+final class Waits extends Stored.Part {
+  private long since;
+  private OptionalLong signedAt;
+  private OptionalLong settlingSince;
+  private boolean toldOfDelay;
+
+  Waits(long since, OptionalLong signedAt, OptionalLong settlingSince, boolean toldOfDelay) {
+    this.since = since;
+    this.signedAt = signedAt;
+    this.settlingSince = settlingSince;
+    this.toldOfDelay = toldOfDelay;
+  }
+
+  /** When it last made progress other than by a mark. Repeats are timed from this. */
+  long since() {
+    return since;
+  }
+
+  /** When this end first signed a step, other than a mark, that is still undecided. */
+  OptionalLong signedAt() {
+    return signedAt;
+  }
+
+  /** When this end first offered to settle it at maturity. */
+  OptionalLong settlingSince() {
+    return settlingSince;
+  }
+
+  /** Whether its owner has been told that its maturity waits. */
+  boolean hasToldOfDelay() {
+    return toldOfDelay;
+  }
+
+  void progressed(long height) {
+    since = height;
+    save();
+  }
+
+  /** This end has signed a step that the other end can still take or leave. */
+  void optionGiven(long height) {
+    if (signedAt.isEmpty()) {
+      signedAt = Heights.of(height);
+      save();
+    }
+  }
+
+  void optionEnded() {
+    if (signedAt.isPresent()) {
+      signedAt = OptionalLong.empty();
+      save();
+    }
+  }
+
+  void offeredToSettle(long height) {
+    if (settlingSince.isEmpty()) {
+      settlingSince = Heights.of(height);
+      save();
+    }
+  }
+
+  void toldOfDelay() {
+    toldOfDelay = true;
+    save();
+  }
+}

@@ -1,0 +1,46 @@
+package org.keelrow.protocol.party.core;
+
+/** Numbers a party's atomic writes, and keeps each within its size. */
+public final class Batches {
+  /** A proxy's change or a contract's step writes under a kilobyte, and a batch has a limit. */
+  private static final int MOST_CHANGES = 4096;
+
+  private long current = 1;
+  private long saved;
+
+  /** How many channels, changes to proxies and steps of contracts the batch has so far. */
+  private int changes;
+
+  /** The batch that the next flush writes. */
+  public long current() {
+    return current;
+  }
+
+  /** Whether the batch is on the keepers' disks. */
+  public boolean isSaved(long batch) {
+    return batch <= saved;
+  }
+
+  public void count(int more) {
+    changes += more;
+  }
+
+  /** Input stops at half, so that a stream of it cannot keep the channels from proposing. */
+  public boolean hasRoomForInput() {
+    return changes < MOST_CHANGES / 2;
+  }
+
+  public boolean isFull() {
+    return changes >= MOST_CHANGES;
+  }
+
+  /** Ends the current batch, and gives its number. */
+  public long close() {
+    changes = 0;
+    return current++;
+  }
+
+  public void onSaved(long batch) {
+    saved = batch;
+  }
+}

@@ -1,0 +1,104 @@
+package org.keelrow.protocol.party.core;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * What the lease and contract machines have in common. Each has many records, which it reads when
+ * they are needed, and advances when something happens to one or its height comes.
+ *
+ * @param <R> a record
+ * @param <S> what the ledger says of one
+ */
+public abstract class Machine<R extends Stored, S> {
+  private final MachineContext c;
+  private final Table<Hash, R> records;
+  private final Agenda agenda;
+
+  /** Statuses that their records have not taken in yet. A block may bring many thousands. */
+  private final Map<Hash, S> statuses = new LinkedHashMap<>();
+
+  protected Machine(MachineContext c, Table<Hash, R> records, Agenda agenda) {
+    this.c = c;
+    this.records = records;
+    this.agenda = agenda;
+  }
+
+  protected abstract void take(S status);
+
+  /**
+   * Does what the record's facts allow, and puts it back on the agenda.
+   *
+   * @param repeat whether a wait has run out, so that what went unanswered is sent again
+   */
+  protected abstract void advance(R record, boolean repeat);
+
+  /** Keeps a status for later, but no later than the next use of its record. */
+  public final void onStatus(Hash address, S status) {
+    statuses.put(address, status);
+  }
+
+  public final int statusesWaiting() {
+    return statuses.size();
+  }
+
+  /** Takes in the oldest statuses. */
+  public final void takeStatuses(int most) {
+    for (int i = 0; i < most && !statuses.isEmpty(); i++) {
+      Hash address = statuses.keySet().iterator().next();
+      catchUp(address);
+    }
+  }
+
+  /** Rule 3: takes in what the blocks so far say of a record, before anything acts on it. */
+  public final void catchUp(Hash address) {
+    S status = statuses.isEmpty() ? null : statuses.remove(address);
+    if (status != null) {
+      take(status);
+    }
+  }
+
+  public final boolean hasDue(long height) {
+    return agenda.hasDue(height);
+  }
+
+  /** Advances the records whose height has come, the earliest first. */
+  public final void advanceDue(int most) {
+    for (int i = 0; i < most && agenda.hasDue(c.height()); i++) {
+      visit(agenda.take(), true);
+    }
+  }
+
+  public final boolean hasReady() {
+    return records.readyCount() > 0;
+  }
+
+  /** Advances the records that something has just happened to. */
+  public final void advanceReady() {
+    for (Hash address : records.takeReady()) {
+      visit(address, false);
+    }
+  }
+
+  public final boolean hasChanges() {
+    return records.hasChanges();
+  }
+
+  public final boolean hasRecordsInMemory() {
+    return !records.inMemory().isEmpty();
+  }
+
+  /** A complete version that is now saved may count, so its record is advanced. */
+  public final void onSaved(long batch) {
+    records.saved(batch, Stored::markReady);
+  }
+
+  private void visit(Hash address, boolean repeat) {
+    catchUp(address);
+    R record = records.get(address);
+    if (record != null) {
+      advance(record, repeat);
+    }
+  }
+}

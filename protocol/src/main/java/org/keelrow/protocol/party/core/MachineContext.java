@@ -1,0 +1,138 @@
+package org.keelrow.protocol.party.core;
+
+import java.util.List;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.Setup;
+
+/**
+ * What all of a party's machines may use: who it is, the time, and where its effects go. Each
+ * machine's own context adds its records, and its port to the others.
+ */
+public class MachineContext {
+  public final int account;
+  public final Hash network;
+  public final Params params;
+  public final Margins margins;
+  public final Directory directory;
+  public final Batches batches;
+  public final Outbox outbox;
+  public final Journal journal;
+  public final Requests requests;
+  public final PartyState self;
+  private final LedgerTime time;
+  private final Signer signer;
+  private final Policy defaultPolicy;
+
+  public MachineContext(Setup setup, LedgerTime time) {
+    this.time = time;
+    account = setup.account();
+    network = setup.network().id();
+    params = setup.network().params();
+    margins = new Margins(params);
+    directory = setup.directory();
+    signer = setup.signer();
+    defaultPolicy = setup.policy();
+    batches = new Batches();
+    outbox = new Outbox(setup);
+    self = PartyState.load(setup.store(), account);
+    journal = new Journal(self, time);
+    requests = new Requests(setup.store(), account, batches, time, outbox);
+  }
+
+  protected MachineContext(MachineContext shared) {
+    account = shared.account;
+    network = shared.network;
+    params = shared.params;
+    margins = shared.margins;
+    directory = shared.directory;
+    batches = shared.batches;
+    outbox = shared.outbox;
+    journal = shared.journal;
+    requests = shared.requests;
+    self = shared.self;
+    time = shared.time;
+    signer = shared.signer;
+    defaultPolicy = shared.defaultPolicy;
+  }
+
+  public final long height() {
+    return time.height();
+  }
+
+  /** The height of the first block since the party started. */
+  public final long startedAt() {
+    return time.startedAt();
+  }
+
+  public final Policy policy() {
+    return self.policy == null ? defaultPolicy : self.policy;
+  }
+
+  public final Signature sign(Hash digest) {
+    return signer.sign(digest);
+  }
+
+  public final boolean isBy(int party, Signature signature, Hash digest) {
+    return signature.isBy(directory.keyOf(party), digest);
+  }
+
+  public final void submit(Item item) {
+    outbox.submit(item, margins.expiry(height()));
+  }
+
+  /** Whether the latest block was busy with hand-offs. */
+  public final boolean isRush() {
+    return directory.handOffPlaces() > params.blockCap() / 10;
+  }
+
+  /** The height by which a silence that began at {@code since} has lasted too long. */
+  public final long outOfPatience(long since) {
+    return Math.max(since + margins.patience(), startedAt() + margins.window());
+  }
+
+  /**
+   * Waits for the other end, and says whether the wait is over. If not, the record is woken then,
+   * and a window before in case this party is held up. A party that was held up first gives the
+   * other a window more.
+   */
+  public final boolean waitUntil(Stored record, long until) {
+    long due = Math.max(until, time.upToDateSince() + margins.window());
+    if (height() < due) {
+      record.wakeBy(height() < due - margins.window() ? due - margins.window() : due);
+    }
+    return height() >= due;
+  }
+
+  /**
+   * Waits to go to the ledger for what has been due since a height, and says whether to go now. A
+   * whole month's contracts mature together, so each has its own turns, and skips one that finds
+   * the ledger busy.
+   */
+  public final boolean waitForATurn(Stored record, Hash address, long since) {
+    long apart = margins.stakeWait();
+    long first = since + apart + address.spread(apart);
+    if (!waitUntil(record, first)) {
+      return false;
+    }
+    long intoTurn = (height() - first) % apart;
+    record.wakeBy(height() + apart - intoTurn);
+    return intoTurn < margins.window() && !isRush();
+  }
+
+  /** The rates that these hubs publish, added up. */
+  public final long publishedRate(List<Integer> hubs) {
+    long sum = 0;
+    for (int hub : hubs) {
+      Profile.Offer offer = directory.offer(hub);
+      sum += offer == null ? 0 : offer.ratePpm();
+    }
+    return sum;
+  }
+}

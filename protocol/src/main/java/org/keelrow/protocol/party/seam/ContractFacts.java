@@ -1,0 +1,49 @@
+package org.keelrow.protocol.party.seam;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.LeaseTerms;
+
+/** A read-only view of a contract. */
+public interface ContractFacts {
+  String reference();
+
+  /** Whether the version that stood, or until a freeze the held one, names the lease. */
+  boolean standsOn(Hash lease);
+
+  /** Whether that version is settled. */
+  boolean isSettled();
+
+  /** Whether the held version names the lease. */
+  boolean holds(Hash lease);
+
+  /** Whether the first end is arming this lease for a move. */
+  boolean isMovingTo(Hash lease);
+
+  /** Whether a move or a proposal may be waiting for this lease to count. */
+  boolean waitsFor(Hash lease);
+
+  boolean isLive();
+
+  /** Rule 7: whether this end has made or seen a claim. */
+  boolean isDisputed();
+
+  boolean isFrozen();
+
+  boolean isMature();
+
+  long earliestMaturity();
+
+  /** When it last made progress other than by a mark. */
+  long since();
+
+  /** The most that its hubs may be paid a year with no new consent. */
+  long rateLimitPpm();
+
+  /** Rule 6: the left end's share once it is done with the lease; null while it may need it. */
+  @Nullable Long leftShare(Hash lease, LeaseTerms terms);
+
+  /** Rule 6: the left end's shares at which this end releases the lease's pot. */
+  List<Long> releaseShares(Hash lease, LeaseTerms terms);
+}

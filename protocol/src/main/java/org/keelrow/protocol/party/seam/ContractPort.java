@@ -1,0 +1,13 @@
+package org.keelrow.protocol.party.seam;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Hash;
+
+/** What the contract machine can see of the other machines, and say to them. */
+public interface ContractPort {
+  @Nullable LeaseFacts lease(Hash address);
+
+  @Nullable ChannelFacts channel(int id);
+
+  void send(ContractToLease event);
+}
