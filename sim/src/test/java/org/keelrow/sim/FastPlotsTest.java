@@ -215,6 +215,7 @@ class FastPlotsTest {
     askToOpen();
     world.run(3);
     LeaseTerms terms = ((LeaseMessage.Offer) withheld.getFirst().message()).terms();
+    retireTheCheats();
     until(params.lastJoin(terms.armBy()));
     assertThat(world.chain.submitNow(ALICE, new Item.FastHandOff(terms, 0))).isNull();
     world.run(2);
