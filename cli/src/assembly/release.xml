@@ -36,6 +36,20 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
+      <excludes>
+        <exclude>org.keelrow:keelrow-cli</exclude>
+        <exclude>org.keelrow:keelrow-drill</exclude>
+        <exclude>org.keelrow:keelrow-check</exclude>
+      </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/tools</outputDirectory>
+      <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
+      <includes>
+        <include>org.keelrow:keelrow-cli</include>
+        <include>org.keelrow:keelrow-drill</include>
+        <include>org.keelrow:keelrow-check</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

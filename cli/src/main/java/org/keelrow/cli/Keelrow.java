@@ -27,6 +27,7 @@ import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
 import org.keelrow.cli.text.Output;
 import org.keelrow.drill.DrillCommand;
+import org.keelrow.drill.TrainCommand;
 import org.keelrow.net.Version;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,6 +68,7 @@ public final class Keelrow {
           KeyCommands.class,
           KeeperCommands.class,
           ReplicaCommands.class,
+          TrainCommand.class,
           DrillCommand.class,
           CheckCommand.class);
 

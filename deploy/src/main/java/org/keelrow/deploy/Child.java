@@ -3,13 +3,11 @@ package org.keelrow.deploy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ProcessConfig;
 
@@ -18,16 +16,11 @@ import org.keelrow.net.ProcessConfig;
  * never outlives this JVM, however that ends. Any thread may call any method.
  */
 public final class Child {
-  /**
-   * Kills process $0 when this JVM's end of the pipe closes with nothing written. It is a process
-   * of its own so that it works after a SIGKILL of this JVM, and on a child that is paused.
-   */
-  private static final String TETHER = "trap '' INT TERM HUP; read -r _ || kill -KILL \"$0\"";
-
   private static final int EXIT_FENCED = 3;
 
   private final Home home;
   private final ProcessConfig config;
+  private final Supplier<Process> launcher;
   private @Nullable Process process;
   private Duration earlierCpu = Duration.ZERO;
   private Duration latestCpu = Duration.ZERO;
@@ -35,6 +28,11 @@ public final class Child {
   private long latestWritten;
 
   public Child(Home home) {
+    this(home, () -> launch(home));
+  }
+
+  Child(Home home, Supplier<Process> launcher) {
+    this.launcher = launcher;
     this.home = home;
     this.config = home.config();
   }
@@ -61,16 +59,7 @@ public final class Child {
     latestCpu = Duration.ZERO;
     earlierWritten += latestWritten;
     latestWritten = 0;
-    var builder =
-        new ProcessBuilder(Jvm.command(home, mainClass()))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(home.log().toFile()));
-    // Else every SIGKILL leaves a copy of the native library in the temporary folder.
-    builder.environment().put("ROCKSDB_SHAREDLIB_DIR", home.folder().toString());
-    Process started = launch(builder);
-    process = started;
-    Process tether = shell(TETHER, started.pid());
-    started.onExit().thenRun(() -> release(tether));
+    process = launcher.get();
   }
 
   public synchronized boolean isAlive() {
@@ -154,8 +143,15 @@ public final class Child {
     }
   }
 
-  private String mainClass() {
-    return switch (config.role()) {
+  private static Process launch(Home home) {
+    return Tethered.start(
+        Jvm.command(home, Installation.current(), mainClass(home)),
+        Redirect.appendTo(home.log().toFile()),
+        home.folder());
+  }
+
+  private static String mainClass(Home home) {
+    return switch (home.config().role()) {
       case LEDGER -> "org.keelrow.ledger.LedgerMain";
       case KEEPER -> "org.keelrow.keeper.KeeperMain";
       case NODE -> "org.keelrow.node.NodeMain";
@@ -164,30 +160,7 @@ public final class Child {
 
   private synchronized void signal(String name) {
     if (isAlive()) {
-      shell("kill -" + name + " \"$0\"", pid()).onExit().join();
-    }
-  }
-
-  private static Process shell(String script, long pid) {
-    return launch(
-        new ProcessBuilder(List.of("sh", "-c", script, Long.toString(pid)))
-            .redirectOutput(Redirect.DISCARD)
-            .redirectError(Redirect.DISCARD));
-  }
-
-  private static Process launch(ProcessBuilder builder) {
-    try {
-      return builder.start();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot start " + builder.command().getFirst(), e);
-    }
-  }
-
-  private static void release(Process tether) {
-    try (OutputStream pipe = tether.getOutputStream()) {
-      pipe.write('\n');
-    } catch (IOException e) {
-      tether.destroyForcibly();
+      Tethered.shell("kill -" + name + " \"$0\"", pid()).onExit().join();
     }
   }
 }

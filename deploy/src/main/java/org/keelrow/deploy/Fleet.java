@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.keelrow.ledger.client.LedgerClient;
 
 /** The processes of one {@link Site}. Closing it kills them. */
@@ -20,7 +21,11 @@ public final class Fleet implements AutoCloseable {
 
   /** Starts them all, and does not wait. */
   public static Fleet start(Site site) {
-    var fleet = new Fleet(site.homes().stream().map(Child::new).toList(), new Readiness(site));
+    return start(site, Child::new);
+  }
+
+  static Fleet start(Site site, Function<Home, Child> child) {
+    var fleet = new Fleet(site.homes().stream().map(child).toList(), new Readiness(site));
     fleet.children.forEach(Child::start);
     return fleet;
   }

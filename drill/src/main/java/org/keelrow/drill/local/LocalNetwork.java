@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.deploy.Child;
@@ -39,10 +40,14 @@ public final class LocalNetwork implements Testbed {
 
   /** Lays the network out in a folder and starts it, without waiting for it. */
   public LocalNetwork(Market market, Path folder, int cores) {
+    this(market, folder, cores, Fleet::start);
+  }
+
+  public LocalNetwork(Market market, Path folder, int cores, Function<Site, Fleet> starter) {
     Hosting hosting = new Hosting(market, cores);
     wires = Wires.of(market.scenario());
     Site site = Layout.write(new Blueprints(market, hosting, ports, wires).build(), folder);
-    fleet = Fleet.start(site);
+    fleet = starter.apply(site);
     Map<String, NodeApi> nodes = new LinkedHashMap<>();
     hosting.nodes().forEach(name -> nodes.put(name, connect(site.home(name))));
     for (Child child : fleet.children()) {
@@ -100,6 +105,11 @@ public final class LocalNetwork implements Testbed {
 
   public void endWithholding() {
     wires.unmuteAll();
+  }
+
+  /** Stops every process in good order. */
+  public void stop(Duration patience) {
+    fleet.stop(patience);
   }
 
   public long diskBytes() {
