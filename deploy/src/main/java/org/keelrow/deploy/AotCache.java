@@ -70,7 +70,10 @@ public final class AotCache {
 
   /** Makes it from what a {@link Trainee} recorded. */
   public void makeFrom(Trainee trainee) {
-    Path made = trainee.assemble();
+    keep(trainee.assemble());
+  }
+
+  void keep(Path made) {
     Path file = folder().resolve(name + ".aot");
     try (FileChannel channel = FileChannel.open(made, WRITE)) {
       channel.force(true);

@@ -16,6 +16,17 @@ import org.keelrow.net.ProcessConfig;
  * never outlives this JVM, however that ends. Any thread may call any method.
  */
 public final class Child {
+  /**
+   * Requests come before the optimising compiler, which is busy after a start and at each new kind
+   * of work. The JVM's own flag would also hold back the quick compiler, and leave code
+   * interpreted.
+   */
+  private static final String LOWER_THE_OPTIMISER =
+      """
+      while cd /proc/$0/task && ! grep -qs '^C1 Compiler' */comm; do sleep 0.2; done; sleep 0.1
+      for t in $(grep -ls '^C2 Compiler' */comm); do renice -n 7 -p "${t%/comm}"; done
+      """;
+
   private static final int EXIT_FENCED = 3;
 
   private final Home home;
@@ -60,6 +71,7 @@ public final class Child {
     earlierWritten += latestWritten;
     latestWritten = 0;
     process = launcher.get();
+    Tethered.shell(LOWER_THE_OPTIMISER, process.pid());
   }
 
   public synchronized boolean isAlive() {

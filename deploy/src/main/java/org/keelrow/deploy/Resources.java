@@ -81,9 +81,9 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     if (flags.stream().noneMatch(flag -> flag.matches("-XX:\\+Use.*GC"))) {
       all.addAll(collector(cores));
     }
-    // The compiler is busy after a start and at each new kind of work, and requests must come
-    // first.
-    all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=5"));
+    // The optimising compiler's threads must all be there when Child lowers their priority.
+    all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:-UseDynamicNumberOfCompilerThreads"));
+    all.add("-XX:CompilerThreadPriority=0");
     if (cores == 1) {
       all.addAll(THRIFTY_COMPILER);
       all.addAll(SHORT_PAUSES);

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.ProcessConfig.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,9 @@ public final class Supervisor {
   private final Map<Home, Slot> slots = new HashMap<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  private final HeadStart headStart = new HeadStart();
+  private boolean nodesOnly = Runtime.getRuntime().availableProcessors() == 1;
 
   public Supervisor(Site site) {
     this.site = site;
@@ -79,14 +83,25 @@ public final class Supervisor {
         slots.remove(slot.home);
       }
     }
+    nodesOnly = nodesOnly && homes.stream().anyMatch(Home::isNode) && !nodesHaveStarted();
     for (Home home : homes) {
       try {
-        slots.computeIfAbsent(home, Slot::new).tend();
+        if (!nodesOnly || home.config().role() != Role.KEEPER) {
+          slots.computeIfAbsent(home, Slot::new).tend();
+        }
       } catch (ConfigException | UncheckedIOException e) {
         // A full disk or a wrong file must not take down the other processes.
         LOG.error("{}: {}", home.name(), e.getMessage());
       }
     }
+  }
+
+  private boolean nodesHaveStarted() {
+    return slots.values().stream()
+        .filter(slot -> slot.home.isNode())
+        .findFirst()
+        .filter(node -> headStart.isOver(node.age(), node.cpu()))
+        .isPresent();
   }
 
   private static final class Slot {
@@ -127,6 +142,14 @@ public final class Supervisor {
       child.start();
       LOG.info("Started {} as process {}", home.name(), child.pid());
       TextFiles.write(home.pidFile(), Long.toString(child.pid()));
+    }
+
+    Duration age() {
+      return Duration.ofNanos(System.nanoTime() - startedAt);
+    }
+
+    Duration cpu() {
+      return child == null ? Duration.ZERO : child.cpu();
     }
 
     /** The process appends, so its log can be emptied under it. */

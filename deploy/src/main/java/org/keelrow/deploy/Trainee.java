@@ -59,7 +59,8 @@ public final class Trainee {
             .toList();
     Process shared = launch(List.of("-XX:AOTMode=record"), together);
     return Fleet.start(
-        site, home -> apart.contains(home.name()) ? new Child(home) : new Child(home, () -> shared));
+        site,
+        home -> apart.contains(home.name()) ? new Child(home) : new Child(home, () -> shared));
   }
 
   /** Turns the record into a cache, and returns where that is. */

@@ -25,7 +25,9 @@ public final class RunCommands {
   @Command(description = "Run a machine's processes in the foreground, and restart what dies")
   static void run(@Parameters(paramLabel = "DIR", description = "The machine's folder") Path folder)
       throws InterruptedException {
-    Supervisor supervisor = new Supervisor(new Site(folder));
+    Site site = new Site(folder);
+    Supervisor supervisor = new Supervisor(site);
+    FirstTraining.schedule(site);
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stop));
     supervisor.run();
   }
