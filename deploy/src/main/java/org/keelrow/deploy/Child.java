@@ -7,7 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ProcessConfig;
 
@@ -31,7 +31,7 @@ public final class Child {
 
   private final Home home;
   private final ProcessConfig config;
-  private final Supplier<Process> launcher;
+  private final Function<ProcessConfig, Process> launcher;
   private @Nullable Process process;
   private Duration earlierCpu = Duration.ZERO;
   private Duration latestCpu = Duration.ZERO;
@@ -39,10 +39,10 @@ public final class Child {
   private long latestWritten;
 
   public Child(Home home) {
-    this(home, () -> launch(home));
+    this(home, config -> launch(home, config.role()));
   }
 
-  Child(Home home, Supplier<Process> launcher) {
+  Child(Home home, Function<ProcessConfig, Process> launcher) {
     this.launcher = launcher;
     this.home = home;
     this.config = home.config();
@@ -70,7 +70,7 @@ public final class Child {
     latestCpu = Duration.ZERO;
     earlierWritten += latestWritten;
     latestWritten = 0;
-    process = launcher.get();
+    process = launcher.apply(config);
     Tethered.shell(LOWER_THE_OPTIMISER, process.pid());
   }
 
@@ -155,15 +155,15 @@ public final class Child {
     }
   }
 
-  private static Process launch(Home home) {
+  private static Process launch(Home home, ProcessConfig.Role role) {
     return Tethered.start(
-        Jvm.command(home, Installation.current(), mainClass(home)),
+        Jvm.command(home, Installation.current(), mainClass(role)),
         Redirect.appendTo(home.log().toFile()),
         home.folder());
   }
 
-  private static String mainClass(Home home) {
-    return switch (home.config().role()) {
+  private static String mainClass(ProcessConfig.Role role) {
+    return switch (role) {
       case LEDGER -> "org.keelrow.ledger.LedgerMain";
       case KEEPER -> "org.keelrow.keeper.KeeperMain";
       case NODE -> "org.keelrow.node.NodeMain";

@@ -86,8 +86,9 @@ public final class Supervisor {
     nodesOnly = nodesOnly && homes.stream().anyMatch(Home::isNode) && !nodesHaveStarted();
     for (Home home : homes) {
       try {
-        if (!nodesOnly || home.config().role() != Role.KEEPER) {
-          slots.computeIfAbsent(home, Slot::new).tend();
+        Slot slot = slots.computeIfAbsent(home, Slot::new);
+        if (!nodesOnly || !slot.isKeeper()) {
+          slot.tend();
         }
       } catch (ConfigException | UncheckedIOException e) {
         // A full disk or a wrong file must not take down the other processes.
@@ -107,6 +108,7 @@ public final class Supervisor {
   private static final class Slot {
     private final Home home;
     private @Nullable Child child;
+    private @Nullable Role role;
     private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
     private Duration pause = FIRST_PAUSE;
     private boolean retired;
@@ -142,6 +144,13 @@ public final class Supervisor {
       child.start();
       LOG.info("Started {} as process {}", home.name(), child.pid());
       TextFiles.write(home.pidFile(), Long.toString(child.pid()));
+    }
+
+    boolean isKeeper() {
+      if (role == null) {
+        role = home.isNode() ? Role.NODE : home.config().role();
+      }
+      return role == Role.KEEPER;
     }
 
     Duration age() {

@@ -59,8 +59,7 @@ public final class Trainee {
             .toList();
     Process shared = launch(List.of("-XX:AOTMode=record"), together);
     return Fleet.start(
-        site,
-        home -> apart.contains(home.name()) ? new Child(home) : new Child(home, () -> shared));
+        site, home -> apart.contains(home.name()) ? new Child(home) : new Child(home, _ -> shared));
   }
 
   /** Turns the record into a cache, and returns where that is. */

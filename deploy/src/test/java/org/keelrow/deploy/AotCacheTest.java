@@ -18,11 +18,11 @@ class AotCacheTest {
   private static final FileTime BUILT = FileTime.fromMillis(1_700_000_000_000L);
 
   @TempDir Path folder;
-  private Path lib;
+  @TempDir Path lib;
 
   @BeforeEach
   void installAndTrain() throws IOException {
-    lib = Files.createDirectories(folder.resolve("lib/tools")).getParent();
+    Files.createDirectory(lib.resolve("tools"));
     for (String jar : List.of("z.jar", "keelrow-node.jar", "a.jar", "tools/keelrow-drill.jar")) {
       Files.setLastModifiedTime(Files.writeString(lib.resolve(jar), "one"), BUILT);
     }
