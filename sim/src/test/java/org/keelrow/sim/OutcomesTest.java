@@ -217,6 +217,12 @@ class OutcomesTest {
   }
 
   @Test
+  void aFirstTryKeepsItsHeight() {
+    assertThat(send(BOB, "mark", new Command.FirstTry(7))).isEqualTo(Reply.Done.with(7));
+    assertThat(send(BOB, "mark", new Command.FirstTry(900))).isEqualTo(Reply.Done.with(7));
+  }
+
+  @Test
   void aRepeatedFreezeNamesTheSameVersionAfterAnAnswer() {
     Hash contract = scene.open(3 * LEASE);
     ContractVersion old = scene.view(ALICE, contract).version();

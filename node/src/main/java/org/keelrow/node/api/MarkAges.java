@@ -4,16 +4,13 @@ import java.util.function.Consumer;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
 import org.keelrow.node.Host;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Works out the age of a mark whose client gives none. A party forgets its marks soon, and needs
- * the age to tell a forgotten one from a new one. It keeps a refusal as long as any request, and
- * repeats the first one's words. So the height of the first try is saved as a refusal's words,
- * under an id of its own.
+ * the age to tell a forgotten one from a new one. So the height of the first try is saved under an
+ * id of its own, which is kept as long as any request.
  */
 record MarkAges(Host host) {
   /** Longer than a client's id may be, so that the two never meet. */
@@ -27,15 +24,14 @@ record MarkAges(Host host) {
 
   /** The callback gets one reply, on any thread. */
   void submit(int account, String requestId, Command.Update mark, Consumer<Reply> callback) {
-    long height = host.health().height();
-    var stamp = new Reply.Failed(Refusal.TOO_OLD, Long.toString(height));
+
     host.submit(
         account,
         ID_PREFIX + requestId,
-        new Command.Refuse(stamp, Blob.EMPTY),
+        new Command.FirstTry(host.health().height()),
         reply -> {
-          if (reply instanceof Reply.Failed first && first.code() == stamp.code()) {
-            long blocks = host.health().height() - Long.parseLong(first.detail());
+          if (reply instanceof Reply.Done first) {
+            long blocks = host.health().height() - first.number();
             long ageMs = blocks * host.network().params().blockMs();
             var aged = mark.aged(ageMs);
             host.submit(account, requestId, aged, callback);

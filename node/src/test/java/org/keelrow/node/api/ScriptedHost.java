@@ -62,7 +62,7 @@ final class ScriptedHost implements Host {
   /** Returns null to leave a command unanswered. */
   volatile Function<Command, @Nullable Reply> script = this::agree;
 
-  private final Map<List<?>, Reply> refusals = new ConcurrentHashMap<>();
+  private final Map<List<?>, Reply> firstReplies = new ConcurrentHashMap<>();
   private final Problems problems = new Problems().watch(() -> health().problem());
   private final ProcessConfig config;
   private final Genesis genesis = new Genesis(Hash.ZERO, Params.DEFAULT, List.of(), List.of());
@@ -148,10 +148,15 @@ final class ScriptedHost implements Host {
     }
     submitted.add(new Submitted(account, requestId, command, callback));
     Reply reply =
-        command instanceof Command.Refuse refuse
-            ? refusals.computeIfAbsent(
-                List.of(account, requestId, refuse.asked()), _ -> refuse.why())
-            : script.apply(command);
+        switch (command) {
+          case Command.Refuse refuse ->
+              firstReplies.computeIfAbsent(
+                  List.of(account, requestId, refuse.asked()), _ -> refuse.why());
+          case Command.FirstTry first ->
+              firstReplies.computeIfAbsent(
+                  List.of(account, requestId), _ -> Reply.Done.with(first.height()));
+          default -> script.apply(command);
+        };
     if (reply != null) {
       callback.accept(reply);
     }

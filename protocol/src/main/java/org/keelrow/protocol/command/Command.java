@@ -284,6 +284,14 @@ public sealed interface Command {
    */
   record Refuse(Reply.Failed why, Blob asked) implements Derived {}
 
+  /** Saves the height at which a request was first tried. Every reply has that as its number. */
+  record FirstTry(long height) implements Derived {
+    @Override
+    public Blob asked() {
+      return Blob.EMPTY;
+    }
+  }
+
   /**
    * Saves the host's own data, such as a blotter, as records of kind NOTE. Done when saved.
    *

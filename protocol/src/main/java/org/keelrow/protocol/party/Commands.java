@@ -98,6 +98,8 @@ final class Commands {
               () -> {
                 throw refuse.why().code().because(refuse.why().detail());
               });
+      case Command.FirstTry first ->
+          c.requests.atOnce(id, first, () -> Reply.Done.with(first.height()));
       case Command.PutNotes put -> putNotes(c, put.notes());
       case Command.Summarise _ -> c.tally.summary(c);
     };

@@ -50,7 +50,7 @@ final class ContractCommands {
     } else if (known.phase() instanceof Phase.Failed failed) {
       return new Reply.Failed(failed.code(), known.reason());
     } else if (known.isOpened()) {
-      ContractRepeats.repeatDone(c, known, id, 1, null);
+      ContractRepeats.repeatDone(known, id, 1, null);
     }
     return null;
   }
@@ -63,7 +63,7 @@ final class ContractCommands {
         manner == ContractRules.Manner.MARK
             ? c.requests.find(id, update)
             : c.requests.tie(id, update);
-    if (ContractRepeats.isRepeat(c, contract, id, request)) {
+    if (ContractRepeats.isRepeat(contract, id, request)) {
       return underWay(contract, id);
     }
     Refusal.TOO_OLD.unless(
@@ -185,7 +185,7 @@ final class ContractCommands {
 
   private static boolean isRepeat(
       ContractContext c, ContractState contract, long id, Command.Once command) {
-    return ContractRepeats.isRepeat(c, contract, id, c.requests.tie(id, command));
+    return ContractRepeats.isRepeat(contract, id, c.requests.tie(id, command));
   }
 
   private static @Nullable Reply underWay(ContractState contract, long id) {

@@ -24,20 +24,19 @@ final class ContractRepeats {
   }
 
   /** Whether the request has ended or is under way. Its reply is then thrown, or is to come. */
-  static boolean isRepeat(
-      ContractContext c, ContractState contract, long id, @Nullable RequestState request) {
+  static boolean isRepeat(ContractState contract, long id, @Nullable RequestState request) {
     StepId stepId = new StepId(contract.side, id);
     RecentSteps.Done recent = contract.recent.get(stepId);
     Step overtaken = contract.overtaken(stepId);
     if (request != null && request.done != null) {
-      repeatDone(c, contract, id, request.done.number(), request.done.version());
+      repeatDone(contract, id, request.done.number(), request.done.version());
     } else if (recent != null) {
-      repeatDone(c, contract, id, recent.number(), null);
+      repeatDone(contract, id, recent.number(), null);
     } else if (request != null && request.failed != null) {
       if (overtaken == null) {
         throw request.failed.code().because(request.failed.detail());
       }
-      replyLater(c, contract, id, contract.versions.held().number(), request.failed);
+      replyLater(contract, id, contract.versions.held().number(), request.failed);
     } else if (overtaken != null && contract.isDisputed()) {
       // A restart has emptied the queue. The version that stands will decide it.
       contract.inFlight.queue.putIfAbsent(stepId, overtaken);
@@ -50,15 +49,11 @@ final class ContractRepeats {
   }
 
   static void repeatDone(
-      ContractContext c,
-      ContractState contract,
-      long id,
-      long number,
-      @Nullable ContractVersion version) {
+      ContractState contract, long id, long number, @Nullable ContractVersion version) {
     ContractVersion held = contract.versions.held();
     Reply.Done done =
         new Reply.Done(contract.address, number, number == held.number() ? held : version);
-    replyLater(c, contract, id, number, done);
+    replyLater(contract, id, number, done);
   }
 
   /** Notes that a complete version has this step: this end's, or one that it was asked for. */
@@ -104,8 +99,7 @@ final class ContractRepeats {
     return new Command.Update(contract.address, mark.operation());
   }
 
-  private static void replyLater(
-      ContractContext c, ContractState contract, long id, long number, Reply reply) {
+  private static void replyLater(ContractState contract, long id, long number, Reply reply) {
     ContractOutcomes.confirmLater(contract, id, number, reply);
     contract.markReady();
   }

@@ -97,8 +97,8 @@ final class ContractState extends Stored {
         new Funding(Amounts.NONE, List.of(), 0, 0, 0),
         new Routing(stays, null, List.of(), 0, null, never),
         new Waits(0, never, never, false),
-        Phase.OPENING,
-        Dispute.NONE,
+        Phase.Opening.NOW,
+        Dispute.None.NOW,
         List.of(),
         0,
         "");

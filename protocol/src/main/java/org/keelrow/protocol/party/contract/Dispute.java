@@ -5,9 +5,10 @@ import org.keelrow.protocol.chain.Status;
 
 /** Where a claim on a contract stands. It can come in any {@link Phase}, and never goes away. */
 sealed interface Dispute {
-  Dispute NONE = new None();
 
-  record None() implements Dispute {}
+  record None() implements Dispute {
+    static final None NOW = new None();
+  }
 
   /** This end has decided to claim it, and the ledger does not show that yet. */
   record Claiming() implements Dispute {
@@ -25,7 +26,7 @@ sealed interface Dispute {
 
   static Dispute of(Status.@Nullable Contract status, boolean claimedHere) {
     if (status == null) {
-      return claimedHere ? new Claiming() : NONE;
+      return claimedHere ? new Claiming() : None.NOW;
     }
     return status.window() == null
         ? new Frozen(status, claimedHere)

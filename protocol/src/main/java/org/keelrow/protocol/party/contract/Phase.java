@@ -6,17 +6,20 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** How far a contract has come. A claim on the ledger is apart from this; see {@link Dispute}. */
 sealed interface Phase {
-  Phase OPENING = new Opening();
-  Phase LIVE = new Live();
-  Phase SETTLED = new Settled();
 
   /** No complete version names a lease yet. */
-  record Opening() implements Phase {}
+  record Opening() implements Phase {
+    static final Opening NOW = new Opening();
+  }
 
-  record Live() implements Phase {}
+  record Live() implements Phase {
+    static final Live NOW = new Live();
+  }
 
   /** The held version is settled, and a lease has yet to pay. */
-  record Settled() implements Phase {}
+  record Settled() implements Phase {
+    static final Settled NOW = new Settled();
+  }
 
   /** The open was refused or ran out. It has ended once its leases are refunded. */
   record Failed(Refusal code, OptionalLong endedAt) implements Phase {}
@@ -31,7 +34,7 @@ sealed interface Phase {
 
   /** The phase of a contract that holds this version, and has neither failed nor ended. */
   static Phase of(ContractVersion held) {
-    return held.lease().isZero() ? OPENING : held.settled() ? SETTLED : LIVE;
+    return held.lease().isZero() ? Opening.NOW : held.settled() ? Settled.NOW : Live.NOW;
   }
 
   /** Whether it has failed or ended, which no later version undoes. */

@@ -53,7 +53,16 @@ public final class RequestState extends Stored {
           default -> throw new Malformed("unknown kind of reply");
         };
     request.failed = in.maybe(i -> new Reply.Failed(Refusal.read(i), i.text(MAX_DETAIL)));
+    if (request.failed != null && isAFirstTry(request.failed)) {
+      request.done = Reply.Done.with(Long.parseLong(request.failed.detail()));
+      request.failed = null;
+    }
     return request;
+  }
+
+  /** Release 0.4.0 saved the height of a {@link Command.FirstTry} as the words of a refusal. */
+  private static boolean isAFirstTry(Reply.Failed failed) {
+    return failed.code() == Refusal.TOO_OLD && failed.detail().matches("[0-9]{1,18}");
   }
 
   boolean isFor(Command.Once asked) {
