@@ -33,7 +33,7 @@ class BacklogTest {
   }
 
   private List<Item> submittedAt(long height) {
-    party.onBlock(height, LongStream.range(0, 100).mapToObj(i -> voided(height, i)).toList());
+    party.onBlock(height, LongStream.range(0, 5000).mapToObj(i -> voided(height, i)).toList());
     List<Item> items = new ArrayList<>();
     for (Submission submission : parties.flush(PARTY).submissions()) {
       items.addAll(((Tx) submission).items());
