@@ -140,11 +140,17 @@ class OnANetworkTest {
         .containsPattern("You could then lose +up to \\$90,000.00");
     approve("athens", "S1", "--ask");
     await("contract list --phase live --as charterer", "2099-Q1");
+    String id = offer.replaceFirst("(?s).*?([0-9a-f]{8})[0-9a-f]{56}.*", "$1");
+    assertThat(as("london", "lease show " + id).done()).contains("charterer", "athens");
     assertThat(as("charterer", "contract mark S1 21,000 --month 2099-02").done())
         .contains("mark at $21,000.00 in 2099-02");
     assertThat(as("charterer", "contract mark S1 21,000 --month 2099-04").failed(1))
         .contains("no lots in 2099-04");
+    Files.writeString(values, "contract,month,price\nS1,Feb-99,21000\nS1,2099-03,21100\n");
+    assertThat(as("charterer", "bulk mark " + values).done()).contains("S1 2099-03: marked");
+    assertThat(as("charterer", "bulk settle " + values).failed(1)).contains("only a part");
     assertThat(as("charterer", "positions").done())
+        .containsPattern("2099-03 .* -7.5 +\\$21,100.00")
         .containsPattern("2099-01 .* -7.5 +\\$21,250.00")
         .containsPattern("2099-02 .* -7.5 +\\$21,000.00 .*\\$1,875.00 .*\\$30,000.00");
     as("charterer", "contract unwind S1 --lots 7.5 --price 21,150 --month 2099-01 --wait 1ms")

@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import org.keelrow.api.sheet.Period;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,17 +42,15 @@ public final class BulkCommands {
   private static final String ASK_MARK = "#";
 
   @Command(description = "Mark forwards to market")
-  void mark(@Parameters(paramLabel = "FILE", description = PRICES) Path file, @Mixin Order order) {
+  void mark(@Parameters(paramLabel = "FILE", description = PRICES + ", and for a strip perhaps month") Path file, @Mixin Order order) {
     List<Order.Part> parts = new ArrayList<>();
-    prices(file, order.session())
-        .forEach(
-            (contract, price) -> {
-              var update =
-                  UpdateContract.newBuilder()
-                      .setContract(contract.getId())
-                      .setOperation(Operation.newBuilder().setMark(price));
-              parts.add(part(contract, Request.newBuilder().setUpdate(update)));
-            });
+    for (Priced row : prices(file, order.session(), true)) {
+      var update =
+          UpdateContract.newBuilder()
+              .setContract(row.contract.getId())
+              .setOperation(Operation.newBuilder().setMark(row.price).setMonth(row.month));
+      parts.add(part(row, Request.newBuilder().setUpdate(update)));
+    }
     order.sendAll(parts, result -> "marked in version " + result.getNumber());
   }
 
@@ -62,17 +61,18 @@ public final class BulkCommands {
       @Mixin Order order) {
     Session session = order.session();
     List<Order.Part> parts = new ArrayList<>();
-    prices(file, session)
+    prices(file, session, false)
         .forEach(
-            (contract, price) -> {
-              long gain = ContractText.firstsGainAt(contract, price);
+            row -> {
+              Contract contract = row.contract;
+              long gain = ContractText.firstsGainAt(contract, row.price);
               if (contract.getState().getSettled() && contract.getState().getGain() == gain) {
                 session.print(contract, screen -> screen.say(label(contract) + ": settled"));
                 return;
               }
               var settle = SettleContract.newBuilder().setContract(contract.getId()).setGain(gain);
               parts.add(
-                  part(contract, ask.request().setSeenVersion(seen(contract)).setSettle(settle)));
+                  part(row, ask.request().setSeenVersion(seen(contract)).setSettle(settle)));
             });
     order.sendAll(parts, _ -> "settled");
   }
@@ -131,8 +131,10 @@ public final class BulkCommands {
         .orElse(contract.getState().getVersion());
   }
 
-  /** Each row's forward, and its price in cents a lot. */
-  private static Map<Contract, Long> prices(Path file, Session session) {
+  /** The month is empty for a whole contract, and the price is in cents a lot. */
+  private record Priced(Contract contract, String month, long price) {}
+
+  private static List<Priced> prices(Path file, Session session, boolean byMonth) {
     Map<String, List<Contract>> named = new HashMap<>();
     for (Contract contract :
         all(session, ContractQuery.newBuilder().addAllPhases(Lookup.NOT_FAILED))
@@ -141,30 +143,53 @@ public final class BulkCommands {
         named.computeIfAbsent(name, _ -> new ArrayList<>()).add(contract);
       }
     }
-    Map<Contract, Long> prices = new LinkedHashMap<>();
+    List<Priced> prices = new ArrayList<>();
     Set<String> listed = new HashSet<>();
     new SheetFile(file, List.of("contract", "price"), List.of("price"))
         .read(
             NOTHING,
             row -> {
               Contract contract =
-                  row.read(
-                      "contract", name -> forward(named.getOrDefault(name, List.of()), listed));
+                  row.read("contract", name -> forward(named.getOrDefault(name, List.of())));
+              String month =
+                  StripText.isStrip(contract) && !row.optional("month").isEmpty()
+                      ? row.read("month", text -> monthOf(contract, text, byMonth))
+                      : "";
+              row.read("contract", _ -> once(contract.getId() + month, listed));
               Forward.Unit unit = contract.getTerms().getForward().getUnit();
               long cents = row.cents("price", Dollars.unitsPerLot(unit));
-              prices.put(contract, row.read("price", _ -> Lots.price(cents, unit)));
+              prices.add(new Priced(contract, month, row.read("price", _ -> Lots.price(cents, unit))));
             });
     return prices;
   }
 
-  private static Contract forward(List<Contract> found, Set<String> listed) {
+  /** Empty if the cell names the strip's whole period. */
+  private static String monthOf(Contract strip, String cell, boolean byMonth) {
+    Period whole = Period.read(strip.getTerms().getForward().getMonth());
+    Period named = Period.read(cell);
+    if (named.equals(whole)) {
+      return "";
+    } else if (!byMonth) {
+      throw new SheetException("is only a part of the strip; use 'contract unwind --month'");
+    } else if (named.months() > 1 || !whole.all().contains(named.first())) {
+      throw new SheetException("is not a month of " + whole);
+    }
+    return named.toString();
+  }
+
+  private static String once(String key, Set<String> listed) {
+    if (!listed.add(key)) {
+      throw new SheetException("is in an earlier row too");
+    }
+    return key;
+  }
+
+  private static Contract forward(List<Contract> found) {
     if (found.size() != 1) {
       throw new SheetException(
           found.isEmpty() ? "names no contract" : "names several contracts; give the whole id");
     } else if (!found.getFirst().getTerms().hasForward()) {
       throw new SheetException("is not a freight forward");
-    } else if (!listed.add(found.getFirst().getId())) {
-      throw new SheetException("is in an earlier row too");
     }
     return found.getFirst();
   }
@@ -190,9 +215,9 @@ public final class BulkCommands {
         Integer.MAX_VALUE, query.setParty(session.party()).build(), session.calls()::listContracts);
   }
 
-  private static Order.Part part(Contract contract, Request.Builder request) {
-    return new Order.Part(
-        label(contract), contract.getId().substring(0, DIGITS_IN_REQUEST_ID), request);
+  private static Order.Part part(Priced row, Request.Builder request) {
+    String id = row.contract.getId().substring(0, DIGITS_IN_REQUEST_ID);
+    return new Order.Part((label(row.contract) + " " + row.month).strip(), id + row.month, request);
   }
 
   private static String label(Contract contract) {

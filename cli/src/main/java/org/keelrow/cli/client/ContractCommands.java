@@ -49,13 +49,13 @@ public final class ContractCommands {
       @Option(
               names = "--accept-rate",
               paramLabel = "PERCENT",
-              description = "The most for all its hubs together, a year. Default: their rates now")
+              description = "The most for all its hubs together, a year. Default: as quoted")
           Optional<Percent> rate,
       @Mixin RouteOptions route,
       @Mixin AskOptions ask,
       @Mixin Order order) {
     Terms terms = forward.terms(order.session().times());
-    DeskCommands.noteQuote(order.session(), forward.peer(), terms, route);
+    Optional<Percent> shown = DeskCommands.noteQuote(order.session(), forward.peer(), terms, route);
     if (!forward.hasCutOff()) {
       order.pin("--cut-off", terms.getForward().getCutOff());
     }
@@ -66,7 +66,7 @@ public final class ContractCommands {
             .setReference(reference)
             .setConfirm(confirm)
             .setRoute(route.choice());
-    rate.ifPresent(most -> open.setAcceptRatePpm(most.ppm()));
+    rate.or(() -> shown).ifPresent(most -> open.setAcceptRatePpm(most.ppm()));
     order.send(
         ask.request().setOpen(open),
         result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");

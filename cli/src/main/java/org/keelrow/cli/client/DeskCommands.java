@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import java.util.Optional;
 import io.grpc.StatusRuntimeException;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
@@ -25,20 +26,23 @@ public final class DeskCommands {
       @Mixin ForwardOptions forward, @Mixin RouteOptions route, @Mixin Session session) {
     Times times = session.times();
     Terms terms = forward.terms(times);
-    show(fetch(session, forward.peer(), terms, route), terms, times, session);
+    show(fetch(session, forward.peer(), terms, route, false), terms, times, session);
   }
 
-  /** What someone who opens without a quote should still know. */
-  static void noteQuote(Session session, String peer, Terms terms, RouteOptions route) {
+  /**
+   * Says what someone who opens without a quote should still know. Returns the rate that it showed,
+   * or that of an earlier quote if it was lower.
+   */
+  static Optional<Percent> noteQuote(Session session, String peer, Terms terms, RouteOptions route) {
     if (session.json()) {
-      return;
+      return Optional.empty();
     }
     Quote quote;
     try {
-      quote = fetch(session, peer, terms, route);
+      quote = fetch(session, peer, terms, route, true);
     } catch (StatusRuntimeException _) {
       // The open says what is wrong, or is a repeat of one that has already ended.
-      return;
+      return Optional.empty();
     }
     if (!quote.getWarning().isEmpty()) {
       session.screen().note("Warning: " + quote.getWarning() + ".");
@@ -51,11 +55,12 @@ public final class DeskCommands {
                     Percent.of(rateOf(quote)),
                     Dollars.of(quote.getInterestForLife()),
                     terms.getForward().getMonth()));
+    return Optional.of(new Percent(quote.getAcceptRatePpm()));
   }
 
-  private static Quote fetch(Session session, String peer, Terms terms, RouteOptions route) {
+  private static Quote fetch(Session session, String peer, Terms terms, RouteOptions route, boolean keepEarlier) {
     var query = QuoteQuery.newBuilder().setParty(session.party()).setPeer(peer).setTerms(terms);
-    return session.calls().getQuote(query.setRoute(route.choice()).build());
+    return session.calls().getQuote(query.setKeepEarlier(keepEarlier).setRoute(route.choice()).build());
   }
 
   private static long rateOf(Quote quote) {

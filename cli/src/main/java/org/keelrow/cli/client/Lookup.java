@@ -13,7 +13,7 @@ import org.keelrow.cli.text.Failure;
 /** Finds the object that a user means, by the names that lists show. */
 final class Lookup {
   static final String CONTRACT = "Its id, the start of its id, or its reference";
-  static final String LEASE = "Its id, or the start of its id";
+  static final String LEASE = "Its id, or the start of its id or of its contract's";
   static final String CHANNEL = "Its number, or the name of the neighbour";
   static final List<Contract.Phase> NOT_FAILED =
       List.copyOf(EnumSet.range(Contract.Phase.INVITED, Contract.Phase.ENDED));
@@ -68,18 +68,22 @@ final class Lookup {
   }
 
   static Lease lease(Session session, String name) {
-    if (name.matches(WHOLE_ID)) {
-      return session.calls().getLease(session.query(name));
-    }
     List<Lease> found = List.of();
-    if (name.matches(ID_START)) {
-      var near = LeaseQuery.newBuilder().setParty(session.party()).setPageToken(firstIdWith(name));
-      found =
-          Pages.upTo(2, near.build(), session.calls()::listLeases).getLeasesList().stream()
-              .filter(lease -> lease.getId().startsWith(name))
-              .toList();
+    if (name.matches(ID_START) || name.matches(WHOLE_ID)) {
+      var query = LeaseQuery.newBuilder().setParty(session.party()).setIdPrefix(name).build();
+      found = Pages.upTo(2, query, session.calls()::listLeases).getLeasesList();
+      found = found.isEmpty() ? ofContract(session, name) : found;
     }
     return only(found, "lease", name);
+  }
+
+  /** A contract's id is the one that a desk knows. Its ended leases count if it has no other. */
+  private static List<Lease> ofContract(Session session, String idStart) {
+    var query = LeaseQuery.newBuilder().setParty(session.party()).setContractPrefix(idStart);
+    List<Lease> all =
+        Pages.upTo(MOST_NAMESAKES, query.build(), session.calls()::listLeases).getLeasesList();
+    List<Lease> open = all.stream().filter(each -> each.getStage() != Lease.Stage.ENDED).toList();
+    return open.isEmpty() ? all : open;
   }
 
   /** Lists are in order of id and a page token is an id, so a short id needs no scan. */

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ final class Blotter {
   private final Names names;
   private final int account;
   private final OfferPace pace;
+
+  /** Why each row's last offer failed, until the next pass. The party's thread adds to it. */
+  private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
   /** Of the expired rows, the one with the latest month. */
   private @Nullable Trade lastExpired;
@@ -137,6 +141,7 @@ final class Blotter {
     List<TradeNote> unfinished = unfinished();
     if (unfinished.isEmpty() && !noticesOpen) {
       pace.forgetAll();
+ refusals.clear();
       return Long.MAX_VALUE;
     }
     SaleNotices notices = new SaleNotices(account, host.network().params().lease());
@@ -155,12 +160,12 @@ final class Blotter {
       }
       List<ContractView> related = contracts.getOrDefault(note.id(), List.of());
       // A row that 0.4.0 saved stands for the usual time from now.
-      TradeNote row = note.until() == 0 ? note.until(matching.until(0)) : note;
+      TradeNote row = note.until() == 0 ? matching.start(note, 0) : note;
       next = matching.hasLapsed(row) ? next : Math.min(next, row.until() + 1);
       TradeMatching.Move move = matching.next(row, related);
       move.decisions().forEach(decision -> decide(decision, height));
       commands += move.decisions().size();
-      TradeNote after = move.note();
+      TradeNote after = withRefusal(move.note());
       if (move.offer()) {
         Hash notice = notices.latest(note);
         if (pace.nextOffer(after, notice) <= height) {
@@ -190,6 +195,13 @@ final class Blotter {
     }
     save(changed);
     return next;
+  }
+
+  private TradeNote withRefusal(TradeNote note) {
+    String why = refusals.remove(note.id());
+    return why != null && note.detail().equals(TradeMatching.REFUSED_HERE)
+        ? note.with(note.state(), note.contract(), note.detail() + ", since " + why)
+        : note;
   }
 
   private void decide(Command.Once decision, long height) {
@@ -271,11 +283,11 @@ final class Blotter {
     if (!doubt.isEmpty()) {
       return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
     }
-    var open =
-        new Command.Open(
-            trade.peer(), strip.rules(), terms, note.id(), Route.ANY, Ask.Scope.LONGEST);
+    var scope = new Ask.Scope(0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt());
+    var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope);
     String requestId = "blotter/" + height + "/" + note.id();
-    host.submit(account, requestId, open, _ -> {});
+    host.submit(account, requestId, open, reply -> {
+ if (reply instanceof Reply.Failed failed) { refusals.put(note.id(), failed.detail()); } });
     Hash contract = open.terms(account, requestId).address();
     return note.detail().startsWith(NOT_OFFERED)
         ? note.with(State.WAITING, contract, "")

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -66,8 +67,28 @@ final class Commands {
 
   /** Throws for a request that is refused, which {@link #refusal} then words. */
   Accepted accept(Caller caller, Request request) {
+    return accept(caller, request, account -> read(request, account));
+  }
+
+  /** The same for a request that names its contract by a reference. It blocks. */
+  Accepted acceptByReference(Caller caller, Request request) {
+    return accept(
+        caller,
+        request,
+        account -> {
+          Request named;
+          try {
+            named = ContractNames.resolve(request, host.views(account));
+          } catch (ApiError unclear) {
+            return refuse(request, unclear);
+          }
+          return read(named, account);
+        });
+  }
+
+  private Accepted accept(Caller caller, Request request, IntFunction<Command> reader) {
     try {
-      return check(caller, request);
+      return check(caller, request, reader);
     } catch (ApiError refused) {
       if (refused.code() == ErrorCode.FORBIDDEN) {
         audit.forbidden(caller, request, refused.detail());
@@ -76,12 +97,14 @@ final class Commands {
     }
   }
 
-  private Accepted check(Caller caller, Request request) {
+  private Accepted check(Caller caller, Request request, IntFunction<Command> reader) {
     int account = access.party(caller, request.getParty(), CommandMapping.roleFor(request));
     String requestId = Inputs.text("request_id", request.getRequestId(), MAX_REQUEST_ID);
     Inputs.require(!requestId.isEmpty(), "request_id is required, so that a retry is safe");
     Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
-    Command command = read(request, account);
+    Command asked = reader.apply(account);
+    Command command =
+        asked instanceof Command.Open open ? caller.quoted().hold(account, open) : asked;
     String id =
         command instanceof Command.Open open
             ? open.terms(account, requestId).address().toString()
@@ -246,7 +269,7 @@ final class Commands {
     return new Reply.Pending("no outcome yet; repeat the request under the same id");
   }
 
-  Result refusal(Request request, RuntimeException failure) {
+  Result refusal(Request request, Throwable failure) {
     return refused(Result.newBuilder().setTag(request.getTag()), ApiError.of(failure));
   }
 

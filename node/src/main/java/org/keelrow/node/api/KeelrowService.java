@@ -100,6 +100,13 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   public void execute(Request request, StreamObserver<Result> out) {
     ServiceRequestContext context = untimed();
     ApiCall call = ApiCall.current();
+    if (ContractNames.hasReference(request)) {
+      // Finding the contract is a query's work, which must not hold up the event loop.
+      call.start(
+          () -> run(call.inTurn(() -> commands.acceptByReference(call.caller(), request)), call, context, out),
+          refused -> finish(out, commands.refusal(request, refused)));
+      return;
+    }
     Commands.Accepted accepted;
     try {
       accepted = commands.accept(call.caller(), request);
@@ -107,6 +114,11 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
       finish(out, commands.refusal(request, refused));
       return;
     }
+    run(accepted, call, context, out);
+  }
+
+  private void run(
+      Commands.Accepted accepted, ApiCall call, ServiceRequestContext context, StreamObserver<Result> out) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     commands.submit(accepted, call.share(), reply::complete);
     // A call that is dropped must not stay behind its timer.
@@ -186,7 +198,8 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void getQuote(QuoteQuery query, StreamObserver<Quote> out) {
-    read(out, query.getParty(), false, id -> new Quotes(host, names).quote(id, summary(id), query));
+    Quotes quotes = new Quotes(host, names, ApiCall.current().caller().quoted());
+    read(out, query.getParty(), false, id -> quotes.quote(id, summary(id), query));
   }
 
   @Override

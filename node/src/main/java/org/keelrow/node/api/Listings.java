@@ -54,9 +54,9 @@ record Listings(Host host, Names names, ViewMapping mapping) {
     Views views = host.views(account);
     String id = query.getId();
     ContractView view =
-        id.matches("[0-9a-fA-F]{64}")
+        ContractNames.isId(id)
             ? views.contract(Inputs.hash("id", id))
-            : withReference(views, id);
+            : ContractNames.find(views, id, false);
     return mapping.show(found(view, "contract", query), query.getWithDocuments());
   }
 
@@ -157,27 +157,6 @@ record Listings(Host host, Names names, ViewMapping mapping) {
           || holds.test(names.nameOf(view.terms().account(view.side().other())))
           || (forward != null && holds.test(forward.first().index()));
     };
-  }
-
-  /** A trade that failed to open is usually offered again under the same reference. */
-  private static @Nullable ContractView withReference(Views views, String reference) {
-    Inputs.require(!reference.isEmpty(), "id is required");
-    List<ContractView> failed = new ArrayList<>();
-    List<ContractView> others = new ArrayList<>();
-    views.contracts(
-        Hash.ZERO,
-        view -> {
-          List<ContractView> like = view.phase() == ContractView.Phase.FAILED ? failed : others;
-          if (like.size() < 2 && view.reference().equals(reference)) {
-            like.add(view);
-          }
-          return others.size() < 2;
-        });
-    List<ContractView> found = others.isEmpty() ? failed : others;
-    Inputs.require(
-        found.size() < 2,
-        "more than one contract has the reference " + Inputs.quoted(reference) + "; give its id");
-    return found.isEmpty() ? null : found.getFirst();
   }
 
   private static Predicate<ContractView> forwardFilter(ContractQuery query) {

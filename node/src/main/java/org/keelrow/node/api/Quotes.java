@@ -1,5 +1,7 @@
 package org.keelrow.node.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Quote;
@@ -20,7 +22,7 @@ import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
 
 /** What a contract would cost, from the directory alone. Nothing is signed or reserved. */
-record Quotes(Host host, Names names) {
+record Quotes(Host host, Names names, QuotedRates quoted) {
   /** One transaction hands off, one shows the lease's signatures, and one pays the pot. */
   private static final int HAND_OFF_TRANSACTIONS = 3;
 
@@ -37,7 +39,7 @@ record Quotes(Host host, Names names) {
             names,
             host.network().params());
     ContractRules rules = StandardRules.BOOK.named(open.rules());
-    Amounts stakes = rules.stakes(open.params(), rules.start(open.params()));
+    Amounts stakes = TermsMapping.stakesOf(open);
     Params params = host.network().params();
     long maturity = rules.maturity(open.params());
     long life = maturity - summary.height();
@@ -65,6 +67,11 @@ record Quotes(Host host, Names names) {
       quote.setInterestPerTerm(quote.getInterestPerTerm() + line.getInterestPerTerm());
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
+    long priceNow = quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();
+    if (!query.getKeepEarlier()) {
+      quoted.put(account, open, priceNow);
+    }
+    quote.setAcceptRatePpm(Math.min(priceNow, requireNonNullElse(quoted.get(account, open), priceNow)));
     if (StripRules.isStripOrForward(open.rules())) {
       StripTerms forward = StripTerms.of(open.params());
       quote.setWarning(

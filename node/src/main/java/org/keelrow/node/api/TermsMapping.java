@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.command.Command;
 import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +43,11 @@ final class TermsMapping {
   private TermsMapping() {}
 
   /** Terms that the named rules accept. */
-  record Checked(ContractRules rules, Blob params) {
-    Amounts stakes() {
-      return rules.stakes(params, rules.start(params));
-    }
+  record Checked(ContractRules rules, Blob params) {}
+
+  static Amounts stakesOf(Command.Open open) {
+    ContractRules rules = StandardRules.BOOK.named(open.rules());
+    return rules.stakes(open.params(), rules.start(open.params()));
   }
 
   static Checked read(Terms terms, Names names, Params params) {

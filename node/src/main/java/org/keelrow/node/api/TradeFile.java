@@ -67,7 +67,8 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
           Hash.ZERO,
           "",
-          0);
+          0,
+ 0);
     } catch (ApiError | Refused refused) {
       throw problem(row, ApiError.of(refused).detail());
     }

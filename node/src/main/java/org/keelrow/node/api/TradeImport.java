@@ -105,7 +105,6 @@ final class TradeImport {
     if (entered.state() == State.CANCELLED) {
       return cancel(row, known, entered);
     }
-    long until = matching.until(lifetimeMs);
     if (known != null && known.trade().equals(entered.trade())) {
       // Nor does a daily file prolong a row, unless the import says for how long.
       boolean renews = lifetimeMs > 0 && !known.isBinding() && known.state() != State.CANCELLED;
@@ -113,7 +112,7 @@ final class TradeImport {
           renews && known.state() == State.EXPIRED && !matching.isOver(known.trade())
               ? entered
               : entered.with(known.state(), known.contract(), known.detail());
-      return same.until(renews ? until : known.until());
+      return renews ? matching.start(same, lifetimeMs) : same.standingAs(known);
     }
     if (known != null && known.isBinding()) {
       List<String> changed = known.trade().differences(entered.trade(), matching.nameOf());
@@ -125,9 +124,7 @@ final class TradeImport {
     if (matching.isOver(entered.trade())) {
       throw TradeFile.problem(row, "the month " + entered.trade().period().first() + " is over");
     }
-    return entered
-        .with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), "")
-        .until(until);
+    return matching.start(entered.with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), ""), lifetimeMs);
   }
 
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
@@ -138,6 +135,6 @@ final class TradeImport {
     }
     return known == null
         ? entered
-        : entered.with(State.CANCELLED, known.contract(), "").until(known.until());
+        : entered.with(State.CANCELLED, known.contract(), "").standingAs(known);
   }
 }

@@ -37,6 +37,9 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   /** Starts the reason for a rejection, by which the other blotter knows it. */
   private static final String DIFFERS = "its blotter has ";
 
+  /** For an offer that left no contract. */
+  static final String REFUSED_HERE = "the last try failed: this node did not send it";
+
   /** The row afterwards, the decisions to make, and whether an offer should be sent. */
   record Move(TradeNote note, List<Command.Once> decisions, boolean offer) {
     static Move to(TradeNote note) {
@@ -85,10 +88,10 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     };
   }
 
-  /** The end of a row that is entered now, with this lifetime or, for 0, the usual one. */
-  long until(long lifetimeMs) {
+  /** The row as entered now, with this lifetime or, for 0, the usual one. */
+  TradeNote start(TradeNote note, long lifetimeMs) {
     long ms = lifetimeMs == 0 ? USUAL_LIFETIME.toMillis() : lifetimeMs;
-    return clock.height() + Math.ceilDiv(ms, clock.blockMs());
+    return note.standing(clock.height(), clock.height() + Math.ceilDiv(ms, clock.blockMs()));
   }
 
   boolean hasLapsed(TradeNote note) {
@@ -157,6 +160,10 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
             ? note.with(State.RETRYING, Hash.ZERO, "the last try failed: " + last.reason())
             : differs(note, Hash.ZERO, last.reason().substring(told + DIFFERS.length()));
       }
+    }
+    if (!note.contract().isZero()
+        && contracts.stream().noneMatch(last -> last.address().equals(note.contract()))) {
+      return note.with(State.RETRYING, Hash.ZERO, REFUSED_HERE);
     }
     return hasNews(note)
         ? note.with(note.state(), Hash.ZERO, note.detail())

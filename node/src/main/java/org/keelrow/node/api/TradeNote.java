@@ -17,6 +17,7 @@ import org.keelrow.protocol.crypto.Hash;
  * @param date the day of the trade, or empty
  * @param contract the one that it opened or that is under way; otherwise zero
  * @param until the last height at which it may be matched; 0 until that is set
+ * @param pricedAt the height at which it was entered or renewed, whose hubs' rates it accepts
  */
 record TradeNote(
     String id,
@@ -26,7 +27,8 @@ record TradeNote(
     State state,
     Hash contract,
     String detail,
-    long until)
+    long until,
+    long pricedAt)
     implements Writable {
   static final int MAX_LABEL = 64;
 
@@ -51,7 +53,8 @@ record TradeNote(
         readState(in),
         Hash.read(in),
         in.text(MAX_DETAIL),
-        format == 1 ? 0 : in.count());
+        format == 1 ? 0 : in.count(),
+ format == 1 ? 0 : in.count());
   }
 
   private static State readState(In in) {
@@ -63,11 +66,15 @@ record TradeNote(
   }
 
   TradeNote with(State next, Hash nextContract, String nextDetail) {
-    return new TradeNote(id, date, book, trade, next, nextContract, nextDetail, until);
+    return new TradeNote(id, date, book, trade, next, nextContract, nextDetail, until, pricedAt);
   }
 
-  TradeNote until(long height) {
-    return new TradeNote(id, date, book, trade, state, contract, detail, height);
+  TradeNote standing(long from, long to) {
+    return new TradeNote(id, date, book, trade, state, contract, detail, to, from);
+  }
+
+  TradeNote standingAs(TradeNote known) {
+    return standing(known.pricedAt, known.until);
   }
 
   /** Whether both sides have agreed, so that the row can no longer be changed. */
@@ -106,6 +113,6 @@ record TradeNote(
   @Override
   public void write(Out out) {
     out.u8(FORMAT).text(id).text(date).text(book).put(trade);
-    out.u8(state.getNumber()).put(contract).text(detail).count(until);
+    out.u8(state.getNumber()).put(contract).text(detail).count(until).count(pricedAt);
   }
 }

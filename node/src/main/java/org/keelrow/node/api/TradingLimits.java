@@ -66,8 +66,8 @@ record TradingLimits(Host host) {
     long risk =
         switch (command) {
           case Command.Open open -> {
-            ContractRules rules = forward(open.rules());
-            Amounts stakes = rules.stakes(open.params(), rules.start(open.params()));
+            forward(open.rules());
+            Amounts stakes = TermsMapping.stakesOf(open);
             yield Math.max(stakes.first(), interestOn(stakes.total()));
           }
           case Command.Reroute reroute -> newPrice(view(account, reroute.contract()), DEAREST_PPM);

@@ -50,7 +50,7 @@ class BadInputTest extends ScriptedApiTestBase {
       each party once | open { route { via: ["bob", "bob"] } }
       not the peer | open { route { via: "carol" } }
       deadline | open { route { deadline: -1 } }
-      64 hex digits | update { contract: "xyz" operation { mark: 1 } }
+      64 hex digits | update { contract: "" operation { mark: 1 } }
       needs an operation | update { contract: "ID" }
       negative | update { contract: "ID" operation { mark: -1 } }
       pay | update { contract: "ID" operation { pay: 0 } }

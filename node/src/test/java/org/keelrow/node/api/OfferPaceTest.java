@@ -13,7 +13,7 @@ class OfferPaceTest {
   @Test
   void aNoticeInTheBlockOfARejectedOfferIsAnsweredInTheNextBlock() {
     var trade = new Trade(1, true, "C5", 2, Period.read("2030-03"), 5, LotUnit.DAY, 100, 30, 40);
-    var rejected = new TradeNote("T1", "", "", trade, State.DIFFERS, Hash.ZERO, "", 0);
+    var rejected = new TradeNote("T1", "", "", trade, State.DIFFERS, Hash.ZERO, "", 0, 0);
     Hash notice = Hash.of(new byte[1]);
     OfferPace pace = new OfferPace(Params.DEFAULT);
 

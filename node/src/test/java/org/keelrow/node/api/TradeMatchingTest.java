@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import org.keelrow.protocol.chain.Params;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.util.List;
@@ -53,6 +54,16 @@ class TradeMatchingTest {
     TradeMatching.Move move = matching.next(buy, List.of(sent));
     assertThat(move.offer()).isFalse();
     assertThat(move.note().contract()).isEqualTo(sent.address());
+  }
+
+  @Test
+  void anOfferThatItsOwnNodeRefusedIsRepeatedSoonAndIsNoRejection() {
+    OfferPace pace = new OfferPace(Params.DEFAULT);
+    pace.offered(buy, Hash.ZERO, 100);
+    TradeNote offered = buy.with(State.DIFFERS, Hash.of(new byte[1]), "party-1 has price $1.01");
+    TradeNote after = matching.next(offered, List.of()).note();
+    assertThat(pace.nextOffer(after, Hash.ZERO)).isLessThan(100 + Params.DEFAULT.window());
+    assertThat(after.state()).isEqualTo(State.RETRYING);
   }
 
   @Test
@@ -150,7 +161,7 @@ class TradeMatchingTest {
 
   @Test
   void aRowIsReadBackAsItWasSaved() {
-    TradeNote note = sell.with(State.DIFFERS, Hash.of(new byte[1]), "détail").until(77);
+    TradeNote note = sell.with(State.DIFFERS, Hash.of(new byte[1]), "détail").standing(0, 77);
     assertThat(TradeNote.of(new Blob(note.encode()))).isEqualTo(note);
   }
 
@@ -163,9 +174,9 @@ class TradeMatchingTest {
 
   @Test
   void aLapsedRowApprovesNothingAndWithdrawsItsOffer() {
-    assertThat(matching.next(sell.until(49), List.of(invitation(agreed))).decisions()).isEmpty();
+    assertThat(matching.next(sell.standing(0, 49), List.of(invitation(agreed))).decisions()).isEmpty();
     ContractView offer = contract(Side.FIRST, Phase.OPENING, agreed);
-    assertThat(matching.next(buy.until(49), List.of(offer)).decisions())
+    assertThat(matching.next(buy.standing(0, 49), List.of(offer)).decisions())
         .containsExactly(new Command.WithdrawAsk(offer.address(), ASK));
   }
 
@@ -189,7 +200,7 @@ class TradeMatchingTest {
     long own = buying ? 30 : 40;
     var trade =
         new Trade(peer, buying, "C5", 2, Period.of(MONTH), 5, LotUnit.DAY, price, own, 70 - own);
-    return new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "", 0);
+    return new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "", 0, 0);
   }
 
   private static ForwardTerms usual(Trade trade, long cutOff) {

@@ -1,0 +1,111 @@
+package org.keelrow.deploy.whole;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.deploy.whole.OneJvmNetwork.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.BlotterQuery;
+import org.keelrow.api.v1.BlotterRow;
+import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.ObjectQuery;
+import org.keelrow.api.v1.Quote;
+import org.keelrow.api.v1.QuoteQuery;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
+
+/** An open pays no more than its owner was shown, and a command finds a trade by its reference. */
+class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
+  private static final String TRADE = "peer: 'bob' " + FORWARD.formatted("R");
+
+  @Test
+  void aQuoteHoldsTheNextOpenToItsRate() throws Exception {
+    long quoted = quote("").getAcceptRatePpm();
+    raiseTheRate();
+    assertThat(quote("keep_earlier: true").getAcceptRatePpm()).isEqualTo(quoted);
+    assertThat(send("open { " + TRADE + " }").getCode()).isEqualTo(ErrorCode.RATE_TOO_LOW);
+
+    long dearer = quote("").getAcceptRatePpm();
+    assertThat(dearer).isGreaterThan(quoted);
+    assertThat(contract(done("alice", "open { %s }", TRADE).getId()).getAcceptedRatePpm())
+        .isEqualTo(dearer);
+  }
+
+  @Test
+  void aBlotterRowIsHeldToTheRatesOfItsImport() throws Exception {
+    enter("bob", "alice,sell,2", 0);
+    enter("alice", "bob,buy,1", 0);
+    await("the difference", () -> row().getState() == BlotterRow.State.DIFFERS);
+    raiseTheRate();
+    enter("bob", "alice,sell,1", 0);
+    await(
+        "its end",
+        () -> row().getState() == BlotterRow.State.OPENED || row().getDetail().contains("raised"));
+    assertThat(row().getDetail()).contains("a hub has raised its rate");
+
+    enter("alice", "bob,buy,1", 3_600_000);
+    await("the open", () -> row().getState() == BlotterRow.State.OPENED);
+  }
+
+  @Test
+  void aReferenceNamesItsContractInACommandUnlessItIsShared() throws Exception {
+    quote("");
+    String id = done("alice", "open { reference: 'T-7' %s }", TRADE).getId();
+    done("alice", "update { contract: 'T-7' operation { mark: 1500100 } }");
+    assertThat(contract(id).getState().getForward().getMark()).isEqualTo(1_500_100);
+    Request settle = request("alice", "settle { contract: 'T-7' gain: 5 }");
+    assertThat(send(settle).getOutcome()).isEqualTo(Result.Outcome.DONE);
+    assertThat(send(settle).getOutcome()).isEqualTo(Result.Outcome.DONE);
+    assertThat(send("freeze { contract: 'T-8' }").getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+
+    String next = done("alice", "open { reference: 'T-7' %s }", TRADE).getId();
+    assertThat(send("settle { contract: 'T-7' gain: 5 }").getDetail()).contains("give its id");
+    assertThat(send(settle).getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);
+    assertThat(contract(next).getPhase()).isEqualTo(Contract.Phase.LIVE);
+  }
+
+  private static void raiseTheRate() throws Exception {
+    var directory = network.node("alice").directory();
+    int near = requireNonNull(directory.accountNamed("near"));
+    var offer = requireNonNull(directory.offer(near));
+    long rose = directory.rateRoseAt(near);
+    done("near", "publish { offer { rate_ppm: %d least: 1 most: %d } }", offer.ratePpm() + 10_000, offer.most());
+    await("the rise", () -> directory.rateRoseAt(near) > rose);
+    await("a block", () -> summary("alice").getHeight() > directory.rateRoseAt(near));
+  }
+
+  private static void enter(String desk, String trade, long lifetimeMs) {
+    String csv =
+        "trade_id,counterparty,side,lots,index,month,unit,price,own_collateral,their_collateral\n"
+            + ("B1," + trade + ",R,2099-03,day,100,50,50\n");
+    var upload = BlotterUpload.newBuilder().setParty(desk).setPublisher("far");
+    upload.setCsv(ByteString.copyFromUtf8(csv)).setLifetimeMs(lifetimeMs);
+    assertThat(calls(desk).importBlotter(upload.build()).getSaved()).isTrue();
+  }
+
+  private static BlotterRow row() {
+    return calls("alice").listBlotter(BlotterQuery.newBuilder().setParty("alice").build()).getRows(0);
+  }
+
+  private static Quote quote(String more) throws Exception {
+    return calls("alice").getQuote(TextFormat.parse(TRADE + more, QuoteQuery.class));
+  }
+
+  private static Contract contract(String id) {
+    return calls("alice").getContract(ObjectQuery.newBuilder().setId(id).build());
+  }
+
+  private static Result send(String command) throws Exception {
+    return send(request("alice", command));
+  }
+
+  private static Result send(Request request) {
+    return client("alice").execute(request, Duration.ofMinutes(1));
+  }
+}
