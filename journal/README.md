@@ -69,6 +69,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [blotter-matching](blotter-matching.md): Matching blotters with the messages that already exist.
 - [books-by-trade](books-by-trade.md): Making a statement that can be booked to trades.
 - [archive](archive.md): Keeping old events without filling the keepers.
+- [strips](strips.md): Making a quarter or a year all or nothing.
+- [rates-that-were-shown](rates-that-were-shown.md): Holding an open to the rate that its owner saw.
 
 ## The API and command line
 

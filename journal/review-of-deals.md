@@ -49,7 +49,7 @@ None of the losers was built.
   Remembering when each hub last raised its rate costs one number a hub. It does not cover a rise between a quote and the open, for which the open names its price.
 - **Maturity.** One short wait for all would put a dead hub's whole share of a month on the ledger at once. Hashed turns that give way to a busy ledger keep the old bound as the worst case.
   This was not run at full size.
-- **Strips.** Only one contract for all months would be atomic, and that needs new rules. An end that changes its software can still approve all months and sign only some.
+- **Strips.** Only one contract for all months would be atomic, and that needs new rules. An end that changes its software can still approve all months and sign only some. [That has since been done](strips.md).
 
 ## Left as it is
 

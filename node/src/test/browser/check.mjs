@@ -140,6 +140,22 @@ try {
     await openContract(desk, `FFA-${run}`, `fa-${run.toUpperCase()}`);
   });
 
+  await step('a quarter opens as one contract, and is marked, unwound and settled by month', async () => {
+    const strips = await signIn('charterer');
+    const year = new Date().getUTCFullYear() + 1;
+    await act(strips, 'New trade', { ...trade('shipowner', `Q-${run}`), month: `${year}-Q2`, own: '300,000' }, 'Open');
+    await openContract(strips, `Q-${run}`);
+    await act(strips, 'Mark', { price: '25', month: `${year}-05` });
+    await see(strips, `${year}-05: 30 lots, marked at $25.00`);
+    await see(strips, `${year}-06: 30 lots, marked at $24.55`);
+    await act(strips, 'Unwind', { lots: '30', price: '25.10', month: `${year}-04` });
+    await see(strips, `${year}-04: closed; +$16,500.00 realised`);
+    await look(strips, 'strip');
+    await act(strips, 'Settle', { price: '24.65' });
+    await see(strips.locator('.tiles'), '+$22,500.00');
+    await strips.close();
+  });
+
   await step('mark, unwind, top up and hand off', async () => {
     await act(desk, 'Mark', { price: '25' });
     await see(desk, '+$13,500.00');
