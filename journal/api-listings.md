@@ -30,6 +30,9 @@ cost every write. Addresses are hashes, so the book can be cut into equal parts 
 page will not fill soon, four parts are read side by side. The same search then took 339 ms on six quieter cores, so the gain is
 not measured alone. It costs four cores for that time; marks beside such a search kept their median, and their worst went from 15 to 45 ms.
 
+**A hub's search by a contract's id** is such a scan. On a store of 400,000 copies of one real lease, with the machine crowded, it took 853 ms the first time
+and then 306 to 379 ms, for 1.2 s of CPU. A search by the lease's own id took under 2 ms. An index would add a write to every open to save a person a third of a second, so there is none.
+
 **Statements once events have been dropped.** Running balances are sums of events, which are kept for 45 lease lengths.
 After that the opening balance is the present balance less all changes since. A channel's record and the events cannot
 be read at one instant, so a reading is taken again if an event on that channel came in between.

@@ -92,14 +92,19 @@ class StripRulesTest {
       Blob state = RULES.start(year);
       for (int month = 0; month < 12; month++) {
         post(month, random.nextLong(2 * price));
-        state = apply(year, state, unwind(1, random.nextLong(2 * price), JANUARY.plusMonths(month)));
+        state =
+            apply(year, state, unwind(1, random.nextLong(2 * price), JANUARY.plusMonths(month)));
       }
       assertThat(year.size()).isLessThan(ContractTerms.MAX_PARAMS);
       long outcome = RULES.outcome(year, state, fixings);
       for (int month = 1; month < 12; month++) {
         assertThat(state.size()).isLessThanOrEqualTo(ContractVersion.MAX_STATE);
         Amounts before = RULES.stakes(year, state);
-        state = apply(year, state, requireNonNull(RULES.due(year, state, fixings, 100L * month)).operation());
+        state =
+            apply(
+                year,
+                state,
+                requireNonNull(RULES.due(year, state, fixings, 100L * month)).operation());
         assertThat(RULES.outcome(year, state, fixings)).isEqualTo(outcome);
         assertThat(before.covers(RULES.stakes(year, state))).isTrue();
       }
@@ -119,7 +124,18 @@ class StripRulesTest {
     var dates = PricingDates.weekdaysOf(start);
     var first =
         new ForwardTerms(
-            Side.FIRST, "C5", PUBLISHER, dates, 100, lots, LotUnit.DAY, price, 1, collateral, collateral, new Waits(5, 150));
+            Side.FIRST,
+            "C5",
+            PUBLISHER,
+            dates,
+            100,
+            lots,
+            LotUnit.DAY,
+            price,
+            1,
+            collateral,
+            collateral,
+            new Waits(5, 150));
     return new StripTerms(first, LongStream.rangeClosed(2, months).mapToObj(n -> 100 * n).toList())
         .toBlob();
   }

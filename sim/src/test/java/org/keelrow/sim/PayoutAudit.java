@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -15,6 +16,7 @@ import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.StripOperation;
 import org.keelrow.rules.StripTerms;
 
 /** Promise 9: a forward pays a gain that was asked for, or the one that its publisher set. */
@@ -49,6 +51,8 @@ final class PayoutAudit {
           if (version.settled()
               && ends.stream().anyMatch(end -> world.archive.hasSigned(end, version))) {
             checkSettlement(model, version);
+          } else if (ends.stream().anyMatch(end -> world.archive.hasSigned(end, version))) {
+            checkEndedMonth(model, version);
           }
         }
         checkPot(model, terms.address());
@@ -65,6 +69,32 @@ final class PayoutAudit {
         "an honest end signed %s unasked, and the fixings give %d",
         version,
         due);
+  }
+
+  /** An unwind that no owner asked for is of a strip's ended month, at the publisher's price. */
+  private void checkEndedMonth(StripModel model, ContractVersion version) {
+    for (List<Step> steps : world.archive.steps.getOrDefault(version, new LinkedHashSet<>())) {
+      for (Step step : steps) {
+        if (model.terms().isStrip() && step.kind() == Step.Kind.APPLY && !isAnOwners(step)) {
+          StripOperation asked = StripOperation.of(step.operation());
+          if (asked.operation() instanceof ForwardOperation.Unwind unwind) {
+            ForwardTerms month =
+                model.terms().month(requireNonNull(asked.month()).getMonthValue() - 1);
+            long price = new ForwardModel(world, month).price().orElse(month.price());
+            Check.PAYOUT_SET.that(
+                unwind.price() == price, "%s was unasked, and the fixings give %d", asked, price);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isAnOwners(Step step) {
+    return clients.requests.stream()
+        .anyMatch(
+            request ->
+                request.command instanceof Command.Update update
+                    && update.operation().equals(step.operation()));
   }
 
   private void checkPot(StripModel model, Hash contract) {

@@ -1,6 +1,5 @@
 package org.keelrow.cli.client;
 
-import org.keelrow.api.sheet.Period;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -42,7 +42,10 @@ public final class BulkCommands {
   private static final String ASK_MARK = "#";
 
   @Command(description = "Mark forwards to market")
-  void mark(@Parameters(paramLabel = "FILE", description = PRICES + ", and for a strip perhaps month") Path file, @Mixin Order order) {
+  void mark(
+      @Parameters(paramLabel = "FILE", description = PRICES + ", and for a strip perhaps month")
+          Path file,
+      @Mixin Order order) {
     List<Order.Part> parts = new ArrayList<>();
     for (Priced row : prices(file, order.session(), true)) {
       var update =
@@ -71,8 +74,7 @@ public final class BulkCommands {
                 return;
               }
               var settle = SettleContract.newBuilder().setContract(contract.getId()).setGain(gain);
-              parts.add(
-                  part(row, ask.request().setSeenVersion(seen(contract)).setSettle(settle)));
+              parts.add(part(row, ask.request().setSeenVersion(seen(contract)).setSettle(settle)));
             });
     order.sendAll(parts, _ -> "settled");
   }
@@ -158,7 +160,8 @@ public final class BulkCommands {
               row.read("contract", _ -> once(contract.getId() + month, listed));
               Forward.Unit unit = contract.getTerms().getForward().getUnit();
               long cents = row.cents("price", Dollars.unitsPerLot(unit));
-              prices.add(new Priced(contract, month, row.read("price", _ -> Lots.price(cents, unit))));
+              prices.add(
+                  new Priced(contract, month, row.read("price", _ -> Lots.price(cents, unit))));
             });
     return prices;
   }

@@ -1,7 +1,7 @@
 package org.keelrow.cli.client;
 
-import java.util.Optional;
 import io.grpc.StatusRuntimeException;
+import java.util.Optional;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Positions;
@@ -33,7 +33,8 @@ public final class DeskCommands {
    * Says what someone who opens without a quote should still know. Returns the rate that it showed,
    * or that of an earlier quote if it was lower.
    */
-  static Optional<Percent> noteQuote(Session session, String peer, Terms terms, RouteOptions route) {
+  static Optional<Percent> noteQuote(
+      Session session, String peer, Terms terms, RouteOptions route) {
     if (session.json()) {
       return Optional.empty();
     }
@@ -58,9 +59,12 @@ public final class DeskCommands {
     return Optional.of(new Percent(quote.getAcceptRatePpm()));
   }
 
-  private static Quote fetch(Session session, String peer, Terms terms, RouteOptions route, boolean keepEarlier) {
+  private static Quote fetch(
+      Session session, String peer, Terms terms, RouteOptions route, boolean keepEarlier) {
     var query = QuoteQuery.newBuilder().setParty(session.party()).setPeer(peer).setTerms(terms);
-    return session.calls().getQuote(query.setKeepEarlier(keepEarlier).setRoute(route.choice()).build());
+    return session
+        .calls()
+        .getQuote(query.setKeepEarlier(keepEarlier).setRoute(route.choice()).build());
   }
 
   private static long rateOf(Quote quote) {

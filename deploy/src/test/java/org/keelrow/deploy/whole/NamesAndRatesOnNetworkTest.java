@@ -7,7 +7,6 @@ import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterRow;
@@ -75,7 +74,11 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
     int near = requireNonNull(directory.accountNamed("near"));
     var offer = requireNonNull(directory.offer(near));
     long rose = directory.rateRoseAt(near);
-    done("near", "publish { offer { rate_ppm: %d least: 1 most: %d } }", offer.ratePpm() + 10_000, offer.most());
+    done(
+        "near",
+        "publish { offer { rate_ppm: %d least: 1 most: %d } }",
+        offer.ratePpm() + 10_000,
+        offer.most());
     await("the rise", () -> directory.rateRoseAt(near) > rose);
     await("a block", () -> summary("alice").getHeight() > directory.rateRoseAt(near));
   }
@@ -90,7 +93,9 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   private static BlotterRow row() {
-    return calls("alice").listBlotter(BlotterQuery.newBuilder().setParty("alice").build()).getRows(0);
+    return calls("alice")
+        .listBlotter(BlotterQuery.newBuilder().setParty("alice").build())
+        .getRows(0);
   }
 
   private static Quote quote(String more) throws Exception {

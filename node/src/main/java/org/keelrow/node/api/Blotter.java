@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +141,7 @@ final class Blotter {
     List<TradeNote> unfinished = unfinished();
     if (unfinished.isEmpty() && !noticesOpen) {
       pace.forgetAll();
- refusals.clear();
+      refusals.clear();
       return Long.MAX_VALUE;
     }
     SaleNotices notices = new SaleNotices(account, host.network().params().lease());
@@ -286,8 +286,15 @@ final class Blotter {
     var scope = new Ask.Scope(0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt());
     var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope);
     String requestId = "blotter/" + height + "/" + note.id();
-    host.submit(account, requestId, open, reply -> {
- if (reply instanceof Reply.Failed failed) { refusals.put(note.id(), failed.detail()); } });
+    host.submit(
+        account,
+        requestId,
+        open,
+        reply -> {
+          if (reply instanceof Reply.Failed failed) {
+            refusals.put(note.id(), failed.detail());
+          }
+        });
     Hash contract = open.terms(account, requestId).address();
     return note.detail().startsWith(NOT_OFFERED)
         ? note.with(State.WAITING, contract, "")

@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.ErrorCode;

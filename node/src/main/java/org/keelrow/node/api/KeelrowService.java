@@ -103,7 +103,12 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     if (ContractNames.hasReference(request)) {
       // Finding the contract is a query's work, which must not hold up the event loop.
       call.start(
-          () -> run(call.inTurn(() -> commands.acceptByReference(call.caller(), request)), call, context, out),
+          () ->
+              run(
+                  call.inTurn(() -> commands.acceptByReference(call.caller(), request)),
+                  call,
+                  context,
+                  out),
           refused -> finish(out, commands.refusal(request, refused)));
       return;
     }
@@ -118,7 +123,10 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   }
 
   private void run(
-      Commands.Accepted accepted, ApiCall call, ServiceRequestContext context, StreamObserver<Result> out) {
+      Commands.Accepted accepted,
+      ApiCall call,
+      ServiceRequestContext context,
+      StreamObserver<Result> out) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     commands.submit(accepted, call.share(), reply::complete);
     // A call that is dropped must not stay behind its timer.

@@ -1,7 +1,6 @@
 package org.keelrow.node.api;
 
 import java.time.YearMonth;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

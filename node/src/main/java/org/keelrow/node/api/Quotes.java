@@ -71,7 +71,8 @@ record Quotes(Host host, Names names, QuotedRates quoted) {
     if (!query.getKeepEarlier()) {
       quoted.put(account, open, priceNow);
     }
-    quote.setAcceptRatePpm(Math.min(priceNow, requireNonNullElse(quoted.get(account, open), priceNow)));
+    quote.setAcceptRatePpm(
+        Math.min(priceNow, requireNonNullElse(quoted.get(account, open), priceNow)));
     if (StripRules.isStripOrForward(open.rules())) {
       StripTerms forward = StripTerms.of(open.params());
       quote.setWarning(

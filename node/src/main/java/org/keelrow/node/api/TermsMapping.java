@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.command.Command;
 import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import org.keelrow.api.v1.Terms;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;

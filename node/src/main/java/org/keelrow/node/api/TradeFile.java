@@ -68,7 +68,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           Hash.ZERO,
           "",
           0,
- 0);
+          0);
     } catch (ApiError | Refused refused) {
       throw problem(row, ApiError.of(refused).detail());
     }

@@ -124,7 +124,8 @@ final class TradeImport {
     if (matching.isOver(entered.trade())) {
       throw TradeFile.problem(row, "the month " + entered.trade().period().first() + " is over");
     }
-    return matching.start(entered.with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), ""), lifetimeMs);
+    return matching.start(
+        entered.with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), ""), lifetimeMs);
   }
 
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {

@@ -54,7 +54,7 @@ record TradeNote(
         Hash.read(in),
         in.text(MAX_DETAIL),
         format == 1 ? 0 : in.count(),
- format == 1 ? 0 : in.count());
+        format == 1 ? 0 : in.count());
   }
 
   private static State readState(In in) {

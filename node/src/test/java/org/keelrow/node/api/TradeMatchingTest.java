@@ -3,13 +3,13 @@ package org.keelrow.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import org.keelrow.protocol.chain.Params;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Ask;
@@ -174,7 +174,8 @@ class TradeMatchingTest {
 
   @Test
   void aLapsedRowApprovesNothingAndWithdrawsItsOffer() {
-    assertThat(matching.next(sell.standing(0, 49), List.of(invitation(agreed))).decisions()).isEmpty();
+    assertThat(matching.next(sell.standing(0, 49), List.of(invitation(agreed))).decisions())
+        .isEmpty();
     ContractView offer = contract(Side.FIRST, Phase.OPENING, agreed);
     assertThat(matching.next(buy.standing(0, 49), List.of(offer)).decisions())
         .containsExactly(new Command.WithdrawAsk(offer.address(), ASK));
