@@ -19,6 +19,7 @@
     <module>api</module>
     <module>node</module>
     <module>deploy</module>
+    <module>rig</module>
     <module>drill</module>
     <module>check</module>
     <module>cli</module>
@@ -213,6 +214,11 @@
       <dependency>
         <groupId>org.keelrow</groupId>
         <artifactId>keelrow-check</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelrow</groupId>
+        <artifactId>keelrow-rig</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

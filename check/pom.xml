@@ -20,10 +20,9 @@
       <groupId>org.keelrow</groupId>
       <artifactId>keelrow-deploy</artifactId>
     </dependency>
-    <!-- Only for its proxy, which cuts processes off. -->
     <dependency>
       <groupId>org.keelrow</groupId>
-      <artifactId>keelrow-drill</artifactId>
+      <artifactId>keelrow-rig</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -33,8 +33,8 @@
       <artifactId>keelrow-ledger-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-socks</artifactId>
+      <groupId>org.keelrow</groupId>
+      <artifactId>keelrow-rig</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -19,6 +19,7 @@ import org.keelrow.check.judge.Promise;
 import org.keelrow.check.judge.Verdict;
 import org.keelrow.check.record.RecordFile;
 import org.keelrow.deploy.Folders;
+import org.keelrow.rig.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -58,7 +59,7 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Run nothing, and judge this record of an earlier run.")
   private @Nullable Path earlier;
 
-  private final long started = System.nanoTime();
+  private final Progress progress = new Progress();
 
   @Override
   public Integer call() throws IOException {
@@ -135,10 +136,7 @@ public final class CheckCommand implements Callable<Integer> {
     }
   }
 
-  private void log(String text) {
-    spec.commandLine()
-        .getErr()
-        .printf("%6.1f s  %s%n", (System.nanoTime() - started) / 1e9, text)
-        .flush();
+  private void log(String line) {
+    progress.print(spec.commandLine().getErr(), line);
   }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
+import org.keelrow.deploy.Child;
 import org.keelrow.node.Node;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.ledger.Totals;
@@ -96,6 +97,32 @@ class BoundariesTest {
         .should()
         .onlyHaveDependentClassesThat()
         .resideInAnyPackage("org.keelrow.node", "org.keelrow.node.store")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void noServerDependsOnTheTools() {
+    String[] tools = {
+      "org.keelrow.rig..", "org.keelrow.drill..", "org.keelrow.check..", "org.keelrow.cli.."
+    };
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(tools)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(tools)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyTheRigDoesFaultsToItsProcesses() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.keelrow.drill..", "org.keelrow.check..")
+        .should()
+        .callMethod(Child.class, "pause")
+        .orShould()
+        .callMethod(Child.class, "kill")
         .check(PRODUCT);
   }
 

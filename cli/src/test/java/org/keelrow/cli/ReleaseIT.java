@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,13 @@ class ReleaseIT {
     assertThat(Pattern.compile("\\]\\(([^)#]+)").matcher(readme).results())
         .isNotEmpty()
         .allSatisfy(link -> assertThat(unpacked.resolve(link.group(1))).exists());
+    assertThat(unpacked.resolve("lib"))
+        .isDirectoryContaining("glob:**/*keelrow-node*")
+        .isDirectoryNotContaining("glob:**/*keelrow-{rig,drill,check,cli}*");
+    for (String tool : List.of("drill", "check", "train")) {
+      assertThat(run(elsewhere, unpacked.resolve("keelrow").toString(), tool, "--help"))
+          .contains("keelrow " + tool);
+    }
 
     String story = run(elsewhere, unpacked.resolve("keelrow").toString(), "demo");
 

@@ -30,6 +30,7 @@ import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Transport;
+import org.keelrow.rig.Progress;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -114,7 +115,7 @@ public final class DrillCommand implements Callable<Integer> {
     double hubShare;
   }
 
-  private final long started = System.nanoTime();
+  private final Progress progress = new Progress();
 
   @Override
   public Integer call() throws IOException {
@@ -264,9 +265,6 @@ public final class DrillCommand implements Callable<Integer> {
   }
 
   private void log(String line) {
-    spec.commandLine()
-        .getErr()
-        .printf("%6.1f  %s%n", (System.nanoTime() - started) / 1e9, line)
-        .flush();
+    progress.print(spec.commandLine().getErr(), line);
   }
 }

@@ -3,9 +3,11 @@ package org.keelrow.drill;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.Installation;
 import org.keelrow.drill.run.DrillException;
+import org.keelrow.rig.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -22,13 +24,14 @@ public final class TrainCommand implements Callable<Integer> {
     Installation installation =
         Installation.current()
             .orElseThrow(() -> new DeployException("Run this through the keelrow script."));
-    Progress progress = new Progress(spec.commandLine().getErr());
+    Progress progress = new Progress();
+    Consumer<String> log = line -> progress.print(spec.commandLine().getErr(), line);
     try {
-      Path cache = Training.ensure(installation, progress);
+      Path cache = Training.ensure(installation, log);
       spec.commandLine().getOut().println("The cache is " + cache);
       return 0;
     } catch (DrillException e) {
-      progress.accept("The training failed. " + e.getMessage());
+      log.accept("The training failed. " + e.getMessage());
       return 1;
     }
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +20,8 @@ import org.keelrow.check.clients.Tasks;
 import org.keelrow.check.record.Entry;
 import org.keelrow.check.record.RecordFile;
 import org.keelrow.deploy.Child;
-import org.keelrow.deploy.Folders;
+import org.keelrow.rig.Member;
+import org.keelrow.rig.Member.Hold;
 
 /**
  * Breaks a network in rounds, within what the documents assume: one keeper and one replica at a
@@ -80,7 +80,7 @@ public final class Nemesis {
   public void run(Duration length) {
     long began = System.nanoTime();
     Tasks.sleep(2000);
-    Tasks.forEach(network.children(), Nemesis::keepDisk);
+    Tasks.forEach(network.rig.members(), Member::saveDisk);
     int everything = random.nextInt(1, 4);
     int keepersLost = random.nextInt(4);
     for (int round = 0; System.nanoTime() - began < length.toNanos(); round++) {
@@ -111,7 +111,7 @@ public final class Nemesis {
         }
         String place = Tasks.pick(random, network.names());
         if (!flipped.contains(place)) {
-          keepDisk(network.child(place));
+          network.rig.member(place).saveDisk();
         }
       }
     }
@@ -120,13 +120,13 @@ public final class Nemesis {
 
   /** Notes each process that has stopped by itself, and starts it again. */
   public void noteCrashes() {
-    for (String place : network.names()) {
-      Child child = network.child(place);
-      if (!child.isAlive()) {
-        if (!mayStop.remove(place) || !hasReportedDamage(child)) {
+    for (Member member : network.rig.members()) {
+      Child child = member.child();
+      if (member.hasCrashed()) {
+        if (!mayStop.remove(member.name()) || !hasReportedDamage(child)) {
           record.note(Entry.TROUBLE, child.name() + " stopped by itself");
         }
-        child.start();
+        member.restart();
       }
     }
   }
@@ -234,7 +234,7 @@ public final class Nemesis {
         faults.entrySet(),
         fault -> {
           if (fault.getValue() == Fault.TWIN) {
-            runTwice(network.child(fault.getKey()), millis);
+            runTwice(network.rig.member(fault.getKey()), millis);
           } else {
             begin(fault.getKey(), fault.getValue());
             Tasks.sleep(millis);
@@ -244,8 +244,9 @@ public final class Nemesis {
   }
 
   /** Whichever copy reaches the keepers first must be fenced by the other. */
-  private void runTwice(Child node, int millis) {
-    Child twin = network.twinOf(node);
+  private void runTwice(Member member, int millis) {
+    Child node = member.child();
+    Child twin = network.rig.twinOf(member);
     twin.start();
     Tasks.await(Testbed.PATIENCE, () -> !node.isAlive() || !twin.isAlive());
     if (!node.wasFenced() && !twin.wasFenced()) {
@@ -253,51 +254,45 @@ public final class Nemesis {
     }
     Tasks.sleep(millis);
     twin.wipe();
-    node.kill();
-    node.start();
+    member.restart();
   }
 
   private void begin(String place, Fault fault) {
-    Child child = network.child(place);
+    Member member = network.rig.member(place);
     if (fault.spoilsDisk()) {
       flipped.remove(place);
       mayStop.remove(place);
     }
     switch (fault) {
-      case KILL -> child.kill();
+      case KILL -> member.hold(Hold.KILLED);
       case FLIP -> {
-        child.kill();
+        String where = member.flipABit(bits);
         flipped.add(place);
         mayStop.add(place);
-        announce(child.name() + ": flipped " + FlippedBits.flipOne(child.home().data(), bits));
+        announce(member.child().name() + ": flipped " + where);
       }
-      case PAUSE -> child.pause();
-      case CUT -> network.wires.setIsolated(place, true);
-      case MUTE -> network.wires.mute(place, Set.copyOf(Testbed.NODES));
-      case STRAND -> network.wires.mute(place, Set.copyOf(Testbed.KEEPERS));
-      case WIPE -> child.wipe();
-      case ROLL_BACK -> {
-        child.wipe();
-        if (Files.exists(oldDisk(child))) {
-          Folders.copy(oldDisk(child), child.home().data());
-        }
-      }
-      case REPLACE -> network.replaceKeeper(place);
+      case PAUSE -> member.hold(Hold.PAUSED);
+      case CUT -> member.hold(Hold.CUT_OFF);
+      case MUTE -> member.mute(Set.copyOf(Testbed.NODES));
+      case STRAND -> member.mute(Set.copyOf(Testbed.KEEPERS));
+      case WIPE -> member.wipe();
+      case ROLL_BACK -> member.rollBack();
+      case REPLACE -> network.rig.replaceKeeper(member);
       case TWIN -> {}
     }
   }
 
   private void end(String place, Fault fault) {
-    Child child = network.child(place);
+    Member member = network.rig.member(place);
     if (fault == Fault.STRAND) {
-      child.kill();
+      member.hold(Hold.KILLED);
     }
-    network.wires.setIsolated(place, false);
-    network.wires.mute(place, Set.of());
+    member.mute(Set.of());
     switch (fault) {
-      case PAUSE -> child.resume();
-      case KILL, STRAND, WIPE, ROLL_BACK, FLIP, REPLACE -> child.start();
-      case CUT, MUTE, TWIN -> {}
+      case PAUSE -> member.release(Hold.PAUSED);
+      case CUT -> member.release(Hold.CUT_OFF);
+      case KILL, STRAND, WIPE, ROLL_BACK, FLIP, REPLACE -> member.release(Hold.KILLED);
+      case MUTE, TWIN -> {}
     }
   }
 
@@ -313,18 +308,5 @@ public final class Nemesis {
       record.note(Entry.TROUBLE, "the network did not come back");
     }
     return !diskInDoubt;
-  }
-
-  static Path oldDisk(Child child) {
-    return child.home().folder().resolve("old-data");
-  }
-
-  /** Copies a process's data while it is frozen, so that the copy is as after a crash. */
-  private static void keepDisk(Child child) {
-    Folders.delete(oldDisk(child));
-    child.pause();
-    Tasks.sleep(100);
-    Folders.copy(child.home().data(), oldDisk(child));
-    child.resume();
   }
 }

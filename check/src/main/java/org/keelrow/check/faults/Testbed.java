@@ -1,42 +1,27 @@
 package org.keelrow.check.faults;
 
-import static java.util.Objects.requireNonNull;
-
 import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
 import org.keelrow.deploy.Blueprint;
-import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Fleet;
-import org.keelrow.deploy.Folders;
-import org.keelrow.deploy.Home;
-import org.keelrow.deploy.Invitation;
-import org.keelrow.deploy.Layout;
-import org.keelrow.deploy.Newcomers;
-import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
-import org.keelrow.deploy.Rewiring;
-import org.keelrow.deploy.Site;
-import org.keelrow.drill.local.Wires;
-import org.keelrow.net.Address;
-import org.keelrow.net.Endpoint;
-import org.keelrow.net.ProcessConfig;
-import org.keelrow.net.ProcessConfig.NodeSettings;
-import org.keelrow.net.ProcessConfig.Served;
-import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.rig.Addresses;
+import org.keelrow.rig.Member;
+import org.keelrow.rig.Rig;
+import org.keelrow.rig.Wires;
 
 /** Three replicas, three keepers, two nodes of traders and two of hubs, on a fast clock. */
 public final class Testbed implements AutoCloseable {
@@ -50,100 +35,36 @@ public final class Testbed implements AutoCloseable {
 
   private static final Params CLOCK = new Params(150, 300, 40, 160, Params.AS_MANY_AS_FIT, 1, 500);
   private static final long FUNDS = 100_000_000_000L;
+  private static final Duration ROUND_TRIP = Duration.ofMillis(4);
 
-  private final Ports ports = Ports.reserve();
-  private final Map<String, KeelrowClient> apis = new HashMap<>();
-  final Wires wires = new Wires(Duration.ofMillis(4), true);
-  private final Site site;
-  private final Fleet fleet;
-
-  /** By the name of the first process in each place. A keeper's successor takes its place. */
-  private final Map<String, Child> places = new ConcurrentSkipListMap<>();
-
-  private int newcomers;
+  final Rig rig;
 
   /** Lays the network out in a folder and starts it, without waiting for it. */
   public Testbed(Path folder) {
-    site = Layout.write(blueprint(), folder);
-    fleet = Fleet.start(site);
-    fleet.children().forEach(child -> places.put(child.name(), child));
-    NODES.forEach(
-        node ->
-            apis.put(
-                node,
-                new KeelrowClient(site.home(node).api().uri(), site.home(node).operatorToken())));
+    rig = new Rig(folder, new Wires(ROUND_TRIP, true), Testbed::blueprint, Fleet::start);
   }
 
   public void awaitReady() {
-    fleet.awaitReady(PATIENCE);
+    rig.awaitReady(PATIENCE);
   }
 
   public KeelrowClient apiOf(String party) {
-    return requireNonNull(apis.get(nodeOf(party)));
+    return rig.api(nodeOf(party));
   }
 
   List<String> names() {
-    return List.copyOf(places.keySet());
-  }
-
-  List<Child> children() {
-    return List.copyOf(places.values());
-  }
-
-  Child child(String place) {
-    return requireNonNull(places.get(place));
-  }
-
-  /** Takes an operator's steps to put a new keeper, not yet started, in an old one's place. */
-  synchronized void replaceKeeper(String place) {
-    Child old = child(place);
-    discard(old);
-    String name = place + "-new" + ++newcomers;
-    Endpoint next = new Newcomers(site, Invitation.of(site)).addKeeper(server(name, place));
-    Rewiring rewiring = new Rewiring(site);
-    Endpoint gone = old.home().endpoint();
-    rewiring.retire(gone);
-    for (Home home : rewiring.replace(gone, next)) {
-      if (home.isNode()) {
-        rewiring.serve(new Served(home.endpoint().fingerprint(), home.config().keepers()));
-      }
-    }
-    places.put(place, new Child(site.home(name)));
-  }
-
-  /** A second copy of a node, not yet started, with its keys, other ports and an empty disk. */
-  synchronized Child twinOf(Child node) {
-    Home home = new Home(site.folder().resolve("twins").resolve(node.name()));
-    ProcessConfig config = node.home().config();
-    NodeSettings api = config.nodeSettings();
-    TomlFiles.write(home.resourcesFile(), Resources.LIGHT);
-    new ProcessConfig(
-            config.role(),
-            config.name(),
-            ports.next(),
-            config.identity(),
-            config.genesis(),
-            home.data(),
-            config.proxy(),
-            config.threads(),
-            config.ledger(),
-            config.keepers(),
-            config.serves(),
-            new NodeSettings(ports.next(), api.tokens(), api.keys(), api.policy(), null),
-            null)
-        .write(home.configFile());
-    return new Child(home);
+    return rig.members().stream().map(Member::name).toList();
   }
 
   /** Whether every process serves and every keeper has caught up. */
   boolean isWhole() {
-    return children().stream().allMatch(fleet::isReady)
-        && apis.values().stream().allMatch(Testbed::hasAllKeepers);
+    return rig.members().stream().allMatch(rig::serves)
+        && NODES.stream().map(rig::api).allMatch(Testbed::hasAllKeepers);
   }
 
   /** Whether a node that answers says that it cannot do its job. */
   boolean admitsItIsNotReady(String node) {
-    return status(requireNonNull(apis.get(node))).filter(now -> !now.getReady()).isPresent();
+    return status(rig.api(node)).filter(now -> !now.getReady()).isPresent();
   }
 
   private static boolean hasAllKeepers(KeelrowClient node) {
@@ -164,7 +85,8 @@ public final class Testbed implements AutoCloseable {
         : "traders-" + TRADERS.indexOf(party) % 2;
   }
 
-  private Blueprint blueprint() {
+  private static Blueprint blueprint(Addresses addresses) {
+    Function<String, Blueprint.Server> server = name -> addresses.server(name, Resources.LIGHT);
     List<Blueprint.Party> parties = new ArrayList<>();
     HUBS.forEach(
         hub ->
@@ -182,34 +104,18 @@ public final class Testbed implements AutoCloseable {
     return new Blueprint(
         CLOCK,
         null,
-        REPLICAS.stream().map(this::server).toList(),
-        KEEPERS.stream().map(this::server).toList(),
+        REPLICAS.stream().map(server).toList(),
+        KEEPERS.stream().map(server).toList(),
         NODES.stream()
-            .map(node -> new Blueprint.Node(server(node), ports.next(), KEEPERS, Map.of()))
+            .map(
+                node -> new Blueprint.Node(server.apply(node), addresses.next(), KEEPERS, Map.of()))
             .toList(),
         parties,
         channels);
   }
 
-  private Blueprint.Server server(String name) {
-    return server(name, name);
-  }
-
-  private Blueprint.Server server(String name, String place) {
-    Address address = ports.next();
-    return new Blueprint.Server(name, address, wires.proxyFor(place, address), Resources.LIGHT);
-  }
-
-  private static void discard(Child child) {
-    child.wipe();
-    Folders.delete(Nemesis.oldDisk(child));
-  }
-
   @Override
   public void close() {
-    fleet.close();
-    children().forEach(Testbed::discard);
-    wires.close();
-    ports.close();
+    rig.close();
   }
 }

@@ -24,6 +24,7 @@ import org.keelrow.drill.scenario.Act;
 import org.keelrow.drill.scenario.Fault;
 import org.keelrow.drill.scenario.Target;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.rig.Member;
 
 /** Does a scenario's faults to a local network, and times each recovery. */
 public final class Faults implements Hooks {
@@ -120,12 +121,28 @@ public final class Faults implements Hooks {
     List<String> names = victims.stream().map(victim -> victim.child().name()).toList();
     tally.hit.addAll(names);
     run.log(fault.kind() + " " + String.join(", ", names));
-    atOnce(victims, victim -> victim.begin(fault.kind()));
+    atOnce(victims, victim -> begin(victim, fault.kind()));
     Threads.sleepUntil(run.nanosAt(until));
     long ended = System.nanoTime();
-    atOnce(victims, victim -> victim.end(fault.kind()));
+    atOnce(victims, victim -> victim.release(holdOf(fault.kind())));
     recoveries.add(
         run.threads().start("recovery", () -> timeRecovery(fault, victims, ended, tally)));
+  }
+
+  private static void begin(Member victim, Fault.Kind fault) {
+    switch (fault) {
+      case WIPE -> victim.wipe();
+      case ROLLBACK -> victim.rollBack();
+      case KILL, PAUSE, ISOLATE -> victim.hold(holdOf(fault));
+    }
+  }
+
+  private static Member.Hold holdOf(Fault.Kind fault) {
+    return switch (fault) {
+      case KILL, WIPE, ROLLBACK -> Member.Hold.KILLED;
+      case PAUSE -> Member.Hold.PAUSED;
+      case ISOLATE -> Member.Hold.CUT_OFF;
+    };
   }
 
   private void atOnce(List<Member> victims, Consumer<Member> action) {
@@ -139,7 +156,7 @@ public final class Faults implements Hooks {
     // Other faults may keep it from serving until the last phase ends.
     Duration patience = run.patience().plusNanos(run.nanosAt(run.scenario().seconds()) - ended);
     for (Member victim : victims) {
-      if (!Threads.await(patience, () -> network.serves(victim))) {
+      if (!Threads.await(patience, () -> network.rig().serves(victim))) {
         Home home = victim.child().home();
         throw new DrillException(
             "%s never served again. The end of %s:%n%s"
@@ -169,14 +186,14 @@ public final class Faults implements Hooks {
   private List<Member> candidates(Target target) {
     int number = target.number();
     return switch (target.kind()) {
-      case HUB -> List.of(network.member(run.nodeOf(number).name()));
+      case HUB -> List.of(network.rig().member(run.nodeOf(number).name()));
       case TRADER ->
-          List.of(network.member(run.nodeOf(run.market().roster().trader(number)).name()));
-      case KEEPER -> List.of(network.member(Blueprints.keeper(number)));
-      case LEDGER -> List.of(network.member(Blueprints.replica(number)));
+          List.of(network.rig().member(run.nodeOf(run.market().roster().trader(number)).name()));
+      case KEEPER -> List.of(network.rig().member(Blueprints.keeper(number)));
+      case LEDGER -> List.of(network.rig().member(Blueprints.replica(number)));
       case LEDGER_LEADER, LEDGER_ALL ->
-          replicas().mapToObj(i -> network.member(Blueprints.replica(i))).toList();
-      case ANY, ALL -> network.members();
+          replicas().mapToObj(i -> network.rig().member(Blueprints.replica(i))).toList();
+      case ANY, ALL -> network.rig().members();
     };
   }
 

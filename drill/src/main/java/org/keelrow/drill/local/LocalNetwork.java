@@ -1,21 +1,16 @@
 package org.keelrow.drill.local;
 
-import static java.util.Objects.requireNonNull;
-
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.keelrow.api.KeelrowClient;
 import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Fleet;
 import org.keelrow.deploy.Home;
-import org.keelrow.deploy.Layout;
-import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.TextFiles;
 import org.keelrow.drill.market.Market;
@@ -26,17 +21,20 @@ import org.keelrow.drill.run.NodeApi;
 import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Testbed;
 import org.keelrow.drill.run.Threads;
+import org.keelrow.drill.scenario.Act;
+import org.keelrow.drill.scenario.Fault;
+import org.keelrow.drill.scenario.Scenario;
+import org.keelrow.rig.Member;
+import org.keelrow.rig.Rig;
+import org.keelrow.rig.Wires;
 
 /** A scenario's processes on this machine. Closing it kills them and deletes their data. */
 public final class LocalNetwork implements Testbed {
   private static final Duration START_PATIENCE = Duration.ofMinutes(5);
   private static final Duration CRASH_POLL = Duration.ofMillis(500);
 
-  private final Ports ports = Ports.reserve();
-  private final Wires wires;
-  private final Fleet fleet;
+  private final Rig rig;
   private final Access access;
-  private final Map<String, Member> members = new LinkedHashMap<>();
 
   /** Lays the network out in a folder and starts it, without waiting for it. */
   public LocalNetwork(Market market, Path folder, int cores) {
@@ -45,25 +43,33 @@ public final class LocalNetwork implements Testbed {
 
   public LocalNetwork(Market market, Path folder, int cores, Function<Site, Fleet> starter) {
     Hosting hosting = new Hosting(market, cores);
-    wires = Wires.of(market.scenario());
-    Site site = Layout.write(new Blueprints(market, hosting, ports, wires).build(), folder);
-    fleet = starter.apply(site);
+    rig =
+        new Rig(
+            folder,
+            wires(market.scenario()),
+            addresses -> new Blueprints(market, hosting, addresses).build(),
+            starter);
     Map<String, NodeApi> nodes = new LinkedHashMap<>();
-    hosting.nodes().forEach(name -> nodes.put(name, connect(site.home(name))));
-    for (Child child : fleet.children()) {
-      members.put(child.name(), new Member(child, wires, nodes.get(child.name())));
-    }
+    hosting.nodes().forEach(name -> nodes.put(name, connect(name)));
     access =
         new Access(
-            site.genesis(),
-            fleet.ledger(),
+            rig.genesis(),
+            rig.ledger(),
             List.copyOf(nodes.values()),
             hosting.hosts().stream().map(nodes::get).toList());
   }
 
-  private static NodeApi connect(Home home) {
-    URI api = URI.create("http://" + home.config().nodeSettings().api());
-    return new NodeApi(home.name(), new KeelrowClient(api, home.operatorToken()));
+  private static Wires wires(Scenario scenario) {
+    return new Wires(
+        Duration.ofNanos(Math.round(scenario.network().roundTripMs() * 1e6)),
+        scenario.has(Fault.Kind.ISOLATE) || scenario.has(Act.Kind.WITHHOLD));
+  }
+
+  private NodeApi connect(String node) {
+    NodeApi api = new NodeApi(node, rig.api(node));
+    rig.member(node)
+        .watch(holds -> api.setFaults(!holds.isEmpty(), holds.contains(Member.Hold.CUT_OFF)));
+    return api;
   }
 
   @Override
@@ -73,7 +79,7 @@ public final class LocalNetwork implements Testbed {
 
   @Override
   public int processes() {
-    return members.size();
+    return rig.members().size();
   }
 
   @Override
@@ -83,7 +89,7 @@ public final class LocalNetwork implements Testbed {
 
   @Override
   public List<Child> children() {
-    return fleet.children();
+    return rig.members().stream().map(Member::child).toList();
   }
 
   @Override
@@ -93,23 +99,22 @@ public final class LocalNetwork implements Testbed {
   }
 
   public void awaitReady() {
-    fleet.awaitReady(START_PATIENCE);
+    rig.awaitReady(START_PATIENCE);
   }
 
   /** From now until the last phase ends, a hub hears other nodes and they hear nothing from it. */
   public void withhold(int hub) {
-    wires.mute(
-        access.hosts().get(hub).name(),
-        access.nodes().stream().map(NodeApi::name).collect(Collectors.toSet()));
+    rig.member(access.hosts().get(hub).name())
+        .mute(access.nodes().stream().map(NodeApi::name).collect(Collectors.toSet()));
   }
 
   public void endWithholding() {
-    wires.unmuteAll();
+    rig.members().forEach(member -> member.mute(Set.of()));
   }
 
   /** Stops every process in good order. */
   public void stop(Duration patience) {
-    fleet.stop(patience);
+    rig.stop(patience);
   }
 
   public long diskBytes() {
@@ -119,7 +124,7 @@ public final class LocalNetwork implements Testbed {
   /** Never returns: it throws as soon as a process stops that no fault killed. */
   private void watchForCrashes() {
     while (true) {
-      for (Member member : members.values()) {
+      for (Member member : rig.members()) {
         if (member.hasCrashed()) {
           Home home = member.child().home();
           throw new DrillException(
@@ -131,23 +136,12 @@ public final class LocalNetwork implements Testbed {
     }
   }
 
-  List<Member> members() {
-    return List.copyOf(members.values());
-  }
-
-  Member member(String name) {
-    return requireNonNull(members.get(name));
-  }
-
-  boolean serves(Member member) {
-    return fleet.isReady(member.child());
+  Rig rig() {
+    return rig;
   }
 
   @Override
   public void close() {
-    fleet.close();
-    members.values().forEach(Member::deleteDisks);
-    wires.close();
-    ports.close();
+    rig.close();
   }
 }

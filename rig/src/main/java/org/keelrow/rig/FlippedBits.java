@@ -1,4 +1,4 @@
-package org.keelrow.check.faults;
+package org.keelrow.rig;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

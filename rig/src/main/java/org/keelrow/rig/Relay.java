@@ -1,4 +1,4 @@
-package org.keelrow.drill.local;
+package org.keelrow.rig;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

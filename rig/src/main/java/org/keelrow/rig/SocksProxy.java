@@ -1,4 +1,4 @@
-package org.keelrow.drill.local;
+package org.keelrow.rig;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;

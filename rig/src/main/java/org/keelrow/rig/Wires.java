@@ -1,4 +1,4 @@
-package org.keelrow.drill.local;
+package org.keelrow.rig;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -11,14 +11,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.drill.scenario.Act;
-import org.keelrow.drill.scenario.Fault;
-import org.keelrow.drill.scenario.Scenario;
 import org.keelrow.net.Address;
 
 /**
- * The network between the processes. If the scenario cuts or delays traffic, each process makes its
- * connections through a proxy of its own, so the drill knows both ends of every one.
+ * The network between the processes. If traffic is to be cut or delayed, each process makes its
+ * connections through a proxy of its own, so the rig knows both ends of every one.
  */
 public final class Wires implements AutoCloseable {
   private static final int THREADS = 2;
@@ -36,14 +33,8 @@ public final class Wires implements AutoCloseable {
     this.needed = cuts || roundTrip.isPositive();
   }
 
-  static Wires of(Scenario scenario) {
-    return new Wires(
-        Duration.ofNanos(Math.round(scenario.network().roundTripMs() * 1e6)),
-        scenario.has(Fault.Kind.ISOLATE) || scenario.has(Act.Kind.WITHHOLD));
-  }
-
   /** Notes where a process listens, and returns the proxy that it must use, if any. */
-  public @Nullable Address proxyFor(String process, Address listen) {
+  @Nullable Address proxyFor(String process, Address listen) {
     if (!needed) {
       return null;
     }
@@ -52,7 +43,7 @@ public final class Wires implements AutoCloseable {
   }
 
   /** Nothing gets in or out. As in a real partition, connections hang and do not close. */
-  public void setIsolated(String process, boolean cut) {
+  void setIsolated(String process, boolean cut) {
     if (cut) {
       isolated.add(process);
     } else {
@@ -61,12 +52,8 @@ public final class Wires implements AutoCloseable {
   }
 
   /** A node sends to others only on connections that it made, so this leaves it hearing them. */
-  public void mute(String process, Set<String> towards) {
+  void mute(String process, Set<String> towards) {
     muted.put(process, towards);
-  }
-
-  void unmuteAll() {
-    muted.clear();
   }
 
   /** Only the network's own processes can be reached. */

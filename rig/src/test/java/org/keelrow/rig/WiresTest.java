@@ -1,4 +1,4 @@
-package org.keelrow.drill.local;
+package org.keelrow.rig;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
