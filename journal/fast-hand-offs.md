@@ -30,6 +30,7 @@ since the replica that admits its transaction may be a block behind.
 The sender's bond is out until the verdict, and its claim needs a second one. A hub with exactly its fee reserve would then have every bond out and none to claim with. Doubling the reserve
 would cost the busiest hub $2 million for good. Instead a party goes fast only with one bond to spare, and each judged pot frees another, so the claims double every window.
 In `FastExitTest` a hub with one spare bond has 60 pots judged within six windows. A lease's reserve stays set aside until its pot is judged, or the bonds that are out would be counted as room for new leases.
+[A review](review-of-the-fast-exit.md) later took the claimant's bond away, and the spare bond with it.
 
 **When not to go fast.** A pot that needs its verdict anyway gets it a block later by the fast form, and only at the ration's pace. So a party with a half-signed version, and an end whose contract is over or claimed, use the complete form.
 At one item a transaction the fast form saves nothing and takes a second place, so it is never used there.
