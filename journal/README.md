@@ -24,6 +24,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Hand-offs and exits
 
 - [fast-hand-offs](fast-hand-offs.md): Today's design, which funds a pot first and judges it later.
+- [review-of-the-fast-exit](review-of-the-fast-exit.md): Five ways to keep an honest party waiting, and their cures.
 - [hand-off-size](hand-off-size.md): The first choice of what a hand-off shows, since reversed.
 - [bare-hand-offs](bare-hand-offs.md): A faster form that could lapse under load, and was dropped.
 - [brief-hand-offs](brief-hand-offs.md): Leaving out the sender's signature, since replaced.

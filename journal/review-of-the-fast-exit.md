@@ -5,7 +5,7 @@ It found no way to lose principal or a bond. It found five ways to keep an hones
 
 ## Findings
 
-**A claim on a pot took a bond.** The bond could never be lost, but it had to be there. A trader with only its fee reserve has three, so 30 parked pots held its deposit for ten windows, and 1,000 would have held it for five hours.
+**A claim on a pot took a bond.** The bond could never be lost, but it had to be there. A trader with only its fee reserve has three, so 30 parked pots would hold its deposit for ten windows, and 1,000 for five hours.
 
 | option | result |
 |---|---|
