@@ -79,7 +79,7 @@ final class Merges implements AutoCloseable {
   }
 
   private void mergeWhileDue() {
-    for (Need need; !closed && (need = greatestNeed()).most() >= 1; ) {
+    for (Need need = greatestNeed(); !closed && need.most() >= 1; need = greatestNeed()) {
       try {
         merge(need);
       } catch (RocksDBException e) {

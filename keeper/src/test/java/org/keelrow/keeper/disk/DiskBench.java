@@ -2,6 +2,7 @@ package org.keelrow.keeper.disk;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.keelrow.protocol.store.Write;
  */
 public final class DiskBench {
   private static final int ENTRY_BYTES = 64 << 10;
+  private static final int LOOK_UPS = 50_000;
   private static final int PARTIES_OF_A_LEASE = 5;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -39,6 +41,7 @@ public final class DiskBench {
   private final int channels;
   private long entryBytes;
   private long notes;
+  private long longestNanos;
 
   private DiskBench(Path folder, Vault vault, int shrink) {
     this.folder = folder;
@@ -109,21 +112,36 @@ public final class DiskBench {
   }
 
   private void put(Kind kind, int party, long object, int bytes) {
-    SplittableRandom ofObject = new SplittableRandom(object * PARTIES_OF_A_LEASE + party);
-    byte[] id = new byte[kind == Kind.CHANNEL ? 8 : kind == Kind.NOTE ? 24 : 32];
-    ofObject.nextBytes(id);
     byte[] value = new byte[bytes];
     random.nextBytes(value);
-    entry.add(new Write(Records.key(ofObject.nextInt(30_000), kind, id), value));
+    entry.add(new Write(key(kind, party, object), value));
     entryBytes += bytes;
     if (entryBytes >= ENTRY_BYTES) {
+      long began = System.nanoTime();
       Replica replica = VaultTest.merged(vault);
       List<Entry> entries = List.of(new Entry(replica.head(), 1, Writes.encode(entry)));
       replica.onAppend(new Message.Append(1, 1, Position.START, 1, replica.head().seq(), entries));
       vault.sync();
+      longestNanos = Math.max(longestNanos, System.nanoTime() - began);
       entry.clear();
       entryBytes = 0;
     }
+  }
+
+  private static byte[] key(Kind kind, int party, long object) {
+    SplittableRandom ofObject = new SplittableRandom(object * PARTIES_OF_A_LEASE + party);
+    byte[] id = new byte[kind == Kind.CHANNEL ? 8 : kind == Kind.NOTE ? 24 : 32];
+    ofObject.nextBytes(id);
+    return Records.key(ofObject.nextInt(30_000), kind, id);
+  }
+
+  /** What the watchtower spends to read one of the older leases, in microseconds. */
+  private double lookUp() {
+    long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int i = 0; i < LOOK_UPS; i++) {
+      Objects.checkIndex(0, vault.values(key(Kind.LEASE, 0, random.nextInt(contracts / 2))).size());
+    }
+    return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - began) / 1e3 / LOOK_UPS;
   }
 
   private void phase(String name, int count, IntConsumer each) throws IOException {
@@ -143,7 +161,8 @@ public final class DiskBench {
                     thread, (used[0] - was[0]) / count, (used[1] - was[1]) / 1e3 / count);
               }
             });
-    System.out.println();
+    System.out.printf(" longest save %d ms; look-up %.0f us%n", longestNanos / 1_000_000, lookUp());
+    longestNanos = 0;
   }
 
   /** Bytes written and nanoseconds of CPU. */

@@ -42,7 +42,7 @@ class MergesTest {
       }
       Keepers.await("a merge", () -> tables() < Merges.MOST_FILES);
       for (int file = 1; file <= files; file++) {
-        assertThat(database.get(SPACE, key(file * (RECORDS - 1)))).isEqualTo(value(file));
+        assertThat(database.get(SPACE, key(file * (RECORDS - 1L)))).isEqualTo(value(file));
       }
     }
   }
