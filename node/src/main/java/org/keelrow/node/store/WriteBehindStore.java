@@ -36,7 +36,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
   /** A lease that has been read is soon written, and sealing then needs its old value. */
   private final HotRecords leases;
 
-  private final RequestFilter requests;
+  private final KeyFilter keys;
   private final Duration interval;
   private final Thread flusher;
   private volatile Layers layers = new Layers(new Layer(), new Layer());
@@ -69,7 +69,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     this.disk = disk;
     this.contracts = new HotRecords(Records.Kind.CONTRACT, hotBytes);
     this.leases = new HotRecords(Records.Kind.LEASE, hotBytes / 8);
-    this.requests = new RequestFilter(disk, RequestFilter.SMALLEST);
+    this.keys = new KeyFilter(disk, KeyFilter.SMALLEST);
     this.interval = interval;
     this.flusher = Thread.ofPlatform().name("store").daemon().unstarted(this::run);
     flusher.start();
@@ -113,7 +113,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     }
     byte[] value = contracts.find(key);
     value = value != null ? value : leases.find(key);
-    return value != null || requests.isAbsent(key) ? value : readDisk(key, now);
+    return value != null || keys.isAbsent(key) ? value : readDisk(key, now);
   }
 
   @Override
@@ -214,7 +214,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     disk.apply(writes, older.watermark);
     writes.forEach(contracts::put);
     writes.forEach(leases::put);
-    requests.onWritten(writes);
+    keys.onWritten(writes);
     synchronized (this) {
       layers = new Layers(layers.newer, new Layer());
     }

@@ -3,27 +3,25 @@ package org.keelrow.node.store;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
 import java.util.List;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
- * Tells that the disk has no record of a request id, without reading it. Every command looks its id
- * up, and nearly all are new.
+ * Tells that the disk has no record with a key, without reading it. Every command looks up its
+ * request id, and sealing looks up each record that is written, so most reads would find nothing.
  *
  * <p>A Bloom filter forgets nothing, so a full one is replaced by another, which is filled from the
- * disk a little after each write. Until the first is filled, every id must be read.
+ * disk a little after each write. Until the first is filled, every key must be read.
  */
-final class RequestFilter {
+final class KeyFilter {
   static final int SMALLEST = 1 << 20;
 
-  /** About 30 MB. With more ids than this, more of the new ones are read. */
+  /** About 30 MB. With more keys than this, more of the new ones are read. */
   private static final int LARGEST = 1 << 25;
 
-  /** A seek costs about as much as reading this many records. */
-  private static final int SEEK = 32;
+  /** How many records are read after each write, besides two for each that it had. */
+  private static final int LEAST_READ = 256;
 
   private final Store disk;
   private final int smallest;
@@ -33,7 +31,7 @@ final class RequestFilter {
   private @Nullable Generation next;
   private byte[] readFrom = {};
 
-  /** About how many ids the disk had when it was last read. */
+  /** About how many keys the disk had when it was last read. */
   private long stored;
 
   private static final class Generation {
@@ -47,15 +45,16 @@ final class RequestFilter {
     }
 
     void add(byte[] key) {
-      keys.put(key);
-      count++;
+      if (keys.put(key)) {
+        count++;
+      }
     }
   }
 
   /**
-   * @param smallest how many ids the first filter is made for
+   * @param smallest how many keys the first filter is made for
    */
-  RequestFilter(Store disk, int smallest) {
+  KeyFilter(Store disk, int smallest) {
     this.disk = disk;
     this.smallest = smallest;
     this.next = new Generation(smallest);
@@ -64,14 +63,14 @@ final class RequestFilter {
   /** False says nothing about whether the record exists. Any thread may call it. */
   boolean isAbsent(byte[] key) {
     Generation known = current;
-    return known != null && isRequest(key) && !known.keys.mightContain(key);
+    return known != null && !known.keys.mightContain(key);
   }
 
   /** One thread must give it all writes, once they are on the disk and before they are sought. */
   void onWritten(List<Write> writes) {
     Generation known = current;
     for (Write write : writes) {
-      if (write.value() != null && isRequest(write.key())) {
+      if (write.value() != null) {
         if (known != null) {
           known.add(write.key());
         }
@@ -83,7 +82,7 @@ final class RequestFilter {
     if (next == null && known != null && known.count > known.room) {
       next = new Generation(Math.max(smallest, 2 * stored));
     }
-    if (next != null && fill(next, 8 * SEEK + 2L * writes.size())) {
+    if (next != null && fill(next, LEAST_READ + 2L * writes.size())) {
       stored = next.count;
       current = next;
       next = null;
@@ -93,38 +92,15 @@ final class RequestFilter {
 
   /** Reads on for about so many records, and says whether it has come to the end. */
   private boolean fill(Generation filter, long records) {
-    var reader =
-        new BiPredicate<byte[], byte[]>() {
-          long left = records;
-          boolean stopped;
-
-          @Override
-          public boolean test(byte[] key, byte[] value) {
-            if (isRequest(key) && left-- > 0) {
-              filter.add(key);
-              return true;
-            }
-            readFrom = firstRequestFrom(key);
-            stopped = true;
-            return false;
-          }
-        };
-    do {
-      reader.stopped = false;
-      disk.scan(new byte[0], readFrom, reader);
-      reader.left -= SEEK;
-    } while (reader.stopped && reader.left > 0);
-    return !reader.stopped;
-  }
-
-  private static byte[] firstRequestFrom(byte[] key) {
-    int ahead = Integer.signum(key[Integer.BYTES] - Records.Kind.REQUEST.ordinal());
-    return ahead == 0
-        ? key
-        : Records.prefix(Records.account(key) + Math.max(0, ahead), Records.Kind.REQUEST);
-  }
-
-  private static boolean isRequest(byte[] key) {
-    return key[Integer.BYTES] == Records.Kind.REQUEST.ordinal();
+    long[] left = {records};
+    disk.scan(
+        new byte[0],
+        readFrom,
+        (key, _) -> {
+          filter.add(key);
+          readFrom = key;
+          return --left[0] > 0;
+        });
+    return left[0] > 0;
   }
 }

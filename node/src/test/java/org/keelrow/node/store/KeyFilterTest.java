@@ -15,7 +15,7 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Records.Kind;
 import org.keelrow.protocol.store.Write;
 
-class RequestFilterTest {
+class KeyFilterTest {
   private static final int STORED = 3_000;
 
   @TempDir Path folder;
@@ -23,11 +23,11 @@ class RequestFilterTest {
   private final Deque<byte[]> stored = new ArrayDeque<>();
 
   @Test
-  void itKnowsEveryStoredIdAndFewOthersWhileIdsComeAndGo() {
+  void itKnowsEveryStoredKeyAndFewOthersWhileRecordsComeAndGo() {
     try (RocksCache disk = new RocksCache(folder)) {
       disk.apply(newRecords(STORED), new byte[] {1});
-      RequestFilter filter = new RequestFilter(disk, 500);
-      assertThat(newIdsToRead(filter)).isEqualTo(1000);
+      KeyFilter filter = new KeyFilter(disk, 500);
+      assertThat(newKeysToRead(filter)).isEqualTo(1000);
 
       for (int step = 0; step < 600; step++) {
         List<Write> writes = newRecords(50);
@@ -38,33 +38,28 @@ class RequestFilterTest {
         filter.onWritten(writes);
 
         assertThat(stored.stream().filter(filter::isAbsent)).isEmpty();
-        assertThat(filter.isAbsent(anyKey(Kind.LEASE))).isFalse();
         if (step > 100) {
-          assertThat(newIdsToRead(filter)).isLessThan(100);
+          assertThat(newKeysToRead(filter)).isLessThan(100);
         }
       }
     }
   }
 
-  /** So many requests, among records that sort before and after them. */
-  private List<Write> newRecords(int requests) {
+  private List<Write> newRecords(int count) {
     List<Write> writes = new ArrayList<>();
-    for (int i = 0; i < requests; i++) {
-      stored.add(anyKey(Kind.REQUEST));
+    for (int i = 0; i < count; i++) {
+      stored.add(anyKey());
       writes.add(new Write(stored.getLast(), new byte[1]));
-      writes.add(new Write(anyKey(random.nextBoolean() ? Kind.LEASE : Kind.EVENTS), new byte[1]));
     }
     return writes;
   }
 
-  private long newIdsToRead(RequestFilter filter) {
-    return Stream.generate(() -> anyKey(Kind.REQUEST))
-        .limit(1000)
-        .filter(key -> !filter.isAbsent(key))
-        .count();
+  private long newKeysToRead(KeyFilter filter) {
+    return Stream.generate(this::anyKey).limit(1000).filter(key -> !filter.isAbsent(key)).count();
   }
 
-  private byte[] anyKey(Kind kind) {
+  private byte[] anyKey() {
+    Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
     return Records.key(250 + random.nextInt(20), kind, random.nextLong());
   }
 }
