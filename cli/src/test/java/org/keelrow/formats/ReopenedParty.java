@@ -10,9 +10,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.party.Effects;
-import org.keelrow.protocol.party.OpenPace;
 import org.keelrow.protocol.party.Party;
-import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Store;
@@ -37,9 +35,7 @@ final class ReopenedParty {
                 StandardRules.BOOK,
                 store,
                 Policy.DEFAULT,
-                () -> false,
-                new RoundPace(),
-                new OpenPace()));
+                () -> false));
     new Views(account, genesis.network(), store)
         .events(
             0,
@@ -52,7 +48,7 @@ final class ReopenedParty {
 
   Reply repeat(String id, Command command) {
     party.onCommand(0, id, command);
-    Effects effects = party.flush(true);
+    Effects effects = party.flush(true, 512, 32);
     List<Effects.Answered> answers = new ArrayList<>(effects.confirmations());
     answers.addAll(effects.replies());
     assertThat(answers).as(id).hasSize(1);

@@ -24,6 +24,9 @@ final class Crew {
   /** How long a thread that has other duties may spend on turns. */
   private static final long HELP_NANOS = Duration.ofMillis(1).toNanos();
 
+  /** With more work than that, several threads finish sooner, so the next few times they do all. */
+  private static final int SKIPPED_WHEN_BUSY = 15;
+
   private enum State {
     RESTING,
     READY,
@@ -124,6 +127,7 @@ final class Crew {
   private final Listener afterTurn;
   private final List<Hand> hands = new ArrayList<>();
   private final Lock helping = new ReentrantLock();
+  private int helpsToSkip;
   private volatile boolean stopped;
 
   // Guarded by this.
@@ -149,10 +153,6 @@ final class Crew {
     hands.forEach(hand -> hand.thread.start());
   }
 
-  boolean isOneThread() {
-    return hands.size() == 1;
-  }
-
   Seat seat(Turn turn) {
     return seat(turn, () -> false);
   }
@@ -174,8 +174,13 @@ final class Crew {
     long end = System.nanoTime() + HELP_NANOS;
     helping.lock();
     try {
-      for (Runnable turn; System.nanoTime() - end < 0 && (turn = nextLightTurn()) != null; ) {
-        turn.run();
+      if (helpsToSkip > 0) {
+        helpsToSkip--;
+      } else {
+        for (Runnable turn; System.nanoTime() - end < 0 && (turn = nextLightTurn()) != null; ) {
+          turn.run();
+        }
+        helpsToSkip = System.nanoTime() - end < 0 ? 0 : SKIPPED_WHEN_BUSY;
       }
     } finally {
       helping.unlock();

@@ -5,13 +5,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * Some mail for one shard. The arithmetic of its signatures is done once, by the shard or by a
+ * Some mail for one shard. The arithmetic of its signatures is done once, by its party or by a
  * spare thread that comes to it first, so one busy party can use several cores.
  */
 final class Delivery {
   private final List<Mail> mail;
   private final long bytes;
   private final Consumer<Mail> precheck;
+  private final long arrivedNanos = System.nanoTime();
   private final AtomicBoolean begun = new AtomicBoolean();
   private volatile boolean checked;
 
@@ -29,6 +30,10 @@ final class Delivery {
     return bytes;
   }
 
+  long arrivedNanos() {
+    return arrivedNanos;
+  }
+
   boolean isBegun() {
     return begun.get();
   }
@@ -37,10 +42,9 @@ final class Delivery {
     return checked;
   }
 
-  /** Leaves the arithmetic to the party, which does none for a repeat. Before it is queued. */
-  void leaveUnchecked() {
-    begun.set(true);
-    checked = true;
+  /** Leaves the arithmetic to the party, which does none for a repeat, unless it has begun. */
+  boolean leaveUnchecked() {
+    return !begun.getAndSet(true);
   }
 
   /** Does the arithmetic unless another call has begun it, and says whether this one did. */

@@ -44,6 +44,12 @@ public interface Host {
    */
   void submit(int account, String requestId, Command command, Consumer<Reply> callback);
 
+  /** The same for one of many updates, which gives way to other commands and may be overtaken. */
+  default void submitBulk(
+      int account, String requestId, Command.Update update, Consumer<Reply> callback) {
+    submit(account, requestId, update, callback);
+  }
+
   /**
    * The saved records of all hosted parties. Reads may wait for the disk.
    *

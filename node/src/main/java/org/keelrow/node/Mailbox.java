@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class Mailbox {
   private static final long FULL_BYTES = 8 << 20;
 
-  /** Unchecked mail is quick to hand over, so this keeps a flood in here, where it is bounded. */
-  static final int MOST_UNREAD = 4096;
+  /**
+   * Unchecked mail is quick to hand over, so this keeps the rest in here. There it is bounded, and
+   * spare threads can check it.
+   */
+  static final int MOST_UNREAD = 64;
 
-  private final boolean checks;
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> waitingForRoom = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
@@ -21,19 +23,13 @@ final class Mailbox {
   /** The weight of the mail that parties have been given and have not read. */
   private final LongSupplier unread;
 
-  /**
-   * @param checks whether mail comes out checked, which pays only if other threads can help
-   */
-  Mailbox(boolean checks, LongSupplier unread) {
+  Mailbox(LongSupplier unread) {
     this.unread = unread;
-    this.checks = checks;
   }
 
   /** Always takes the mail, and returns false if the sender should now wait for room. */
   boolean add(Delivery delivery) {
-    if (!checks) {
-      delivery.leaveUnchecked();
-    }
+
     deliveries.add(delivery);
     return bytes.addAndGet(delivery.bytes()) < FULL_BYTES;
   }
@@ -46,7 +42,8 @@ final class Mailbox {
   /** The next delivery. Null if there is none, it is being checked, or too much is unread. */
   @Nullable Delivery poll() {
     Delivery next = deliveries.peek();
-    if (next == null || waitsForReaders() || !(next.check() || next.isChecked())) {
+    if (next == null
+        || !(next.isChecked() || (unread.getAsLong() < MOST_UNREAD && next.leaveUnchecked()))) {
       return null;
     }
     deliveries.remove();
@@ -55,8 +52,10 @@ final class Mailbox {
     return next;
   }
 
-  boolean waitsForReaders() {
-    return !checks && unread.getAsLong() >= MOST_UNREAD;
+  /** Whether mail waits that no other thread is checking, and will announce. */
+  boolean hasMore() {
+    Delivery next = deliveries.peek();
+    return next != null && (!next.isBegun() || next.isChecked());
   }
 
   private void resumeIfRoom() {

@@ -33,9 +33,8 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Sentry;
-import org.keelrow.protocol.party.OpenPace;
-import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
@@ -107,14 +106,14 @@ public final class Node implements Host, AutoCloseable {
     Inbound inbound = new Inbound(network.id(), directory, hosted, tally, saver::expectWrites);
     this.peers = new Peers(transport, config.proxy() == null, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
+    Credits credits = new Credits(network.params(), directory, System::nanoTime);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
-      shards.add(new Shard(crew, outlets, tally, network.params()));
+      shards.add(new Shard(crew, outlets, tally, network.params(), credits));
     }
     this.checkup = new Checkup(this, this::submitOwn, saver, transport, signers.size());
     problems.watch(cache.damage()::problem);
-    RoundPace pace = new RoundPace();
-    OpenPace opens = new OpenPace();
+
     this.feed =
         new LedgerFeed(
             identity.fingerprint(),
@@ -134,9 +133,7 @@ public final class Node implements Host, AutoCloseable {
                     StandardRules.BOOK,
                     books,
                     policy,
-                    () -> overQuota,
-                    pace,
-                    opens));
+                    () -> overQuota));
   }
 
   /** Once started, changes to these keepers, of which at most one may be new. */
@@ -208,6 +205,17 @@ public final class Node implements Host, AutoCloseable {
 
   @Override
   public void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
+    submit(account, requestId, command, false, callback);
+  }
+
+  @Override
+  public void submitBulk(
+      int account, String requestId, Command.Update update, Consumer<Reply> callback) {
+    submit(account, requestId, update, true, callback);
+  }
+
+  private void submit(
+      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
     tally.commands.increment();
     Shard shard;
     try {
@@ -223,7 +231,7 @@ public final class Node implements Host, AutoCloseable {
       callback.accept(Reply.Failed.of(refused));
       return;
     }
-    shard.submit(account, requestId, command, callback);
+    shard.submit(account, requestId, command, bulk, callback);
     saver.expectWrites();
   }
 
@@ -276,7 +284,8 @@ public final class Node implements Host, AutoCloseable {
   }
 
   private void submitOwn(int account, String requestId, Command command, Consumer<Reply> callback) {
-    Objects.requireNonNull(hosted.get(account)).submit(account, requestId, command, callback);
+    Objects.requireNonNull(hosted.get(account))
+        .submit(account, requestId, command, false, callback);
     saver.expectWrites();
   }
 

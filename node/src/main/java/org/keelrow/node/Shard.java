@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -12,6 +11,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Engine;
 import org.keelrow.protocol.engine.Ports;
 import org.keelrow.protocol.party.Effects;
@@ -25,7 +25,6 @@ import org.keelrow.protocol.store.Write;
 final class Shard {
   // A turn is kept short, because what is saved meanwhile waits for its end.
   private static final int TASKS_PER_TURN = 512;
-  private static final long MAIL_NANOS_PER_TURN = Duration.ofMillis(1).toNanos();
 
   /** Where effects go. */
   record Outlets(
@@ -45,30 +44,37 @@ final class Shard {
   private final Mailbox mailbox;
   private final Callers callers;
 
-  /** Whether it has left work undone because the node was full, or to keep its pace. */
+  /** Whether it has left work undone because the node was full. */
   private volatile boolean heldBack;
 
   /** Whether its last turn left any work. */
   private volatile boolean hasBacklog;
 
-  Shard(Crew crew, Outlets outlets, Tally tally, Params params) {
+  Shard(Crew crew, Outlets outlets, Tally tally, Params params, Credits credits) {
     this.outlets = outlets;
     this.tally = tally;
     this.callers = new Callers(tally);
-    this.engine = new Engine(params, new NodePorts());
-    this.mailbox = new Mailbox(!crew.isOneThread(), engine::unread);
+    this.engine = new Engine(params, credits, new NodePorts());
+    this.mailbox = new Mailbox(engine::unread);
     this.crew = crew;
     this.seat = crew.seat(this::turn, this::isLight);
   }
 
-  void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
+  void submit(
+      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
     if (callers.admit(callback)) {
       fromClients.add(
           () ->
               callers.begin(
                   account,
                   callback,
-                  ticket -> engine.onCommand(account, ticket, requestId, command)));
+                  ticket -> {
+                    if (bulk && command instanceof Command.Update update) {
+                      engine.onBulkUpdate(account, ticket, requestId, update);
+                    } else {
+                      engine.onCommand(account, ticket, requestId, command);
+                    }
+                  }));
       seat.ready();
     }
   }
@@ -77,9 +83,7 @@ final class Shard {
   boolean deliver(Delivery delivery) {
     boolean room = mailbox.add(delivery);
     seat.ready();
-    if (!delivery.isBegun()) {
-      crew.addChore(() -> checkAhead(delivery), delivery::isBegun);
-    }
+    crew.addChore(() -> checkAhead(delivery), delivery::isBegun);
     return room;
   }
 
@@ -118,7 +122,7 @@ final class Shard {
     return work;
   }
 
-  /** Looks again at what held it back, since neither its disk nor its pace tells anybody. */
+  /** Looks again at what held it back, since its disk tells nobody when it has room. */
   void onTick() {
     if (heldBack) {
       seat.ready();
@@ -154,7 +158,7 @@ final class Shard {
     cutShort |= run(fromClients);
     boolean full = outlets.saver.isFull();
     heldBack = full;
-    Engine.Next next = Engine.Next.LATER;
+    Engine.Next next = Engine.Next.NEVER;
     if (!full) {
       // A stale party could only pile mail up, so the senders hold it instead.
       cutShort |= engine.isFresh() && readMail();
@@ -162,8 +166,8 @@ final class Shard {
       next = engine.turn(atLeisure);
       tally.renewals.add(engine.renewals() - renewals);
     }
-    heldBack = next == Engine.Next.LATER;
-    hasBacklog = cutShort || next != Engine.Next.NEVER;
+
+    hasBacklog = full || cutShort || next != Engine.Next.NEVER;
     if (cutShort || next == Engine.Next.AT_ONCE) {
       return Crew.Next.AT_ONCE;
     }
@@ -180,16 +184,13 @@ final class Shard {
   }
 
   private boolean readMail() {
-    long end = System.nanoTime() + MAIL_NANOS_PER_TURN;
-    for (Delivery delivery; (delivery = mailbox.poll()) != null; ) {
+    int left = TASKS_PER_TURN;
+    for (Delivery delivery; left > 0 && (delivery = mailbox.poll()) != null; left--) {
       for (Mail mail : delivery.mail()) {
-        engine.onMessage(mail.from(), mail.to(), mail.message());
-      }
-      if (System.nanoTime() - end > 0) {
-        return true;
+        engine.onMessage(mail.from(), mail.to(), mail.message(), delivery.arrivedNanos());
       }
     }
-    return mailbox.waitsForReaders();
+    return mailbox.hasMore();
   }
 
   private final class NodePorts implements Ports {
@@ -201,6 +202,12 @@ final class Shard {
     @Override
     public long save(List<Write> batch) {
       return outlets.saver.append(batch);
+    }
+
+    @Override
+    public void wake() {
+      seat.ready();
+      outlets.saver.expectWrites();
     }
 
     @Override

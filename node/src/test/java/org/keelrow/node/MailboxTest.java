@@ -11,9 +11,11 @@ class MailboxTest {
   private final AtomicInteger checks = new AtomicInteger();
 
   @Test
-  void mailComesOutCheckedHoweverMuchIsUnread() {
-    Mailbox mailbox = new Mailbox(true, () -> Mailbox.MOST_UNREAD);
-    mailbox.add(delivery());
+  void checkedMailComesOutHoweverMuchIsUnread() {
+    Mailbox mailbox = new Mailbox(() -> Mailbox.MOST_UNREAD);
+    Delivery delivery = delivery();
+    mailbox.add(delivery);
+    delivery.check();
 
     assertThat(mailbox.poll()).isNotNull();
     assertThat(checks).hasValue(1);
@@ -22,10 +24,10 @@ class MailboxTest {
   @Test
   void uncheckedMailStaysUntilThePartiesHaveReadWhatTheyWereGiven() {
     AtomicInteger unread = new AtomicInteger(Mailbox.MOST_UNREAD);
-    Mailbox mailbox = new Mailbox(false, unread::get);
+    Mailbox mailbox = new Mailbox(unread::get);
     mailbox.add(delivery());
     assertThat(mailbox.poll()).isNull();
-    assertThat(mailbox.waitsForReaders()).isTrue();
+    assertThat(mailbox.hasMore()).isTrue();
 
     unread.decrementAndGet();
     assertThat(mailbox.poll()).isNotNull();
@@ -34,7 +36,7 @@ class MailboxTest {
 
   @Test
   void aSenderThatFillsItIsResumedOnceWhenThereIsRoom() {
-    Mailbox mailbox = new Mailbox(true, () -> 0);
+    Mailbox mailbox = new Mailbox(() -> 0);
     int added = 1;
     while (mailbox.add(new Delivery(List.of(), 1 << 16, _ -> {}))) {
       assertThat(++added).isLessThan(1000);

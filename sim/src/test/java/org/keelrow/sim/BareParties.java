@@ -25,9 +25,7 @@ import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.ledger.Ledger;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
-import org.keelrow.protocol.party.OpenPace;
 import org.keelrow.protocol.party.Party;
-import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.rules.StandardRules;
 
@@ -139,7 +137,7 @@ final class BareParties {
   /** Saves one flush at once, and delivers its messages, prechecked as in a node. */
   Effects flush(int account) {
     Member member = get(account);
-    Effects effects = member.party.flush(true);
+    Effects effects = member.party.flush(true, 512, 32);
     watcher.accept(effects);
     submitted.addAll(effects.submissions());
     member.disk.apply(effects.writes());
@@ -171,9 +169,7 @@ final class BareParties {
                 StandardRules.BOOK,
                 disk,
                 TRUSTING,
-                () -> false,
-                new RoundPace(),
-                new OpenPace()));
+                () -> false));
     show(party, account, snapshot);
     return new Member(party, disk, directory);
   }

@@ -2,21 +2,27 @@ package org.keelrow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.PATH;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.message.Message;
 
-/** Work that falls due for a whole book at once is spread over blocks. */
+/** Work that falls due for a whole book at once goes as fast as the slowest party takes it. */
 class BurstsTest {
   private static final int CONTRACTS = 600;
 
@@ -24,22 +30,24 @@ class BurstsTest {
   private final List<Hash> contracts = new ArrayList<>();
 
   @Test
-  void maturedContractsSettleAFewHundredAtATimeAndNoneGoesToTheLedger() {
+  void maturedContractsSettleAtTheOtherEndsPaceAndNoneGoesToTheLedger() {
     long maturity = scene.world.height() + 18;
     open(CONTRACTS, 18);
     int before = scene.transactions();
-
-    scene.world.runUntil(Scene.LEASE, () -> scene.world.height() > maturity);
-    assertThat(CONTRACTS - count(ContractView.Phase.LIVE)).isBetween(100L, 300L);
-
-    scene.world.run(2 * Scene.WINDOW);
+    scene.world.host(BOB).workTicks = 2;
+    int[] proposed = countFromAlice(ContractMessage.Propose.class);
+    scene.world.runUntil(Scene.LEASE, () -> proposed[0] > 0);
+    assertThat(proposed[0]).isLessThan(CONTRACTS);
+    scene.world.run(3 * Scene.WINDOW);
+    assertThat(proposed[0]).isLessThanOrEqualTo(CONTRACTS);
+    scene.world.host(BOB).workTicks = 0;
     assertThat(count(ContractView.Phase.ENDED)).isEqualTo(CONTRACTS);
     assertThat(scene.transactions()).isEqualTo(before);
     scene.audit();
   }
 
   @Test
-  void renewalsThatFellDueInAnOutageBeginAFewHundredAtATimeAndNoneGoesToTheLedger() {
+  void renewalsThatFellDueInAnOutageBeginAtASlowHubsPaceAndNoneGoesToTheLedger() {
     int lease = 400;
     scene = new Scene(1, 40, false, lease);
     long due = scene.world.height() + 20;
@@ -47,12 +55,11 @@ class BurstsTest {
     int before = scene.transactions();
     scene.world.host(ALICE).kill();
     scene.world.runUntil(lease, () -> scene.world.height() > due + 40);
+    scene.world.host(PATH.getLast()).workTicks = 3;
+    int[] offered = countFromAlice(LeaseMessage.Offer.class);
     scene.world.host(ALICE).start();
-
-    scene.world.runUntil(Scene.WINDOW, () -> renewed() > 0);
-    scene.world.run(1);
-    assertThat(renewed()).isBetween(100, 450);
-    scene.world.run(Scene.WINDOW);
+    scene.world.run(2 * Scene.WINDOW);
+    assertThat(offered[0]).isBetween(CONTRACTS, CONTRACTS * 5 / 4);
     assertThat(renewed()).isEqualTo(CONTRACTS);
     assertThat(scene.transactions()).isEqualTo(before);
   }
@@ -67,17 +74,38 @@ class BurstsTest {
   }
 
   @Test
-  void aDrainingHubDeclinesAboutAThousandLeasesABlockUntilAllAreDeclined() {
-    open(3000, 3 * Scene.LEASE);
+  void aDrainingHubsContractsMoveAtTheNewHubsPaceAndNoneGoesToTheLedger() {
+    int lease = 20_000;
+    scene =
+        new Scene(
+            1, false, new Params(Plan.BLOCK_MS, 40, 30, lease, Params.AS_MANY_AS_FIT, 1, 500));
     int hub = PATH.getFirst();
+    open(CONTRACTS, lease, new Route(List.of(hub), 0, 0, false));
+    int before = scene.transactions();
+    scene.world.host(PATH.getLast()).workTicks = 1;
+    scene.world.host(Scene.SPARE_HUB).workTicks = 1;
+    int[] offered = countFromAlice(LeaseMessage.Offer.class);
     Policy.Lending leaving =
         new Policy.Lending(false, true, In.MAX_CENTS, In.MAX_CENTS, List.of(), 100);
     Policy policy = new Policy(Policy.DEFAULT.trading(), leaving, Policy.DEFAULT.rebalancing());
     scene.clients.ask(hub, new Command.SetPolicy(policy));
     scene.world.run(1);
-    assertThat(declined(hub)).isBetween(500, 2500);
-    scene.world.run(4);
-    assertThat(declined(hub)).isEqualTo(3000);
+    assertThat(declined(hub)).isEqualTo(CONTRACTS);
+    assertThat(offered[0]).isBetween(1, CONTRACTS - 1);
+    scene.world.run(12);
+    assertThat(scene.world.host(hub).leases())
+        .noneMatch(each -> each.stage() == LeaseView.Stage.ACTIVE);
+    assertThat(scene.transactions()).isLessThanOrEqualTo(before + 1);
+  }
+
+  private int[] countFromAlice(Class<? extends Message> kind) {
+    int[] count = {0};
+    scene.world.wires.gates.add(
+        letter -> {
+          count[0] += letter.from() == ALICE && kind.isInstance(letter.message()) ? 1 : 0;
+          return true;
+        });
+    return count;
   }
 
   private int declined(int hub) {

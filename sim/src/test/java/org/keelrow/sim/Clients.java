@@ -26,6 +26,10 @@ final class Clients {
     final long sentIn;
 
     @Nullable Reply outcome;
+    long endedAt;
+
+    /** For an update, whether it is sent as one of many. */
+    boolean bulk;
 
     /** For a decision, what its owner had read. */
     DealAudit.@Nullable Shown shown;
@@ -80,8 +84,13 @@ final class Clients {
   }
 
   Request ask(int account, Command command) {
+    return ask(account, command, false);
+  }
+
+  Request ask(int account, Command command, boolean bulk) {
     Request request =
         new Request(account, "r" + requests.size(), command, world.clock.now(), world.height());
+    request.bulk = bulk;
     requests.add(request);
     if (command instanceof Command.Open open) {
       world.archive.note(open.terms(account, request.id));
@@ -124,7 +133,12 @@ final class Clients {
     long ageMs = (world.clock.now() - request.sentAt) * Plan.BLOCK_MS / Clock.BLOCK;
     Command command =
         request.command instanceof Command.Update update ? update.aged(ageMs) : request.command;
-    world.host(request.account).command(byTicket.size(), request.id, command);
+    Host host = world.host(request.account);
+    if (request.bulk && command instanceof Command.Update update) {
+      host.bulkUpdate(byTicket.size(), request.id, update);
+    } else {
+      host.command(byTicket.size(), request.id, command);
+    }
   }
 
   private void repeatLater(Request request) {
@@ -144,6 +158,7 @@ final class Clients {
     }
     if (!request.hasEnded()) {
       request.outcome = reply;
+      request.endedAt = world.clock.now();
       if (request.command instanceof Command.WithdrawAsk(Hash contract, long ask)) {
         request.heldWhenAsked = world.defences.heldWhenAsked(request.account, contract, ask);
       }

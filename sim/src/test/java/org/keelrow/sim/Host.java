@@ -30,6 +30,9 @@ final class Host {
   /** The most ticks that a save takes to reach each keeper. */
   long saveTicks = 5;
 
+  /** The ticks that it takes for each status that it takes in, and each record that it writes. */
+  long workTicks;
+
   /** The most ticks that a block takes to arrive. */
   long feedTicks = 50;
 
@@ -65,6 +68,7 @@ final class Host {
   Host(World world, int account) {
     this.world = world;
     this.account = account;
+    workTicks = world.plan.partyTicks();
     keepers = new Keepers(world, account);
     quorum = world.plan.hasAQuorum(account) ? new Quorum(world, this) : null;
     policy =
@@ -151,11 +155,16 @@ final class Host {
   }
 
   void receive(int from, Message message) {
-    each(process -> process.give(engine -> engine.onMessage(from, account, message)));
+    each(process -> process.receive(from, message));
   }
 
   void command(long ticket, String requestId, Command command) {
     each(process -> process.give(engine -> engine.onCommand(account, ticket, requestId, command)));
+  }
+
+  void bulkUpdate(long ticket, String requestId, Command.Update update) {
+    each(
+        process -> process.give(engine -> engine.onBulkUpdate(account, ticket, requestId, update)));
   }
 
   /** The party's saved records. */

@@ -15,12 +15,12 @@ import org.keelrow.protocol.chain.Lane;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Engine;
 import org.keelrow.protocol.engine.Ports;
 import org.keelrow.protocol.engine.Sentry;
+import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
-import org.keelrow.protocol.party.OpenPace;
-import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -90,7 +90,11 @@ final class PartyProcess {
           }
         };
     Signer key = Stamps.keyOf(host.account);
-    engine = new Engine(world.plan.params(), new SimulatedPorts());
+    engine =
+        new Engine(
+            world.plan.params(),
+            new Credits(world.plan.params(), directory, this::nanos),
+            new SimulatedPorts());
     sentry = new Sentry(store, this::submit);
     engine.load(
         new Setup(
@@ -101,9 +105,7 @@ final class PartyProcess {
             StandardRules.BOOK,
             store,
             host.policy,
-            () -> host.overQuota,
-            new RoundPace(),
-            new OpenPace()));
+            () -> host.overQuota));
     show(snapshot);
   }
 
@@ -129,6 +131,10 @@ final class PartyProcess {
       turnDue = true;
       world.clock.after(dice.between(0, 4), () -> guarded(this::turn));
     }
+  }
+
+  void receive(int from, Message message) {
+    give(_ -> engine.onMessage(from, host.account, message, nanos()));
   }
 
   void feed(Block block) {
@@ -179,7 +185,7 @@ final class PartyProcess {
     inTurn = true;
     Engine.Next next = engine.turn(dice.percent(50));
     inTurn = false;
-    long ticks = (statuses - engine.statusesWaiting() + written) * world.plan.partyTicks();
+    long ticks = (statuses - engine.statusesWaiting() + written) * host.workTicks;
     List<Runnable> effects = List.copyOf(output);
     output.clear();
     if (ticks == 0) {
@@ -283,6 +289,11 @@ final class PartyProcess {
       written += batch.size();
       effect(() -> PartyProcess.this.save(batch, ticket));
       return ticket;
+    }
+
+    @Override
+    public void wake() {
+      give(_ -> {});
     }
 
     @Override

@@ -132,7 +132,7 @@ class SafeDefaultsTest {
           if (letter.message() instanceof LeaseMessage.Offer offer) {
             offered.add(offer.terms().contract());
           }
-          return !(letter.message() instanceof LeaseMessage.Offer);
+          return letter.to() != HUB;
         });
     List<Clients.Request> opens = new ArrayList<>(List.of(scene.askToOpen(LEASE)));
     world.run(2);
@@ -140,7 +140,7 @@ class SafeDefaultsTest {
       opens.add(scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), new Amounts(100, 100), LEASE));
     }
     world.run(1);
-    assertThat(offered).hasSize(32);
+    assertThat(offered).hasSize(64);
     world.wires.gates.clear();
     opens.forEach(scene::done);
     scene.audit();

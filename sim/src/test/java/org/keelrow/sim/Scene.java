@@ -102,6 +102,10 @@ final class Scene {
   }
 
   Hash openForward(long blocks) {
+    return done(askForForward(blocks, STAKE)).contract();
+  }
+
+  Clients.Request askForForward(long blocks, long stake) {
     ForwardTerms terms =
         new ForwardTerms(
             Side.FIRST,
@@ -113,11 +117,11 @@ final class Scene {
             LotUnit.DAY,
             PRICE,
             1,
-            STAKE,
-            STAKE,
+            stake,
+            stake,
             new Waits(2, world.height() + blocks + 2));
     Command open = new Command.Open(BOB, terms.rules(), terms.toBlob(), "", Route.via(PATH));
-    return done(clients.ask(ALICE, open)).contract();
+    return clients.ask(ALICE, open);
   }
 
   Clients.Request pay(int payer, Hash contract, long cents) {

@@ -243,7 +243,7 @@ final class Operations {
     run.driver()
         .offer(
             markingEnd(deal),
-            Requests.mark(contract.id(), price),
+            Requests.mark(contract.id(), price).setBulk(true),
             deal,
             due,
             (result, at) -> {

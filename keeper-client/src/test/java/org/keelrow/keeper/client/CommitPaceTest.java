@@ -12,6 +12,10 @@ class CommitPaceTest {
 
   @Test
   void theStepsOfALoneOpenDoNotWait() {
+    commitEightAtOnce();
+  }
+
+  private void commitEightAtOnce() {
     for (int i = 0; i < 8; i++) {
       assertThat(pace.waitNanos(now)).isZero();
       pace.onCommit(2, now);
@@ -39,7 +43,7 @@ class CommitPaceTest {
   void aQuietSpellEndsTheWaiting() {
     commitsInASecond(1_000);
     now += SECOND;
-    theStepsOfALoneOpenDoNotWait();
+    commitEightAtOnce();
   }
 
   /** Commits as soon as it may, but a commit takes a tenth of a millisecond. */

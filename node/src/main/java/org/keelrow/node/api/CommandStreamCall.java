@@ -33,7 +33,8 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   /**
    * Nor is it read while this many recent commands are under way. A backlog then waits with the
    * client, and not in the parties, where it would fill the heap and be sent twice. Commands that
-   * wait for an absent party stop being recent, so they do not hold up the others.
+   * wait for an absent party stop being recent, so they do not hold up the others. Bulk updates
+   * wait for credit, and do not count.
    */
   private static final int MAX_RECENT = 4096;
 
@@ -211,7 +212,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   }
 
   private void count(Waiting command, int change) {
-    if (ticks - command.tick < RECENT_TICKS) {
+    if (ticks - command.tick < RECENT_TICKS && !command.accepted.isBulk()) {
       underWayByTick[(int) (command.tick % RECENT_TICKS)] += change;
     }
   }

@@ -53,6 +53,10 @@ final class Commands {
    */
   record Accepted(
       Caller caller, Request request, int account, Command command, String id, long key) {
+    boolean isBulk() {
+      return request.getBulk() && command instanceof Command.Update;
+    }
+
     long waitMs() {
       return request.getWaitMs() == 0 ? DEFAULT_WAIT_MS : request.getWaitMs();
     }
@@ -176,7 +180,12 @@ final class Commands {
   private void submit(Accepted accepted, Consumer<Reply> callback) {
     Request request = accepted.request();
     if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
-      new MarkAges(host).submit(accepted.account(), request.getRequestId(), mark, callback);
+      new MarkAges(host)
+          .submit(accepted.account(), request.getRequestId(), mark, request.getBulk(), callback);
+      return;
+    }
+    if (accepted.command() instanceof Command.Update update && request.getBulk()) {
+      host.submitBulk(accepted.account(), request.getRequestId(), update, callback);
       return;
     }
     if (accepted.command() instanceof Command.Open open

@@ -23,8 +23,8 @@ record MarkAges(Host host) {
   }
 
   /** The callback gets one reply, on any thread. */
-  void submit(int account, String requestId, Command.Update mark, Consumer<Reply> callback) {
-
+  void submit(
+      int account, String requestId, Command.Update mark, boolean bulk, Consumer<Reply> callback) {
     host.submit(
         account,
         ID_PREFIX + requestId,
@@ -34,7 +34,11 @@ record MarkAges(Host host) {
             long blocks = host.health().height() - first.number();
             long ageMs = blocks * host.network().params().blockMs();
             var aged = mark.aged(ageMs);
-            host.submit(account, requestId, aged, callback);
+            if (bulk) {
+              host.submitBulk(account, requestId, aged, callback);
+            } else {
+              host.submit(account, requestId, aged, callback);
+            }
           } else {
             callback.accept(reply);
           }

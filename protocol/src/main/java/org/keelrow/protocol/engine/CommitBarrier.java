@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.store.Write;
 
@@ -50,7 +51,7 @@ final class CommitBarrier {
   }
 
   void add(Hosted hosted, Effects effects) {
-    effects.confirmations().forEach(answered -> ports.reply(hosted.account, answered));
+    reply(hosted, effects.confirmations());
     if (effects.writes().isEmpty() && hosted.unsavedFlushes == 0) {
       sendFreely(hosted.account, effects.sends());
       release(hosted, effects);
@@ -65,6 +66,11 @@ final class CommitBarrier {
     writes.addAll(effects.writes());
     heldMail.add(hosted.account, effects.sends());
     bytes += size;
+  }
+
+  /** Credit is not signed or saved, so it waits for nothing. */
+  void send(int from, int to, CreditMessage message) {
+    sendFreely(from, List.of(new Effects.Send(to, message)));
   }
 
   /** Hands the turn's writes to the log, and sends the mail that needs no save. */
@@ -110,6 +116,13 @@ final class CommitBarrier {
     }
   }
 
+  private void reply(Hosted hosted, List<Effects.Answered> replies) {
+    for (Effects.Answered answered : replies) {
+      hosted.bulk.onReply(answered.ticket());
+      ports.reply(hosted.account, answered);
+    }
+  }
+
   private void sendFreely(int from, List<Effects.Send> sends) {
     if (!sends.isEmpty()) {
       freeMail = freeMail == null ? ports.parcel() : freeMail;
@@ -137,7 +150,7 @@ final class CommitBarrier {
 
   private void release(Hosted hosted, Effects effects) {
     effects.submissions().forEach(ports::submit);
-    effects.replies().forEach(answered -> ports.reply(hosted.account, answered));
+    reply(hosted, effects.replies());
     if (effects.lastEvent() > hosted.lastEvent) {
       hosted.lastEvent = effects.lastEvent();
       ports.onEvents(hosted.account, hosted.lastEvent);

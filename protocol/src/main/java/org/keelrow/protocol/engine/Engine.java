@@ -5,13 +5,17 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Credit;
 
 /**
  * Runs some parties. The {@code on} methods route what arrives, and a {@link #turn} does a bounded
@@ -26,16 +30,22 @@ public final class Engine {
     AT_ONCE,
     /** It has work that nobody waits for this millisecond. */
     AT_LEISURE,
-    /** Its work waits only for time to pass. */
-    LATER,
+
     NEVER
   }
 
+  private final Params params;
+  private final Credits credits;
   private final Ports ports;
   private final long staleAfterNanos;
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
-  private final Rota<Hosted> rota;
+  private final RunQueue<Hosted> queue;
   private final CommitBarrier barrier;
+
+  /** What the node's credits want of this engine. They are moved by other engines too. */
+  private final Queue<Runnable> fromCredits = new ConcurrentLinkedQueue<>();
+
+  private long height;
   private long currentAsOfNanos;
   private long unread;
   private long renewals;
@@ -43,30 +53,38 @@ public final class Engine {
   /** Whether some party may have work that waits for a fresh view. */
   private boolean sawStale;
 
-  public Engine(Params params, Ports ports) {
+  /**
+   * @param credits shared by the engines of a node
+   */
+  public Engine(Params params, Credits credits, Ports ports) {
+    this.params = params;
+    this.credits = credits;
     this.ports = ports;
     this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
     this.currentAsOfNanos = ports.nanos() - staleAfterNanos;
-    this.rota = new Rota<>(this::flush, Duration.ofMillis(params.spreadMs()), ports::nanos);
+    this.queue = new RunQueue<>(this::flush, ports::nanos);
     this.barrier = new CommitBarrier(ports, this::afterSave);
   }
 
   /** Starts a party from its saved records. The next block must be a snapshot for it. */
   public void load(Setup setup) {
-    Hosted hosted = new Hosted(setup);
+    Hosted hosted =
+        new Hosted(
+            setup, credits.open(setup.account(), new Borrower(setup.account())), ports.nanos());
     parties.put(hosted.account, hosted);
-    rota.add(hosted); // Even with no work, its first flush tells the number of its last event.
+    queue.add(hosted); // Even with no work, its first flush tells the number of its last event.
   }
 
   /** Every block, in order, with the statuses that concern each account. */
   public void onBlock(long height, Map<Integer, List<Status>> byAccount) {
-    int statuses = 0;
+    this.height = height;
+    credits.onBlock(height);
+
     for (Hosted hosted : parties.values()) {
       hosted.party.onBlock(height, byAccount.getOrDefault(hosted.account, List.of()));
-      statuses += hosted.party.statusesWaiting();
+
       queueIfWork(hosted);
     }
-    rota.onBlock(statuses);
   }
 
   /** The blocks given so far were all that there were at this time. */
@@ -78,10 +96,22 @@ public final class Engine {
     }
   }
 
-  /** A message for a loaded party, which the caller has made sure is from that account's node. */
-  public void onMessage(int from, int to, Message message) {
+  /**
+   * A message for a loaded party, which the caller has made sure is from that account's node.
+   *
+   * @param arrivedNanos when it reached this node
+   */
+  public void onMessage(int from, int to, Message message, long arrivedNanos) {
     Hosted hosted = parties.get(to);
-    hosted.party.onMessage(from, message);
+    switch (message) {
+      case CreditMessage.Ask ask ->
+          hosted.grants.add(from, ask, arrivedNanos, hosted.read + hosted.unread);
+      case CreditMessage.Grant grant -> credits.onGrant(from, grant);
+      default -> {
+        hosted.grants.onMail(arrivedNanos);
+        hosted.party.onMessage(from, message);
+      }
+    }
     queueIfWork(hosted);
   }
 
@@ -89,6 +119,13 @@ public final class Engine {
   public void onCommand(int account, long ticket, String requestId, Command command) {
     Hosted hosted = parties.get(account);
     hosted.party.onCommand(ticket, requestId, command);
+    queueIfWork(hosted);
+  }
+
+  /** The same for an update that gives way to other commands, which may overtake it. */
+  public void onBulkUpdate(int account, long ticket, String requestId, Command.Update update) {
+    Hosted hosted = parties.get(account);
+    hosted.bulk.add(ticket, requestId, update);
     queueIfWork(hosted);
   }
 
@@ -113,15 +150,15 @@ public final class Engine {
    */
   public Next turn(boolean atLeisure) {
     barrier.releaseSaved();
-    boolean inputLeft = rota.turn(atLeisure);
+    runCreditTasks();
+    queue.turn(atLeisure);
+    runCreditTasks();
     barrier.endTurn();
-    if (inputLeft || barrier.hasSaved()) {
+    if (queue.hasInput() || barrier.hasSaved()) {
       return Next.AT_ONCE;
     }
-    if (rota.isAheadOfPace()) {
-      return Next.LATER;
-    }
-    return rota.hasBacklog() ? Next.AT_LEISURE : Next.NEVER;
+
+    return queue.hasBacklog() ? Next.AT_LEISURE : Next.NEVER;
   }
 
   /**
@@ -139,7 +176,7 @@ public final class Engine {
 
   /** How many statuses its parties have yet to take in. */
   public int statusesWaiting() {
-    return parties.values().stream().mapToInt(Hosted::statusesWaiting).sum();
+    return parties.values().stream().mapToInt(hosted -> hosted.party.statusesWaiting()).sum();
   }
 
   /** How many renewals its parties have completed as first ends. */
@@ -151,8 +188,16 @@ public final class Engine {
     Party party = hosted.party;
     boolean fresh = isFresh();
     renewals -= party.renewals();
-    barrier.add(hosted, withBacklog ? party.flush(fresh) : party.flushInput(fresh));
+    long began = ports.nanos();
+    int due = withBacklog ? hosted.backlogStride.steps() : 0;
+    hosted.bulk.seekCredit(due, height + params.window() / 3);
+    barrier.add(hosted, party.flush(fresh, hosted.inputStride.steps(), due));
+    (withBacklog ? hosted.backlogStride : hosted.inputStride)
+        .onFlush(ports.nanos() - began, withBacklog ? hosted.hasBacklog() : hosted.hasInput());
     renewals += party.renewals();
+    countMail(hosted);
+    hosted.grants.answer(
+        hosted.read, ports.nanos(), (to, grant) -> barrier.send(hosted.account, to, grant));
     if (fresh) {
       queueIfWork(hosted);
     } else {
@@ -166,8 +211,50 @@ public final class Engine {
   }
 
   private void queueIfWork(Hosted hosted) {
-    unread += hosted.party.mailWaiting() - hosted.unread;
-    hosted.unread = hosted.party.mailWaiting();
-    rota.offer(hosted);
+    countMail(hosted);
+    queue.offer(hosted);
+  }
+
+  private void countMail(Hosted hosted) {
+    int more = hosted.party.mailWaiting() - hosted.unread;
+    unread += more;
+    hosted.unread += more;
+    hosted.read += Math.max(0, -more);
+  }
+
+  private void runCreditTasks() {
+    for (Runnable task; (task = fromCredits.poll()) != null; ) {
+      task.run();
+    }
+  }
+
+  private final class Borrower implements Credits.Owner {
+    private final int account;
+
+    Borrower(int account) {
+      this.account = account;
+    }
+
+    @Override
+    public void post(Runnable task) {
+      fromCredits.add(task);
+      ports.wake();
+    }
+
+    @Override
+    public void send(int to, CreditMessage message) {
+      barrier.send(account, to, message);
+    }
+
+    @Override
+    public void wake(Object subject) {
+      Hosted hosted = parties.get(account);
+      if (subject instanceof Credit.Subject record) {
+        hosted.party.onCredit(record);
+      } else {
+        hosted.bulk.onCredit((Long) subject);
+      }
+      queueIfWork(hosted);
+    }
   }
 }

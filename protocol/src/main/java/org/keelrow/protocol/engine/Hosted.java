@@ -4,9 +4,13 @@ import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
 
 /** A party, and what its engine keeps about it. */
-final class Hosted extends Rota.Member {
+final class Hosted extends RunQueue.Member {
   final int account;
   final Party party;
+  final BulkUpdates bulk;
+  final Grants grants;
+  final Stride inputStride = new Stride();
+  final Stride backlogStride = new Stride();
 
   /** How many of its flushes wait at the barrier. */
   int unsavedFlushes;
@@ -14,25 +18,30 @@ final class Hosted extends Rota.Member {
   /** The weight of its unread mail, when the engine last looked. */
   int unread;
 
+  /** The weight of all that it has read. */
+  long read;
+
   long lastEvent;
 
-  Hosted(Setup setup) {
+  Hosted(Setup setup, Credits.Account credit, long nowNanos) {
     this.account = setup.account();
-    this.party = new Party(setup);
+    this.party = new Party(setup.with(credit));
+    this.bulk = new BulkUpdates(account, party, credit);
+    this.grants = new Grants(setup.network().params(), nowNanos);
   }
 
   @Override
   boolean hasInput() {
-    return party.hasInput();
+    return party.hasInput() || grants.isDue(read);
   }
 
   @Override
   boolean hasBacklog() {
-    return party.hasBackgroundWork();
+    return party.hasBackgroundWork() || bulk.hasArrived();
   }
 
   @Override
-  int statusesWaiting() {
-    return party.statusesWaiting();
+  boolean hasLedgerWork() {
+    return party.hasLedgerWork();
   }
 }

@@ -17,6 +17,9 @@ public interface Ports {
    */
   long save(List<Write> batch);
 
+  /** Asks for a turn soon. Unlike the other calls, it may come from another engine's thread. */
+  void wake();
+
   /** An empty parcel. */
   Parcel parcel();
 

@@ -8,7 +8,7 @@ import org.keelrow.protocol.crypto.Keyring;
 
 /** What one party sends another. Any may be lost, repeated or late. */
 public sealed interface Message extends Writable
-    permits ChannelMessage, LeaseMessage, ContractMessage {
+    permits ChannelMessage, LeaseMessage, ContractMessage, CreditMessage {
   /** The version of these layouts, for the frames that carry them. */
   int FORMAT = 1;
 
@@ -34,6 +34,7 @@ public sealed interface Message extends Writable
       case 0 -> ChannelMessage.read(tag, in);
       case 1 -> LeaseMessage.read(tag, in);
       case 2 -> ContractMessage.read(tag, in);
+      case 3 -> CreditMessage.read(tag, in);
       default -> throw new Malformed("unknown message");
     };
   }

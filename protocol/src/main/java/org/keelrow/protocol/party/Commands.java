@@ -159,7 +159,7 @@ final class Commands {
     // What could not be read back must never be saved.
     c.self.policy = In.decode(policy.encode(), Policy::read);
     c.self.dirty = true;
-    c.drain = startsDraining ? null : c.drain;
+
     for (ChannelState channel : c.channels.inMemory()) {
       c.busyChannels.add(channel);
       if (startsDraining) {

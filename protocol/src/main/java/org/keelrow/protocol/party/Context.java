@@ -26,7 +26,6 @@ import org.keelrow.protocol.party.core.Table;
 import org.keelrow.protocol.party.lease.FastHandOffs;
 import org.keelrow.protocol.party.lease.HandOffsUnderWay;
 import org.keelrow.protocol.party.lease.LeaseClaims;
-import org.keelrow.protocol.party.lease.LeaseExit;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.party.lease.PotClaims;
 import org.keelrow.protocol.party.lease.Repayments;
@@ -72,12 +71,6 @@ public final class Context extends MachineContext {
 
   /** Writes of records that no table holds. */
   final List<Write> looseWrites = new ArrayList<>();
-
-  /** The key of the request at which the sweep goes on. */
-  byte @Nullable [] sweptTo;
-
-  /** Planned anew for what is left after a restart. */
-  public LeaseExit.@Nullable Drain drain;
 
   public long height;
   public long startedAt = -1;

@@ -12,6 +12,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.account.Bookings;
@@ -20,6 +21,7 @@ import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.channel.ChannelVersions;
 import org.keelrow.protocol.party.channel.Channels;
 import org.keelrow.protocol.party.channel.SilentHubs;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.core.LedgerTime;
 import org.keelrow.protocol.party.lease.LeaseState;
 import org.keelrow.protocol.party.lease.Leases;
@@ -36,10 +38,9 @@ public final class Party {
   /** Commands beyond this many are refused, and messages beyond this weight are dropped. */
   private static final int MOST_WAITING = 200_000;
 
-  /** How many inputs, and how many records that are due, one flush deals with. */
-  private static final int INPUTS_PER_FLUSH = 512;
+  /** A sweep reads this many records in the time of one that is due. */
+  private static final int READS_A_STEP = 8;
 
-  private static final int DUE_PER_FLUSH = 32;
   private static final int MOST_STIRRED = 8192;
 
   private sealed interface Input {}
@@ -57,13 +58,14 @@ public final class Party {
 
   private final SilentHubs silentHubs = new SilentHubs();
 
+  private final Sweep sweep = new Sweep();
+
   private int inboxWeight;
 
   /** Tickets that wait for a summary of what a flush leaves. */
   private final List<Long> summaries = new ArrayList<>();
 
   private boolean blockIsNew;
-  private long sweepAt;
 
   /** Reads the party's records from the store, to rebuild its Merkle trees and its agenda. */
   public Party(Setup setup) {
@@ -76,7 +78,7 @@ public final class Party {
     c.height = height;
     if (time.onBlock(height)) {
       c.startedAt = height;
-      sweepAt = height + c.account % c.params.lease();
+      sweep.start(c);
     }
     for (Status status : statuses) {
       switch (status) {
@@ -100,7 +102,6 @@ public final class Party {
             || c.contracts.hasRecordsInMemory()
             || !c.leases.inMemory().isEmpty()
             || !c.potClaims.isIdle()
-            || height >= sweepAt
             || silentHubs.isDue(c);
   }
 
@@ -137,6 +138,20 @@ public final class Party {
     c.requests.table.saved(batch, _ -> {});
   }
 
+  /** A record that was refused {@link Credit} may ask again. */
+  public void onCredit(Credit.Subject subject) {
+    if (subject.isLease()) {
+      c.leaseAgenda.add(c.height, subject.address());
+    } else {
+      c.contracts.wakeNow(subject.address());
+    }
+  }
+
+  /** The other end of a contract, or -1 if it has no such contract. */
+  public int peerOf(Hash contract) {
+    return c.contracts.peerOf(contract);
+  }
+
   /** How many renewals it has completed as a first end since it started. */
   public long renewals() {
     return c.tally.renewals;
@@ -161,7 +176,16 @@ public final class Party {
    * Whether it has work that blocks have brought or made due, which takes a full {@link #flush}.
    */
   public boolean hasBackgroundWork() {
-    return blockIsNew || hasBacklog() || c.potClaims.isDue(c) || !c.outbox.isEmpty();
+    return hasLedgerWork() || hasBacklog() || sweep.isDue(c);
+  }
+
+  /** Whether that work may hold a hand-off, a repayment, a claim or an answer to one. */
+  public boolean hasLedgerWork() {
+    return blockIsNew
+        || c.hasUnseen()
+        || c.leaseAgenda.hasDue(c.height)
+        || c.potClaims.isDue(c)
+        || !c.outbox.isEmpty();
   }
 
   /**
@@ -185,24 +209,17 @@ public final class Party {
    * @param fresh whether the blocks given to this party were all that there were less than {@link
    *     Params#staleAfterMs} ago, judged after the events were given. If not, the party signs
    *     nothing and lets nothing count.
+   * @param mostInputs how many messages and commands it may read
+   * @param mostDue how many statuses, and records that are due, it may deal with of each kind
    */
-  public Effects flush(boolean fresh) {
-    return flush(fresh, DUE_PER_FLUSH);
-  }
-
-  /** The same, but leaves statuses and the agenda for a full flush, so that it is quick. */
-  public Effects flushInput(boolean fresh) {
-    return flush(fresh, 0);
-  }
-
-  private Effects flush(boolean fresh, int mostDue) {
+  public Effects flush(boolean fresh, int mostInputs, int mostDue) {
     if (!Channels.takeStatuses(c)) {
       return effects();
     }
     c.contracts.takeStatuses(mostDue);
     takeLeaseStatuses(mostDue);
     if (fresh) {
-      work(mostDue);
+      work(mostInputs, mostDue);
       // In an exit statuses keep coming, and hand-offs must not wait for the last of them.
       c.outbox.pack(
           c.height, c.outbox.holdsFastHandOffs() ? c.leaseAgenda.hasDue(c.height) : hasBacklog());
@@ -218,7 +235,7 @@ public final class Party {
     }
   }
 
-  private void work(int mostDue) {
+  private void work(int mostInputs, int mostDue) {
     // Statuses stir leases even while the view is stale, and all of them may not fit in one batch.
     if (c.stirredLeases.size() > MOST_STIRRED) {
       take(c.stirredLeases).forEach(lease -> c.leaseAgenda.add(c.height, lease));
@@ -234,7 +251,7 @@ public final class Party {
       blockIsNew = false;
       atBlock();
     }
-    for (int i = 0; i < INPUTS_PER_FLUSH && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
+    for (int i = 0; i < mostInputs && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
       switch (inbox.remove()) {
         case Order order -> Commands.run(c, order.ticket, order.requestId, order.command);
         case Delivery delivery -> deliver(delivery);
@@ -248,7 +265,9 @@ public final class Party {
     if (mostDue > 0 && c.potClaims.isDue(c)) {
       c.potClaims.send(c);
     }
-    Housekeeping.sweepMarks(c);
+    if (mostDue > 0 && sweep.isDue(c)) {
+      sweep.run(c, READS_A_STEP * mostDue);
+    }
   }
 
   private void atBlock() {
@@ -258,9 +277,6 @@ public final class Party {
     c.contracts.atBlock();
     Errands.atBlock(c);
     c.potClaims.atBlock(c);
-    if (c.height >= sweepAt) {
-      sweepAt = c.height + (Housekeeping.sweep(c) ? c.params.lease() : 1);
-    }
   }
 
   private void deliver(Delivery delivery) {
@@ -273,6 +289,7 @@ public final class Party {
       case ChannelMessage message -> Channels.onMessage(c, delivery.from, message);
       case LeaseMessage message -> Leases.onMessage(c, delivery.from, message);
       case ContractMessage message -> c.contracts.onMessage(delivery.from, message);
+      case CreditMessage _ -> {} // Its engine reads those.
     }
   }
 

@@ -5,6 +5,7 @@ import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.protocol.store.Store;
 
@@ -14,8 +15,7 @@ import org.keelrow.protocol.store.Store;
  * @param store has every write of a batch by the time the party hears that the batch is saved
  * @param policy applies until the party has saved one of its own
  * @param overQuota whether its records take too much room, so that it should take on nothing new
- * @param pace shared by the parties of a node
- * @param opens likewise
+ * @param credit what its peers have room for
  */
 public record Setup(
     int account,
@@ -26,5 +26,22 @@ public record Setup(
     Store store,
     Policy policy,
     BooleanSupplier overQuota,
-    RoundPace pace,
-    OpenPace opens) {}
+    Credit credit) {
+
+  /** With no limit on its rounds, until an engine takes it. */
+  public Setup(
+      int account,
+      Signer signer,
+      Network network,
+      Directory directory,
+      RuleBook rules,
+      Store store,
+      Policy policy,
+      BooleanSupplier overQuota) {
+    this(account, signer, network, directory, rules, store, policy, overQuota, Credit.UNLIMITED);
+  }
+
+  public Setup with(Credit other) {
+    return new Setup(account, signer, network, directory, rules, store, policy, overQuota, other);
+  }
+}

@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.party.OpenPace;
-import org.keelrow.protocol.party.RoundPace;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Agenda;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -29,8 +27,7 @@ final class ContractContext extends MachineContext {
   final AskLimits askLimits = new AskLimits();
   final PathFailures pathFailures = new PathFailures();
   final ContractPort port;
-  final RoundPace pace;
-  final OpenPace opens;
+
   final BooleanSupplier overQuota;
   private final RuleBook rules;
   private final Store store;
@@ -38,8 +35,7 @@ final class ContractContext extends MachineContext {
   ContractContext(MachineContext shared, Setup setup, ContractPort port) {
     super(shared);
     this.port = port;
-    pace = setup.pace();
-    opens = setup.opens();
+
     overQuota = setup.overQuota();
     rules = setup.rules();
     store = setup.store();

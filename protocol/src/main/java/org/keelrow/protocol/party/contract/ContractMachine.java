@@ -157,6 +157,12 @@ public final class ContractMachine extends Machine<ContractState, Status.Contrac
     return contract != null && contract.peer() == party && !contract.funding.leases().isEmpty();
   }
 
+  /** The other end, or -1 if there is no such contract. */
+  public int peerOf(Hash address) {
+    ContractState contract = c.contracts.get(address);
+    return contract == null ? -1 : contract.peer();
+  }
+
   public int live() {
     return c.totals.live();
   }

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
@@ -13,6 +14,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.party.seam.LeaseFacts;
@@ -66,7 +68,7 @@ final class ContractMoves {
       return;
     }
     if (candidate != null && (candidate.isSpent() || candidate.mayBack())) {
-      c.opens.answered(contract.address, c.height());
+      c.credit.ended(Credit.Subject.contract(contract.address));
     }
     try {
       if (candidate == null || candidate.isSpent()) {
@@ -77,7 +79,7 @@ final class ContractMoves {
         contract.wakeBy(candidate.terms().armBy() + c.margins.optionWait() - c.margins.window());
       }
     } catch (Refused refused) {
-      c.opens.answered(contract.address, c.height());
+      c.credit.ended(Credit.Subject.contract(contract.address));
       if (isUnprompted(move.step()) && move.step().by() == Side.FIRST) {
         HubPrices.onStuck(c, contract);
       }
@@ -261,8 +263,7 @@ final class ContractMoves {
     Refusal.OVERLOADED.unless(
         contract.funding.leases().size() < MOST_LEASES,
         "earlier leases of this contract have not ended yet");
-    if (waitsForItsTurn(c, contract, hubs)) {
-      contract.wakeBy(c.height() + 1);
+    if (failed == null && !mayBegin(c, contract, move.step(), hubs)) {
       return;
     }
     c.port.send(
@@ -275,11 +276,24 @@ final class ContractMoves {
             contract.funding.leasesMade()));
   }
 
-  /** Only the first try of an open waits: any other move may have a deadline to meet. */
-  private static boolean waitsForItsTurn(
-      ContractContext c, ContractState contract, List<Integer> hubs) {
-    return contract.funding.leasesMade() == 0
-        && c.height() < c.margins.lastTurn(contract.waits.since())
-        && !c.opens.tryBegin(contract.address, hubs, c.height());
+  /**
+   * Opens come in crowds, and so do the moves off a hub that will not renew. The first try of each
+   * waits for credit. Any other may have a deadline to meet.
+   */
+  private static boolean mayBegin(
+      ContractContext c, ContractState contract, Step move, List<Integer> hubs) {
+    long latest = c.margins.lastTurn(contract.waits.since());
+    if (contract.funding.leasesMade() > 0) {
+      LeaseFacts old = isUnprompted(move) ? c.port.lease(contract.versions.held().lease()) : null;
+      OptionalLong slot = old == null ? OptionalLong.empty() : old.handOffSlot();
+      if (slot.isEmpty()) {
+        return true;
+      }
+      latest = Math.min(latest, c.margins.lastMove(slot.getAsLong()));
+    }
+    List<Integer> path = new ArrayList<>(hubs);
+    path.addFirst(c.account);
+    path.add(contract.peer());
+    return c.waitForCredit(contract, Credit.Subject.contract(contract.address), path, latest);
   }
 }

@@ -10,6 +10,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Objection;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -70,6 +71,9 @@ final class ContractVersions {
     if (parked != null) {
       onProposal(c, contract, parked);
     }
+    if (contract.versions.isOverdue(c.height()) && !mayRepeat(c, contract)) {
+      return;
+    }
     Proposal<ContractVersion, Step> overdue = contract.versions.takeOverdue(c);
     if (overdue != null) {
       send(c, contract, overdue);
@@ -79,6 +83,18 @@ final class ContractVersions {
         && !Unanswered.holdsBack(c, contract)) {
       propose(c, contract);
     }
+  }
+
+  /**
+   * Marks wait while the other end is behind with its mail, but for a third of a window at most.
+   */
+  private static boolean mayRepeat(ContractContext c, ContractState contract) {
+    return contract.versions.overdueFor(c.height()) >= c.margins.window() / 3
+        || contract.versions.anyPending(step -> !ContractRepeats.isMark(c, contract, step))
+        || !contract.inFlight.queue.values().stream()
+            .allMatch(step -> ContractRepeats.isMark(c, contract, step))
+        || c.credit.mayRepeat(
+            Credit.Subject.contract(contract.address), List.of(c.account, contract.peer()));
   }
 
   private static void propose(ContractContext c, ContractState contract) {

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Event;
@@ -7,6 +8,7 @@ import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 
@@ -76,7 +78,7 @@ final class Contracts {
     }
     if (repeat && (contract.side == Side.FIRST || c.height() > maturity)) {
       if (!mayBeginSettling(c, contract, maturity)) {
-        contract.wakeBy(c.margins.nextTurn(c.height(), contract.address));
+
         return;
       }
       Step step = Maturities.settlement(contract.side, new ContractSteps(c, contract));
@@ -92,12 +94,15 @@ final class Contracts {
     }
   }
 
-  /** It waits for the node's pace only so long that the other end will not lose patience. */
+  /** It waits for credit only so long that the other end will not lose patience. */
   private static boolean mayBeginSettling(
       ContractContext c, ContractState contract, long maturity) {
-    return c.height() >= maturity + c.margins.patience() / 2
-        || contract.inFlight.queue.containsKey(new StepId(contract.side, Maturities.STEP_ID))
-        || c.pace.tryBegin(c.height());
+    return contract.inFlight.queue.containsKey(new StepId(contract.side, Maturities.STEP_ID))
+        || c.waitForCredit(
+            contract,
+            Credit.Subject.contract(contract.address),
+            List.of(c.account, contract.peer()),
+            maturity + c.margins.patience() / 2);
   }
 
   /**
@@ -137,9 +142,7 @@ final class Contracts {
       }
       contract.end(c.height());
       Trust.ended(c, contract);
-      if (contract.side == Side.FIRST && contract.versions.held().settled()) {
-        c.pace.ended(contract.waits.since(), c.height());
-      }
+      c.credit.ended(Credit.Subject.contract(contract.address));
       if (contract.phase() instanceof Phase.Ended) {
         c.book(Event.Kind.CONTRACT_ENDED, contract, contract.funding.payout(), contract.reason());
       }

@@ -59,6 +59,10 @@ public abstract class Machine<R extends Stored, S> {
     }
   }
 
+  public final void wakeNow(Hash address) {
+    agenda.add(c.height(), address);
+  }
+
   public final boolean hasDue(long height) {
     return agenda.hasDue(height);
   }

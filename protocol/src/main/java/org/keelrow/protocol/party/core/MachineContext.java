@@ -23,6 +23,7 @@ public class MachineContext {
   public final Directory directory;
   public final Batches batches;
   public final Outbox outbox;
+  public final Credit credit;
   public final Journal journal;
   public final Requests requests;
   public final PartyState self;
@@ -41,6 +42,7 @@ public class MachineContext {
     defaultPolicy = setup.policy();
     batches = new Batches();
     outbox = new Outbox(setup);
+    credit = setup.credit();
     self = PartyState.load(setup.store(), account);
     journal = new Journal(self, time);
     requests = new Requests(setup.store(), account, batches, time, outbox);
@@ -54,6 +56,7 @@ public class MachineContext {
     directory = shared.directory;
     batches = shared.batches;
     outbox = shared.outbox;
+    credit = shared.credit;
     journal = shared.journal;
     requests = shared.requests;
     self = shared.self;
@@ -124,6 +127,19 @@ public class MachineContext {
     long intoTurn = (height() - first) % apart;
     record.wakeBy(height() + apart - intoTurn);
     return intoTurn < margins.window() && !isRush();
+  }
+
+  /**
+   * Waits for the credit to begin a round, and says whether to begin. The record is woken when
+   * credit comes, and once a window in case a restart has forgotten that it waits.
+   */
+  public final boolean waitForCredit(
+      Stored record, Credit.Subject subject, List<Integer> path, long latest) {
+    if (credit.mayBegin(subject, path, latest) || height() >= latest) {
+      return true;
+    }
+    record.wakeBy(Math.min(latest, margins.nextTurn(height(), subject.address())));
+    return false;
   }
 
   /** The rates that these hubs publish, added up. */

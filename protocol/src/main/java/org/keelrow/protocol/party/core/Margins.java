@@ -37,18 +37,15 @@ public record Margins(Params params) {
     return grantedAt + Math.min(3L * window(), params.lease() / 8);
   }
 
-  /**
-   * The next of a contract's or lease's turns, which are a third of a window apart and spread
-   * evenly.
-   */
+  /** The next of a contract's or lease's turns, which are a window apart and spread evenly. */
   public long nextTurn(long now, Hash subject) {
-    int apart = Math.max(1, window() / 3);
+    int apart = window();
     return now + 1 + Math.floorMod(subject.spread(apart) - now, apart);
   }
 
-  /** Over how many blocks a hub declines so many leases: 1,000 in each, within a 16th of a term. */
-  public long drainSpan(int leases) {
-    return Math.min(leases / 1000, params.lease() / 16);
+  /** When a move begins with no credit, so as to be over before its old lease is handed off. */
+  public long lastMove(long handOffSlot) {
+    return handOffSlot - FIRST_RETRY - 1;
   }
 
   public long earliestDeadline(LeaseTerms terms) {
@@ -78,8 +75,8 @@ public record Margins(Params params) {
   }
 
   /**
-   * When a renewal stops waiting for the node's pace: after a quarter of the time that it has to
-   * complete, beyond two windows. After an outage that counts from the node's start.
+   * When a renewal stops waiting for credit: after a quarter of the time that it has to complete,
+   * beyond two windows. After an outage that counts from the node's start.
    */
   public long renewalUnpaced(long renewAt, long deadline, long startedAt) {
     long wait = Math.max(0, giveUp(renewAt, deadline) - renewAt - 2L * window()) / 4;

@@ -113,6 +113,11 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
     return awaiting && height >= resendAt;
   }
 
+  /** For how many blocks it has been so. */
+  public long overdueFor(long height) {
+    return height - resendAt;
+  }
+
   /** Whether a restart could read it back, and would find what it waits for. */
   public boolean isWhole() {
     return pending.size() <= MOST_PENDING

@@ -10,6 +10,7 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -90,7 +91,7 @@ public final class LeaseDrafts {
       }
     }
     if (next != null) {
-      if (repeat || !next.equals(lease.draft)) {
+      if (!next.equals(lease.draft) || (repeat && mayRepeat(c, lease, next))) {
         LeaseRounds.pass(c, lease, next);
       }
       lease.wakeBy(c.margins.retry(lease.since, c.height));
@@ -98,12 +99,24 @@ public final class LeaseDrafts {
   }
 
   private static boolean mayBeginRenewal(Context c, LeaseState lease, LeaseVersion.Active term) {
-    long latest = c.margins.renewalUnpaced(renewAt(lease, term), term.deadline(), c.startedAt);
-    if (c.height >= latest || c.setup.pace().tryBegin(c.height)) {
-      return true;
-    }
-    lease.wakeBy(Math.min(latest, c.margins.nextTurn(c.height, lease.address)));
-    return false;
+    return c.waitForCredit(
+        lease,
+        Credit.Subject.lease(lease.address),
+        lease.terms.parties(),
+        lastWait(c, lease, term));
+  }
+
+  /** An open has only a window, and a close frees money, so only a renewal can wait. */
+  private static boolean mayRepeat(Context c, LeaseState lease, LeaseVersion draft) {
+    LeaseVersion.Active term = lease.active();
+    return term == null
+        || draft instanceof LeaseVersion.Closed
+        || c.height >= lastWait(c, lease, term)
+        || c.credit.mayRepeat(Credit.Subject.lease(lease.address), lease.terms.parties());
+  }
+
+  private static long lastWait(Context c, LeaseState lease, LeaseVersion.Active term) {
+    return c.margins.renewalUnpaced(renewAt(lease, term), term.deadline(), c.startedAt);
   }
 
   private static LeaseVersion closing(

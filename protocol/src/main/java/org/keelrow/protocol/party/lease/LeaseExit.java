@@ -16,9 +16,6 @@ import org.keelrow.protocol.rules.Refusal;
  */
 public final class LeaseExit {
 
-  /** The blocks over which a draining hub declines its leases, since each starts a re-route. */
-  public record Drain(long from, long blocks) {}
-
   private LeaseExit() {}
 
   /** Hands off as soon as it can. */
@@ -83,18 +80,7 @@ public final class LeaseExit {
       return;
     }
     if (lease.isHub() && c.policy().lending().draining()) {
-      if (c.drain == null) {
-        c.drain = new Drain(c.height, c.margins.drainSpan(c.tally.openLeases()));
-      }
-      long at =
-          Math.min(
-              c.drain.from + lease.address.spread(c.drain.blocks),
-              LeaseDrafts.renewAt(lease, term));
-      if (c.height < at) {
-        lease.wakeBy(at);
-      } else {
-        LeaseRounds.decline(c, lease, lease.signedNumber + 1L, lease.position, Refusal.DECLINED);
-      }
+      LeaseRounds.decline(c, lease, lease.signedNumber + 1L, lease.position, Refusal.DECLINED);
       return;
     }
     long giveUp = c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline());

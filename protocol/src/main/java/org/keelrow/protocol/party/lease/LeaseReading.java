@@ -1,10 +1,13 @@
 package org.keelrow.protocol.party.lease;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 
 /** What another machine may read of a lease. */
@@ -27,6 +30,15 @@ public record LeaseReading(LeaseState lease, Params params) implements LeaseFact
   @Override
   public boolean isSpent() {
     return Grounds.isSpent(lease);
+  }
+
+  @Override
+  public OptionalLong handOffSlot() {
+    LeaseVersion.Active term = lease.active();
+    return term == null || lease.failedAt == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            new Margins(params).handOffSlot(lease.failedAt, term.deadline(), lease.address));
   }
 
   @Override

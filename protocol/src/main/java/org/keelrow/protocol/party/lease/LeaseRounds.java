@@ -10,6 +10,7 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -256,6 +257,7 @@ public final class LeaseRounds {
     abandonIfUnsigned(c, lease, lease.reason);
     if (lease.term != null) {
       lease.failedAt = lease.failedAt > 0 ? lease.failedAt : Math.max(1, c.height);
+      c.credit.ended(Credit.Subject.lease(lease.address));
       c.journal.note(Event.Kind.LEASE_DECLINED, lease.address, lease.partyAt(by), lease.reason);
       if (lease.position == 0 && by > 0 && by <= lease.terms.hubs() && !lease.collected) {
         c.send(
@@ -296,7 +298,7 @@ public final class LeaseRounds {
       lease.signedClose = signed;
       lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
     }
-    long draftedAt = lease.since;
+
     lease.offered = null;
     lease.since = c.height;
     c.changed(lease);
@@ -311,7 +313,7 @@ public final class LeaseRounds {
           lease.terms.parties().getLast(), new LeaseMessage.Complete(lease.terms, signed));
     } else if (signed.version() instanceof LeaseVersion.Active) {
       c.tally.renewals++;
-      c.setup.pace().ended(draftedAt, c.height);
+      c.credit.ended(Credit.Subject.lease(lease.address));
     }
   }
 

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.seam;
 
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -32,6 +33,9 @@ public interface LeaseFacts {
   long ratePpm();
 
   @Nullable Decline decline();
+
+  /** If its renewal has failed, when it is first due to be handed off. */
+  OptionalLong handOffSlot();
 
   /** When it last made progress. */
   long since();

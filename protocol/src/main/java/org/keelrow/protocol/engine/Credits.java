@@ -1,0 +1,301 @@
+package org.keelrow.protocol.engine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.message.CreditMessage;
+import org.keelrow.protocol.message.CreditMessage.Role;
+import org.keelrow.protocol.party.core.Credit;
+
+/**
+ * The credit that one node has with its peers. A round begins when every party on its path, this
+ * node included, has granted room for it, or else at its latest height. Rounds wait in order of
+ * that height. Nothing here is saved: after a restart each peer is asked again.
+ *
+ * <p>The engines of a node share one, and any thread may use it.
+ */
+public final class Credits {
+  /** After so many blocks a round gives its place back, since its end may never be heard of. */
+  static final int STUCK_BLOCKS = 8;
+
+  /** For each free place, how many rounds are looked at that turn out to wait for another peer. */
+  private static final int LOOKS_A_PLACE = 8;
+
+  /** The engine of one party. */
+  interface Owner {
+    /** From any thread: runs the task in the engine's next turn. */
+    void post(Runnable task);
+
+    /** From a task, as is {@link #wake}. */
+    void send(int to, CreditMessage message);
+
+    /** Has the party look at a record again, or the engine at a bulk command's ticket. */
+    void wake(Object subject);
+  }
+
+  /** A round that waits or is under way. */
+  static final class Round {
+    private final Account account;
+    private final Object subject;
+    private final List<Integer> path;
+    private final boolean bulk;
+    private final long latest;
+    private final long order;
+
+    /** Empty while it waits. */
+    private List<CreditLine> lines = List.of();
+
+    private long begunAt;
+    private boolean over;
+
+    private Round(
+        Account account,
+        Object subject,
+        List<Integer> path,
+        boolean bulk,
+        long latest,
+        long order) {
+      this.account = account;
+      this.subject = subject;
+      this.path = path;
+      this.bulk = bulk;
+      this.latest = latest;
+      this.order = order;
+    }
+
+    long latest() {
+      return latest;
+    }
+
+    long order() {
+      return order;
+    }
+  }
+
+  private final Params params;
+  private final Directory directory;
+  private final LongSupplier nanos;
+
+  // Guarded by this.
+  private final Map<CreditLine.Key, CreditLine> lines = new LinkedHashMap<>();
+  private final SequencedSet<Round> underWay = new LinkedHashSet<>();
+  private final Set<Integer> own = new HashSet<>();
+  private long height;
+  private long rounds;
+
+  /**
+   * @param nanos the same time as the engines' {@link Ports#nanos}
+   */
+  public Credits(Params params, Directory directory, LongSupplier nanos) {
+    this.params = params;
+    this.directory = directory;
+    this.nanos = nanos;
+  }
+
+  /** One party's use of the node's credit. */
+  final class Account implements Credit {
+    private final Owner owner;
+    private final Map<Object, Round> bySubject = new HashMap<>();
+
+    private Account(Owner owner) {
+      this.owner = owner;
+    }
+
+    @Override
+    public boolean mayBegin(Subject subject, List<Integer> path, long latest) {
+      return Credits.this.mayBegin(this, subject, path, false, latest);
+    }
+
+    /** The same for a bulk command. */
+    boolean mayBegin(long ticket, List<Integer> path, long latest) {
+      return Credits.this.mayBegin(this, ticket, path, true, latest);
+    }
+
+    @Override
+    public void ended(Subject subject) {
+      Credits.this.ended(this, subject);
+    }
+
+    void ended(long ticket) {
+      Credits.this.ended(this, ticket);
+    }
+
+    @Override
+    public boolean mayRepeat(Subject subject, List<Integer> path) {
+      return Credits.this.mayRepeat(this, subject, path);
+    }
+
+    private void wake(Object subject) {
+      owner.post(() -> owner.wake(subject));
+    }
+  }
+
+  synchronized Account open(int account, Owner owner) {
+    own.add(account);
+    return new Account(owner);
+  }
+
+  /** Each engine tells of each block, and the first to do so counts. */
+  synchronized void onBlock(long newHeight) {
+    if (newHeight <= height) {
+      return;
+    }
+    height = newHeight;
+    while (!underWay.isEmpty() && height - underWay.getFirst().begunAt >= STUCK_BLOCKS) {
+      end(underWay.getFirst());
+    }
+    lines.values().forEach(line -> line.onBlock(height));
+    for (CreditLine line : List.copyOf(lines.values())) {
+      while (!line.waiting.isEmpty() && line.waiting.element().latest <= height) {
+        resume(line.waiting.remove());
+      }
+      fill(line, Integer.MAX_VALUE);
+    }
+    lines
+        .values()
+        .removeIf(
+            line ->
+                line.underWay + line.waiting.size() == 0 && height - line.usedAt >= STUCK_BLOCKS);
+  }
+
+  synchronized void onGrant(int from, CreditMessage.Grant grant) {
+    CreditLine line = lines.get(keyOf(grant.role(), grant.bulk(), from));
+    if (line == null || (grant.role() == Role.FIRST_END && !own.contains(from))) {
+      return;
+    }
+    line.onGrant(grant);
+    if (line.allowsRepeat(height)) {
+      line.repeatsWaiting.values().forEach(Runnable::run);
+      line.repeatsWaiting.clear();
+    }
+    fill(line, LOOKS_A_PLACE * line.room());
+  }
+
+  private synchronized boolean mayBegin(
+      Account account, Object subject, List<Integer> path, boolean bulk, long latest) {
+    Round round = account.bySubject.get(subject);
+    if (round != null && round.lines.isEmpty() && !round.path.equals(path)) {
+      end(round);
+      round = null;
+    }
+    if (round == null) {
+      round = new Round(account, subject, path, bulk, latest, rounds++);
+      account.bySubject.put(subject, round);
+      tryBegin(round);
+    }
+    return !round.lines.isEmpty() || height >= latest;
+  }
+
+  private synchronized void ended(Account account, Object subject) {
+    Round round = account.bySubject.get(subject);
+    if (round != null) {
+      end(round);
+      round.lines.forEach(line -> fill(line, LOOKS_A_PLACE));
+    }
+  }
+
+  private synchronized boolean mayRepeat(Account account, Object subject, List<Integer> path) {
+    List<CreditLine> crossed = linesOf(account, path, false);
+    crossed.removeLast();
+    for (CreditLine line : crossed) {
+      if (!line.allowsRepeat(height)) {
+        line.repeatsWaiting.put(List.of(account, subject), () -> account.wake(subject));
+        askIfDue(line);
+        return false;
+      }
+    }
+    crossed.forEach(CreditLine::onRepeat);
+    return true;
+  }
+
+  /** Begins a round, or has it wait for the first peer that has no room. */
+  private boolean tryBegin(Round round) {
+    List<CreditLine> crossed = linesOf(round.account, round.path, round.bulk);
+    for (CreditLine line : crossed) {
+      if (line.room() <= 0 && height < round.latest) {
+        line.waiting.add(round);
+        askIfDue(line);
+        return false;
+      }
+    }
+    round.lines = crossed;
+    round.begunAt = height;
+    underWay.add(round);
+    for (CreditLine line : crossed) {
+      line.underWay++;
+      askIfDue(line);
+    }
+    return true;
+  }
+
+  private void resume(Round round) {
+    if (!round.over && tryBegin(round)) {
+      round.account.wake(round.subject);
+    }
+  }
+
+  /** Gives a line's free places to those that wait for it, and asks for more. */
+  private void fill(CreditLine line, int looks) {
+    for (int left = looks; left > 0 && line.room() > 0 && !line.waiting.isEmpty(); left--) {
+      resume(line.waiting.remove());
+    }
+    askIfDue(line);
+  }
+
+  private void end(Round round) {
+    round.over = true;
+    round.account.bySubject.remove(round.subject);
+    underWay.remove(round);
+    round.lines.forEach(CreditLine::onEnded);
+  }
+
+  private void askIfDue(CreditLine line) {
+    long apart = Grants.longestWaitNanos(params, line.key.bulk()) / 3;
+    if (line.takeAsk(height, nanos.getAsLong(), apart)) {
+      Owner owner = line.user.owner;
+      int to = line.peerAccount;
+      long askedAt = height;
+      // By the engine's next turn the rest of a burst has begun too, and is counted.
+      owner.post(() -> owner.send(to, ask(line, askedAt)));
+    }
+  }
+
+  private synchronized CreditMessage ask(CreditLine line, long askedAt) {
+    int count = Math.min(line.underWay, CreditMessage.MOST);
+    return new CreditMessage.Ask(line.key.role(), line.key.bulk(), askedAt, count);
+  }
+
+  /** This node's own line is the last, so a round waits with the peer that holds it up. */
+  private List<CreditLine> linesOf(Account account, List<Integer> path, boolean bulk) {
+    List<CreditLine> crossed = new ArrayList<>(path.size());
+    for (int i = 1; i <= path.size(); i++) {
+      Role role =
+          i == path.size() ? Role.FIRST_END : i == path.size() - 1 ? Role.OTHER_END : Role.HUB;
+      int peer = path.get(i % path.size());
+      CreditLine line =
+          lines.computeIfAbsent(keyOf(role, bulk, peer), key -> new CreditLine(key, account));
+      line.user = account;
+      line.peerAccount = peer;
+      line.usedAt = height;
+      crossed.add(line);
+    }
+    return crossed;
+  }
+
+  /** A hub has a line of its own. Ends are many, and those of one node share its queues. */
+  private CreditLine.Key keyOf(Role role, boolean bulk, int peer) {
+    Status.Listing listing = role == Role.OTHER_END ? directory.listing(peer) : null;
+    Object id = listing != null ? listing.profile().node() : role == Role.FIRST_END ? role : peer;
+    return new CreditLine.Key(role, bulk, id);
+  }
+}

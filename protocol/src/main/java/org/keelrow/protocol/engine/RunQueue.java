@@ -1,0 +1,134 @@
+package org.keelrow.protocol.engine;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides who works next: whoever has the earliest deadline, until the turn's budget is spent.
+ *
+ * <p>Input, which somebody waits for, is due when it arrives. The backlog, which blocks and bulk
+ * requests bring, is due no sooner than twice as long after its last run as that took. So it has a
+ * third of the time against endless input, and all of the time that is to spare. Within the backlog
+ * the work on the ledger's statuses and leases goes first.
+ */
+final class RunQueue<M extends RunQueue.Member> {
+  /** A turn is kept short, because what is saved meanwhile waits for its end. */
+  static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** How long the rest of the backlog gives way to the work on leases. */
+  static final long SLACK_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** A run that was held up for longer, as by a pause, does not keep the backlog out for longer. */
+  private static final long LONGEST_RUN_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A party, as far as the order of work goes. */
+  abstract static class Member {
+    private boolean inputQueued;
+    private boolean backlogQueued;
+
+    abstract boolean hasInput();
+
+    abstract boolean hasBacklog();
+
+    /** Whether its backlog may hold a hand-off, or an answer to the ledger. */
+    abstract boolean hasLedgerWork();
+  }
+
+  /** Has a party do some of one kind of work, and offers it again if it is to go on. */
+  interface Work<P> {
+    void run(P member, boolean backlog);
+  }
+
+  private record Entry<P>(long deadline, long order, P member) {}
+
+  private final Work<M> work;
+  private final LongSupplier clock;
+  private final long origin;
+  private final Queue<Entry<M>> input = byDeadline();
+  private final Queue<Entry<M>> backlog = byDeadline();
+  private long entries;
+  private long backlogDue;
+
+  RunQueue(Work<M> work, LongSupplier clock) {
+    this.work = work;
+    this.clock = clock;
+    this.origin = clock.getAsLong();
+  }
+
+  /** Gives a party a place for each kind of work that it has. */
+  void offer(M party) {
+    Member member = party;
+    if (!member.inputQueued && member.hasInput()) {
+      add(party);
+    }
+    if (!member.backlogQueued && member.hasBacklog()) {
+      member.backlogQueued = true;
+      long now = now();
+      backlogDue = backlog.isEmpty() ? Math.max(backlogDue, now) : backlogDue;
+      backlog.add(new Entry<>(now + (member.hasLedgerWork() ? 0 : SLACK_NANOS), entries++, party));
+    }
+  }
+
+  /** Has a party that is not waiting run, even with no work. */
+  void add(M party) {
+    ((Member) party).inputQueued = true;
+    input.add(new Entry<>(now(), entries++, party));
+  }
+
+  /**
+   * @param atLeisure whether the caller has nothing more urgent to do than the backlog
+   */
+  void turn(boolean atLeisure) {
+    long now = now();
+    // What a party has left waits for the next turn, since its effects leave only when this ends.
+    long newer = entries;
+    for (long end = now + TURN_NANOS; now < end; ) {
+      Entry<M> first = input.peek();
+      if (!backlog.isEmpty() && isBacklogNext(first, now, atLeisure)) {
+        now = runBacklog(now);
+      } else if (first != null && first.order < newer) {
+        ((Member) first.member).inputQueued = false;
+        work.run(input.remove().member, false);
+        now = now();
+      } else {
+        return;
+      }
+    }
+  }
+
+  boolean hasInput() {
+    return !input.isEmpty();
+  }
+
+  boolean hasBacklog() {
+    return !backlog.isEmpty();
+  }
+
+  private boolean isBacklogNext(@Nullable Entry<M> first, long now, boolean atLeisure) {
+    return first == null ? atLeisure || backlogDue <= now : backlogDue < first.deadline;
+  }
+
+  private long runBacklog(long began) {
+    M party = backlog.remove().member;
+    ((Member) party).backlogQueued = false;
+    long due = Math.min(backlogDue, began);
+    work.run(party, true);
+    long now = now();
+    backlogDue =
+        Math.max(due, began - LONGEST_RUN_NANOS) + 3 * Math.min(now - began, LONGEST_RUN_NANOS);
+    return now;
+  }
+
+  private long now() {
+    return clock.getAsLong() - origin;
+  }
+
+  private static <P> Queue<Entry<P>> byDeadline() {
+    return new PriorityQueue<>(
+        Comparator.<Entry<P>>comparingLong(Entry::deadline).thenComparingLong(Entry::order));
+  }
+}

@@ -1,0 +1,116 @@
+package org.keelrow.protocol.party;
+
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.party.core.Journal;
+import org.keelrow.protocol.party.core.RequestState;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * Deletes archived events and request ids that are past their retention. It is part of the backlog,
+ * and reads as many records at a time as it is allowed.
+ *
+ * <p>It goes through all of them once in a lease length. It also reads on through the request ids
+ * three times as fast as marks are filed, so that old marks are a quarter of the young ones.
+ */
+final class Sweep {
+  private static final int MARKS_A_RUN = 256;
+  private static final int READS_A_MARK = 3;
+
+  private long dueAt = Long.MAX_VALUE;
+  private boolean eventsDone;
+  private int readsOwed;
+
+  /** The keys at which it goes on. */
+  private byte @Nullable [] nextEvents;
+
+  private byte @Nullable [] nextRequest;
+
+  /** The parties of a node are due at different heights. */
+  void start(Context c) {
+    dueAt = c.height + c.account % c.params.lease();
+  }
+
+  boolean isDue(Context c) {
+    return c.height >= dueAt || readsOwed > 0 || c.requests.marksSinceSweep >= MARKS_A_RUN;
+  }
+
+  void run(Context c, int most) {
+    readsOwed += READS_A_MARK * c.requests.marksSinceSweep;
+    c.requests.marksSinceSweep = 0;
+    if (c.height < dueAt) {
+      int reads = Math.min(most, readsOwed);
+      readsOwed = sweepRequests(c, reads) ? 0 : readsOwed - reads;
+    } else if (c.height <= c.margins.retention() || (eventsDone && sweepRequests(c, most))) {
+      dueAt = c.height + c.params.lease();
+      eventsDone = false;
+    } else if (!eventsDone) {
+      eventsDone = sweepEvents(c, most);
+    }
+  }
+
+  /** Events are in order of age, so it stops at the first that stays. Says if it got there. */
+  private boolean sweepEvents(Context c, int most) {
+    long before = c.height - c.margins.retention();
+    long archived = c.setup.store().archive().through(c.account);
+    nextEvents =
+        scan(
+            c,
+            Records.Kind.EVENTS,
+            nextEvents,
+            most,
+            (key, value) -> {
+              Event last = Journal.decode(value).getLast();
+              boolean old = last.height() < before && last.number() <= archived;
+              if (old) {
+                c.looseWrites.add(new Write(key, null));
+                c.journal.noteCount();
+              }
+              return old;
+            });
+    return nextEvents == null;
+  }
+
+  /** Ids are in no order of age, so all are read. Says if it reached the last. */
+  private boolean sweepRequests(Context c, int most) {
+    nextRequest =
+        scan(
+            c,
+            Records.Kind.REQUEST,
+            nextRequest,
+            most,
+            (key, value) -> {
+              RequestState request = RequestState.decode(0, value);
+              long kept = request.brief ? c.margins.markRetention() : c.margins.retention();
+              if (request.height + kept < c.height) {
+                c.looseWrites.add(new Write(key, null));
+              }
+              return true;
+            });
+    return nextRequest == null;
+  }
+
+  /** Returns the key at which to go on, if it stopped for having read enough. */
+  private static byte @Nullable [] scan(
+      Context c,
+      Records.Kind kind,
+      byte @Nullable [] from,
+      int most,
+      BiPredicate<byte[], byte[]> visitor) {
+    byte[] prefix = Records.prefix(c.account, kind);
+    byte[][] next = {null};
+    int[] read = {0};
+    c.setup
+        .store()
+        .scan(
+            prefix,
+            from == null ? prefix : from,
+            (key, value) -> {
+              next[0] = read[0]++ == most ? key : null;
+              return next[0] == null && visitor.test(key, value);
+            });
+    return next[0];
+  }
+}

@@ -1,0 +1,54 @@
+package org.keelrow.protocol.party.core;
+
+import java.util.List;
+import org.keelrow.protocol.crypto.Hash;
+
+/**
+ * What a party asks before it gives its peers work that could wait. A party that is told no is
+ * woken for that record when the answer has changed. It asks nothing before a step that money
+ * depends on: an answer to a message or a claim, a payment, a close or a hand-off.
+ *
+ * <p>A path starts with this party and ends with the contract's other end.
+ */
+public interface Credit {
+  /** For a party that has no engine. */
+  Credit UNLIMITED =
+      new Credit() {
+        @Override
+        public boolean mayBegin(Subject subject, List<Integer> path, long latest) {
+          return true;
+        }
+
+        @Override
+        public void ended(Subject subject) {}
+
+        @Override
+        public boolean mayRepeat(Subject subject, List<Integer> path) {
+          return true;
+        }
+      };
+
+  /** The record that a round is for. */
+  record Subject(boolean isLease, Hash address) {
+    public static Subject lease(Hash address) {
+      return new Subject(true, address);
+    }
+
+    public static Subject contract(Hash address) {
+      return new Subject(false, address);
+    }
+  }
+
+  /**
+   * Whether an open, a move, a renewal or a settlement at maturity may begin.
+   *
+   * @param latest the height from which it may, whatever the peers grant
+   */
+  boolean mayBegin(Subject subject, List<Integer> path, long latest);
+
+  /** The round is over, however it ended. One that is never reported is forgotten in time. */
+  void ended(Subject subject);
+
+  /** Whether to send again what has had no answer, and may only be waiting in a queue. */
+  boolean mayRepeat(Subject subject, List<Integer> path);
+}

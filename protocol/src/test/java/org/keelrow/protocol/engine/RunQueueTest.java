@@ -1,0 +1,132 @@
+package org.keelrow.protocol.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RunQueueTest {
+  private static final long MS = 1_000_000;
+  private static final long RUN_NANOS = MS / 10;
+
+  /** A run takes one input, or one part of the backlog. */
+  private static final class Fake extends RunQueue.Member {
+    int inputs;
+    int backlog;
+    boolean onLedger;
+
+    @Override
+    boolean hasInput() {
+      return inputs > 0;
+    }
+
+    @Override
+    boolean hasBacklog() {
+      return backlog > 0;
+    }
+
+    @Override
+    boolean hasLedgerWork() {
+      return onLedger;
+    }
+  }
+
+  private long now;
+  private final List<Fake> ran = new ArrayList<>();
+  private final RunQueue<Fake> queue = new RunQueue<>(this::run, () -> now);
+
+  @Test
+  void aBacklogGetsAllTheTimeThatIsToSpare() {
+    withBacklog(1000, true);
+    while (queue.hasBacklog()) {
+      queue.turn(true);
+    }
+    assertThat(now).isEqualTo(1000 * RUN_NANOS);
+  }
+
+  @Test
+  void aRequestDoesNotWaitForAThousandBacklogs() {
+    for (int i = 0; i < 1000; i++) {
+      withBacklog(10, true);
+    }
+    for (int i = 0; i < 100; i++) {
+      queue.turn(true);
+    }
+    ran.clear();
+    Fake trader = withInput(1);
+    queue.turn(false);
+    assertThat(ran.getFirst()).isSameAs(trader);
+  }
+
+  @Test
+  void endlessInputLeavesTheBacklogAThirdOfTheTime() {
+    Fake hub = withBacklog(1_000_000, true);
+    for (int i = 0; i < 50; i++) {
+      withInput(1_000_000);
+    }
+    while (now < 3000 * MS) {
+      queue.turn(false);
+    }
+    assertThat(1_000_000 - hub.backlog).isBetween(9_900, 10_100);
+  }
+
+  @Test
+  void workOnLeasesGoesFirstButDoesNotShutTheRestOut() {
+    Fake sweeper = withBacklog(1, false);
+    withBacklog(1_000_000, true);
+    while (sweeper.backlog > 0) {
+      queue.turn(true);
+    }
+    assertThat(now).isBetween(RunQueue.SLACK_NANOS, RunQueue.SLACK_NANOS + RunQueue.TURN_NANOS);
+  }
+
+  @Test
+  void aTurnEndsWithItsBudget() {
+    for (int i = 0; i < 100; i++) {
+      withInput(1);
+    }
+    queue.turn(false);
+    assertThat(queue.hasInput()).isTrue();
+    assertThat(now).isEqualTo(RunQueue.TURN_NANOS);
+  }
+
+  @Test
+  void aPartysStrideFollowsWhatItsStepsCost() {
+    Stride stride = new Stride();
+    for (int i = 0; i < 20; i++) {
+      stride.onFlush(stride.steps() * 10_000L, true);
+    }
+    assertThat(stride.steps()).isBetween(150, 300);
+    for (int i = 0; i < 20; i++) {
+      stride.onFlush(stride.steps() * MS, true);
+    }
+    assertThat(stride.steps()).isEqualTo(Stride.FEWEST);
+  }
+
+  private Fake withBacklog(int parts, boolean onLedger) {
+    Fake party = new Fake();
+    party.backlog = parts;
+    party.onLedger = onLedger;
+    queue.offer(party);
+    return party;
+  }
+
+  private Fake withInput(int inputs) {
+    Fake party = new Fake();
+    party.inputs = inputs;
+    queue.offer(party);
+    return party;
+  }
+
+  private void run(Fake party, boolean backlog) {
+    now += RUN_NANOS;
+    ran.add(party);
+    if (backlog) {
+      party.backlog--;
+    } else {
+      party.inputs--;
+    }
+    queue.offer(party);
+  }
+}
