@@ -31,7 +31,7 @@ class BurstsTest {
 
   @Test
   void maturedContractsSettleAtTheOtherEndsPaceAndNoneGoesToTheLedger() {
-    long maturity = scene.world.height() + 18;
+
     open(CONTRACTS, 18);
     int before = scene.transactions();
     scene.world.host(BOB).workTicks = 2;

@@ -98,7 +98,7 @@ final class Grants {
 
   /** A few are added for everybody, so that the askers' shares grow alike. */
   private int roundsFor(CreditMessage.Ask ask, long waitedNanos) {
-    double waited = Math.max(waitedNanos, ask.bulk() ? usualForBulkNanos : usualNanos);
+    double waited = Math.max((double) waitedNanos, ask.bulk() ? usualForBulkNanos : usualNanos);
     double ease = longestWaitNanos(params, ask.bulk()) / Math.max(1, waited);
     int rounds = (int) (ask.underWay() * Math.clamp(ease, MOST_SHRINKING, MOST_GROWTH));
     int least = ease >= MOST_GROWTH ? CreditLine.UNASKED : CreditLine.FEWEST;
