@@ -29,6 +29,7 @@ public final class Snapshots implements AutoCloseable {
   private record Wanted(Client client, Runnable take, CompletableFuture<Void> done) {}
 
   private final Source source;
+  private final SnapshotEncoder encoder = new SnapshotEncoder();
 
   // Guarded by this.
   private final FairQueue<Wanted> waiting = new FairQueue<>(_ -> 1);
@@ -50,8 +51,9 @@ public final class Snapshots implements AutoCloseable {
       Client client,
       @Nullable IntSet accounts,
       CompletableFuture<Void> done,
-      Consumer<Block> taken) {
-    waiting.add(client, new Wanted(client, () -> taken.accept(source.snapshot(accounts)), done));
+      Consumer<Parts> taken) {
+    Runnable take = () -> taken.accept(encoder.encode(source.snapshot(accounts), accounts));
+    waiting.add(client, new Wanted(client, take, done));
     startNext();
   }
 

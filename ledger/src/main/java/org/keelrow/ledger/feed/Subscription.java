@@ -2,8 +2,6 @@ package org.keelrow.ledger.feed;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.share.Client;
@@ -11,8 +9,6 @@ import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
-import org.keelrow.protocol.chain.Block;
-import org.keelrow.protocol.chain.Status;
 
 /** One follower's place in the {@link Feed}. All its state belongs to the connection's thread. */
 public final class Subscription implements AutoCloseable {
@@ -92,20 +88,8 @@ public final class Subscription implements AutoCloseable {
         Client.on(connection),
         accounts,
         snapshotSent,
-        taken -> {
-          Parts parts = new Parts(taken, wantedOf(taken).stream().map(Status::encode).iterator());
-          connection.execute(() -> send(parts));
-        });
+        taken -> connection.execute(() -> send(taken)));
     return null;
-  }
-
-  private List<Status> wantedOf(Block snapshot) {
-    IntSet own = accounts;
-    return own == null || !own.contains(Request.Follow.WITHOUT_DIRECTORY)
-        ? snapshot.statuses()
-        : snapshot.statuses().stream()
-            .filter(status -> !Collections.disjoint(own, status.accounts()))
-            .toList();
   }
 
   private void send(Parts snapshot) {
