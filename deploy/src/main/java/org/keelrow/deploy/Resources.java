@@ -84,8 +84,8 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     // The optimising compiler's threads must all be there when Child lowers their priority.
     all.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:-UseDynamicNumberOfCompilerThreads"));
     all.add("-XX:CompilerThreadPriority=0");
+    all.addAll(THRIFTY_COMPILER);
     if (cores == 1) {
-      all.addAll(THRIFTY_COMPILER);
       all.addAll(SHORT_PAUSES);
     }
     if (threads > 1) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.keelrow.drill.acts.Acts;
 import org.keelrow.drill.audit.Audit;
 import org.keelrow.drill.crew.Drivers;
@@ -71,12 +72,26 @@ public final class Drill {
   }
 
   static ObjectNode runOn(Testbed network, Drivers crew, Market market, Consumer<String> log) {
+    return runOn(network, crew, market, log, Drill::perform);
+  }
+
+  /** Opens the book and runs the phases, with no audit. */
+  static void load(Testbed network, Market market) {
+    runOn(network, new Drivers(1), market, _ -> {}, Drill::trade);
+  }
+
+  private static ObjectNode runOn(
+      Testbed network,
+      Drivers crew,
+      Market market,
+      Consumer<String> log,
+      Function<Drill, ObjectNode> script) {
     try (Threads threads = new Threads()) {
       return threads.supervise(
           () -> {
             network.awaitReady(threads);
             crew.awaitAssistants();
-            return new Drill(market, network, crew, threads, log).perform();
+            return script.apply(new Drill(market, network, crew, threads, log));
           });
     }
   }
@@ -86,7 +101,7 @@ public final class Drill {
     return report.path("audit").path("violations").asLong(-1) == 0;
   }
 
-  private ObjectNode perform() {
+  private ObjectNode trade() {
     report
         .put("format", REPORT_FORMAT)
         .put("scenario", scenario.name())
@@ -104,6 +119,11 @@ public final class Drill {
     hooks.forEach(Hooks::beforeTimeZero);
     opening.awaitFirstHeight();
     runPhases();
+    return report;
+  }
+
+  private ObjectNode perform() {
+    trade();
     hooks.forEach(Hooks::afterPhases);
     if (scenario.cashOut()) {
       new CashOut(run).perform();

@@ -206,6 +206,7 @@ public final class DrillCommand implements Callable<Integer> {
   private boolean perform(Scenario scenario, Path folder) throws IOException {
     boolean clean = false;
     try {
+      Training.ensureFor(scenario, this::log);
       clean = conclude(Drill.run(scenario, folder, cores, this::log));
     } catch (DrillException | DeployException e) {
       log("The drill failed. " + e.getMessage());
