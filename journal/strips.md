@@ -31,4 +31,4 @@ A handed-off strip is left alone, since the move to a smaller lease would start 
 **The API.** A strip is a `Forward` whose `month` is `2030-Q1`. A new field for the number of months would have let an older program approve a year that it took for a month.
 
 **What it costs.** One path must carry the whole year's collateral. The statement books the gain when the strip ends and not month by month, as it does for unwinds;
-each month's gain is in the contract's state meanwhile. Collateral cannot be set for one month.
+each month's gain is in `positions` meanwhile. Collateral cannot be set for one month.

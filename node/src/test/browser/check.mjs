@@ -151,6 +151,10 @@ try {
     await act(strips, 'Unwind', { lots: '30', price: '25.10', month: `${year}-04` });
     await see(strips, `${year}-04: closed; +$16,500.00 realised`);
     await look(strips, 'strip');
+    await follow(strips, 'Desk');
+    await see(card(strips, 'Positions').getByRole('row').filter({ hasText: `${year}-04` }), '+$16,500.00');
+    await look(strips, 'strip-positions');
+    await openContract(strips, `Q-${run}`);
     await act(strips, 'Settle', { price: '24.65' });
     await see(strips.locator('.tiles'), '+$22,500.00');
     await strips.close();

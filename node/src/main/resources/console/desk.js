@@ -70,12 +70,13 @@ async function positions(party) {
     '>Sold': (row) => size(row.lots_sold, row.unit),
     '>Sold at': (row) => row.average_sold && price(row.average_sold, row.unit),
     '>Net': (row) => size(row.net_lots, row.unit),
-    '>Average mark': (row) => price(row.average_mark, row.unit),
+    '>Average mark': (row) => row.contracts > 0 && price(row.average_mark, row.unit),
     '>Latest fixing': (row) => (row.latest_fixing ? price(row.latest_fixing, row.unit) : 'none'),
     '>Unrealised': (row) => gain(row.unrealised),
+    '>Realised': (row) => gain(row.realised),
     '>Collateral': (row) => dollars(row.own_collateral),
     'Nearest its cap': (row) =>
-      link(capMeter(row.nearest_cap_ppm / 1e6), 'contract', party, { id: row.nearest_cap }),
+      row.contracts > 0 && link(capMeter(row.nearest_cap_ppm / 1e6), 'contract', party, { id: row.nearest_cap }),
   }, 'No open forwards.');
 }
 

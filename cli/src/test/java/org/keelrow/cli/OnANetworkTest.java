@@ -157,6 +157,7 @@ class OnANetworkTest {
         .failed(3);
     approve("athens", "S1", "unwind 7.5 lots at $21,150.00 in 2099-01");
     await("contract show S1 --as charterer", "closed, +$750.00 realised");
+    assertThat(as("charterer", "positions").done()).containsPattern("2099-01 +0 +0 +0 .*\\+\\$750.00");
     as("charterer", "contract settle S1 --price 21,050 --wait 1ms").failed(3);
     approve("athens", "S1", "settle, with your gain at -$3,750.00");
     await("profit --as charterer", "+$3,750.00");

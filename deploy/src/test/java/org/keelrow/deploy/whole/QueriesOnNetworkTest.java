@@ -59,6 +59,18 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
+  void aStripIsQuotedInterestOnlyUntilEachMonthEnds() throws Exception {
+    String quarter =
+        FORWARD
+            .formatted("Q")
+            .replace("2027-03", "2027-Q1")
+            .replace("cut_off: 500000", "cut_off: 250000 later_cut_offs: [500000, 750000]");
+    Quote quote = calls("alice").getQuote(TextFormat.parse("peer: 'bob' " + quarter, QuoteQuery.class));
+    assertThat(quote.getMaturity()).isEqualTo(750_000);
+    assertThat(quote.getInterestForLife()).isBetween(2 * 3780L, 2 * 3805L);
+  }
+
+  @Test
   void positionsFollowMarksAndUnwindsFromBothSides() throws Exception {
     String id = open("POS");
     done("alice", "update { contract: '%s' operation { unwind { lots: 10 price: 1625000 } } }", id);

@@ -21,7 +21,7 @@ import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
 
-/** A desk's open forwards and strips' open months, summed by index and month. */
+/** A desk's open forwards and strips, summed by index and month. */
 final class PositionBook {
   private static final long WHOLE_PPM = 1_000_000;
   private static final long NEAR_CAP_PPM = 800_000;
@@ -54,7 +54,7 @@ final class PositionBook {
     ContractVersion version = view.version();
     if (terms != null && OPEN.contains(view.phase()) && view.isOpened() && !version.settled()) {
       StripState.of(version.state()).holdings(terms).stream()
-          .filter(month -> month.lots() > 0)
+          .filter(month -> month.lots() > 0 || month.realised() != 0)
           .forEach(month -> add(view, month));
     }
     return true;
@@ -87,6 +87,10 @@ final class PositionBook {
     void add(ContractView view, ForwardTerms terms, StripState.Holding state) {
       // The side that the desk is on, where FIRST stands for the buyer.
       Side desk = view.side() == terms.buyer() ? Side.FIRST : Side.SECOND;
+      position.setRealised(position.getRealised() + desk.pick(1, -1) * state.realised());
+      if (state.lots() == 0) {
+        return;
+      }
       Amounts collateral = new Amounts(state.buyerCollateral(), state.sellerCollateral());
       long buyersOpenGain = state.openGainAt(state.mark());
       // Half days net against days, so sizes are summed in halves.
@@ -96,7 +100,6 @@ final class PositionBook {
           .setLotsBought(position.getLotsBought() + desk.pick(halves, 0))
           .setLotsSold(position.getLotsSold() + desk.pick(0, halves))
           .setUnrealised(position.getUnrealised() + desk.pick(1, -1) * buyersOpenGain)
-          .setRealised(position.getRealised() + desk.pick(1, -1) * state.realised())
           .setOwnCollateral(position.getOwnCollateral() + collateral.of(desk))
           .setTheirCollateral(position.getTheirCollateral() + collateral.of(desk.other()));
       long priced = terms.price() * state.lots();
@@ -133,6 +136,7 @@ final class PositionBook {
           .ifPresent(
               value -> position.setLatestFixing(value * first.unit().parts() / unit.parts()));
       return position
+.setNearestCapPpm(Math.max(0, position.getNearestCapPpm()))
           .setIndex(first.index())
           .setMonth(key.month().toString())
           .setPublisher(names.ref(key.publisher()))
@@ -144,7 +148,7 @@ final class PositionBook {
     }
 
     private static long average(BigInteger sum, long lots) {
-      return sum.divide(BigInteger.valueOf(lots)).longValueExact();
+      return lots == 0 ? 0 : sum.divide(BigInteger.valueOf(lots)).longValueExact();
     }
   }
 }

@@ -54,6 +54,9 @@ record Quotes(Host host, Names names, QuotedRates quoted) {
             .setTerms(Math.ceilDiv(life, term))
             .setHandOffFees(HAND_OFF_TRANSACTIONS * params.fee())
             .setHandOffBond(params.bond());
+    StripTerms forward =
+        StripRules.isStripOrForward(open.rules()) ? StripTerms.of(open.params()) : null;
+    long lentFor = forward == null ? life : averageLife(forward, summary.height());
     long maxRatePpm = summary.policy().trading().maxRatePpm();
     for (int hub : path(account, open, stakes, maxRatePpm)) {
       long ratePpm = rateOf(hub, stakes.total(), maxRatePpm);
@@ -63,7 +66,7 @@ record Quotes(Host host, Names names, QuotedRates quoted) {
               .setHub(names.ref(hub))
               .setRatePpm(ratePpm)
               .setInterestPerTerm(interest(stakes.total(), ratePpm, term))
-              .setInterestForLife(interest(stakes.total(), ratePpm, life));
+              .setInterestForLife(interest(stakes.total(), ratePpm, lentFor));
       quote.setInterestPerTerm(quote.getInterestPerTerm() + line.getInterestPerTerm());
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
@@ -73,8 +76,7 @@ record Quotes(Host host, Names names, QuotedRates quoted) {
     }
     quote.setAcceptRatePpm(
         Math.min(priceNow, requireNonNullElse(quoted.get(account, open), priceNow)));
-    if (StripRules.isStripOrForward(open.rules())) {
-      StripTerms forward = StripTerms.of(open.params());
+    if (forward != null) {
       quote.setWarning(
           new ForwardReport(forward, host.directory().fixings())
               .warning(account, open.peer(), BlockClock.of(host)));
@@ -82,6 +84,15 @@ record Quotes(Host host, Names names, QuotedRates quoted) {
       quote.setSellerRunsOutAt(forward.opening().whole().sellerRunsOutAt(forward.first()));
     }
     return quote.build();
+  }
+
+  /** Each month's equal share of the collateral is freed when it matures. */
+  private static long averageLife(StripTerms terms, long height) {
+    return (long)
+        terms.months().stream()
+            .mapToLong(month -> Math.max(0, month.cutOff() - height))
+            .average()
+            .orElseThrow();
   }
 
   private List<Integer> path(int account, Command.Open open, Amounts stakes, long maxRatePpm) {
