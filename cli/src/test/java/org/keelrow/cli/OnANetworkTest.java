@@ -157,7 +157,8 @@ class OnANetworkTest {
         .failed(3);
     approve("athens", "S1", "unwind 7.5 lots at $21,150.00 in 2099-01");
     await("contract show S1 --as charterer", "closed, +$750.00 realised");
-    assertThat(as("charterer", "positions").done()).containsPattern("2099-01 +0 +0 +0 .*\\+\\$750.00");
+    assertThat(as("charterer", "positions").done())
+        .containsPattern("2099-01 +0 +0 +0 .*\\+\\$750.00");
     as("charterer", "contract settle S1 --price 21,050 --wait 1ms").failed(3);
     approve("athens", "S1", "settle, with your gain at -$3,750.00");
     await("profit --as charterer", "+$3,750.00");
@@ -186,6 +187,19 @@ class OnANetworkTest {
     String ask = shown.replaceFirst("(?s).*waits for you[^\n]*\\((--ask=-?\\d+)\\).*", "$1");
     String id = shown.replaceFirst("(?s).*?([0-9a-f]{64}).*", "$1");
     as(party, "contract approve " + id + " " + ask).done();
+  }
+
+  @Test
+  void anOpenCostsNoMoreThanWasQuoted() {
+    String trade = FORWARD + " --their-collateral 900,000 --via london,athens,singapore";
+    assertThat(as("charterer", "quote" + trade).done()).contains("25.5%");
+    as("athens", "hub offer --rate 12%").done();
+    await("parties --as charterer", "12%");
+    // With this collateral no trust that another test has given approves it.
+    as("charterer", "contract open --wait 1ms --ref DEAR" + trade).failed(3);
+    approve("shipowner", "DEAR", "--ask");
+    await("contract show DEAR --as charterer", "the first end has accepted 25.5%");
+    as("athens", "hub offer --rate 9%").done();
   }
 
   @Test

@@ -52,7 +52,7 @@ public final class BulkCommands {
           UpdateContract.newBuilder()
               .setContract(row.contract.getId())
               .setOperation(Operation.newBuilder().setMark(row.price).setMonth(row.month));
-      parts.add(part(row, Request.newBuilder().setUpdate(update)));
+      parts.add(part(row, Request.newBuilder().setBulk(true).setUpdate(update)));
     }
     order.sendAll(parts, result -> "marked in version " + result.getNumber());
   }

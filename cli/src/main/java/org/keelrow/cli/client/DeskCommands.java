@@ -150,12 +150,12 @@ public final class DeskCommands {
           position.hasAverageSold() ? Dollars.price(position.getAverageSold(), unit) : "",
           (position.getNetLots() < 0 ? "-" : "")
               + Words.size(Math.abs(position.getNetLots()), unit),
-position.getContracts() == 0 ? "" : Dollars.price(position.getAverageMark(), unit),
+          position.getContracts() == 0 ? "" : Dollars.price(position.getAverageMark(), unit),
           position.hasLatestFixing() ? Dollars.price(position.getLatestFixing(), unit) : "",
           Dollars.change(position.getUnrealised()),
           Dollars.change(position.getRealised()),
           Dollars.of(position.getOwnCollateral()),
-position.getContracts() == 0 ? "" : nearestCap(position));
+          position.getContracts() == 0 ? "" : nearestCap(position));
     }
     session.print(positions, screen -> screen.show(table, "No open forwards."));
   }

@@ -65,7 +65,8 @@ class QueriesOnNetworkTest extends ApiOnNetworkTestBase {
             .formatted("Q")
             .replace("2027-03", "2027-Q1")
             .replace("cut_off: 500000", "cut_off: 250000 later_cut_offs: [500000, 750000]");
-    Quote quote = calls("alice").getQuote(TextFormat.parse("peer: 'bob' " + quarter, QuoteQuery.class));
+    Quote quote =
+        calls("alice").getQuote(TextFormat.parse("peer: 'bob' " + quarter, QuoteQuery.class));
     assertThat(quote.getMaturity()).isEqualTo(750_000);
     assertThat(quote.getInterestForLife()).isBetween(2 * 3780L, 2 * 3805L);
   }

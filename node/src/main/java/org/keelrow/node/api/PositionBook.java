@@ -136,7 +136,7 @@ final class PositionBook {
           .ifPresent(
               value -> position.setLatestFixing(value * first.unit().parts() / unit.parts()));
       return position
-.setNearestCapPpm(Math.max(0, position.getNearestCapPpm()))
+          .setNearestCapPpm(Math.max(0, position.getNearestCapPpm()))
           .setIndex(first.index())
           .setMonth(key.month().toString())
           .setPublisher(names.ref(key.publisher()))
