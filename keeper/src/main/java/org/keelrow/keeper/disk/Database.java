@@ -77,10 +77,11 @@ final class Database implements AutoCloseable {
       all.add(new ColumnFamilyDescriptor(Family.name(family).getBytes(UTF_8), tuning.records));
     }
     all.add(new ColumnFamilyDescriptor("accounts".getBytes(UTF_8), tuning.small));
+    all.add(new ColumnFamilyDescriptor("garbage".getBytes(UTF_8), tuning.small));
     all.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small));
     db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
     families = handles.subList(0, Family.COUNT);
-    merges = new Merges(db, families, tuning, limits);
+    merges = new Merges(db, families, handles.get(Family.COUNT + 1), tuning, limits);
     accountKeys = handles.get(Family.COUNT);
     try (RocksIterator each = db.newIterator(accountKeys)) {
       each.seekToFirst();

@@ -1,5 +1,6 @@
 package org.keelrow.keeper.disk;
 
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -35,10 +36,9 @@ final class Merges implements AutoCloseable {
   /** Fewer old values than this in a family are not worth a merge. */
   private final long leastGarbage;
 
-  /**
-   * About how many bytes of each family are old values. A restart forgets them, and they go with
-   * the family's next whole merge.
-   */
+  private final ColumnFamilyHandle garbageCounts;
+
+  /** About how many bytes of each family are old values. */
   private final AtomicLongArray garbage = new AtomicLongArray(Family.COUNT);
 
   private final ExecutorService thread =
@@ -52,15 +52,32 @@ final class Merges implements AutoCloseable {
     }
   }
 
-  Merges(RocksDB db, List<ColumnFamilyHandle> families, Tuning tuning, Limits limits) {
+  /**
+   * @param garbageCounts where it stores how much of each family is old values
+   */
+  Merges(
+      RocksDB db,
+      List<ColumnFamilyHandle> families,
+      ColumnFamilyHandle garbageCounts,
+      Tuning tuning,
+      Limits limits) {
     this.db = db;
     this.families = families;
     this.tuning = tuning;
     this.leastGarbage = limits.stageBytes() / 2;
+    this.garbageCounts = garbageCounts;
+    for (int family = 0; family < Family.COUNT; family++) {
+      byte[] key = {(byte) family};
+      byte[] stored = Rocks.call(() -> db.get(garbageCounts, key));
+      // Layout 2 kept no count.
+      garbage.set(family, stored == null ? bytes(files(family)) / 3 : ByteBuffer.wrap(stored).getLong());
+    }
   }
 
-  void noteGarbage(int family, long bytes) {
-    garbage.addAndGet(family, bytes);
+  /** It is not synced, since a count that is a little out only moves a merge. */
+  synchronized void noteGarbage(int family, long bytes) {
+    byte[] count = ByteBuffer.allocate(Long.BYTES).putLong(garbage.addAndGet(family, bytes)).array();
+    Rocks.run(() -> db.put(garbageCounts, new byte[] {(byte) family}, count));
   }
 
   /** Sets the pace, also of a merge under way, and starts those that are due. */
@@ -100,7 +117,7 @@ final class Merges implements AutoCloseable {
       List<String> names = files.stream().map(SstFileMetaData::fileName).toList();
       db.compactFiles(tuning.merge, family, names, 0, 0, null);
     }
-    garbage.addAndGet(need.family(), -freed);
+    noteGarbage(need.family(), -freed);
   }
 
   private Need greatestNeed() {

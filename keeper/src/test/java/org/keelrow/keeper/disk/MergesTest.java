@@ -59,6 +59,24 @@ class MergesTest {
   }
 
   @Test
+  void oldValuesAreRememberedThroughRestarts() throws Exception {
+    try (Database database = new Database(folder, LIMITS)) {
+      for (int file = 0; file < 10; file++) {
+        add(database, file * RECORDS, value(0));
+      }
+    }
+    for (int file = 0; file < 6; file++) {
+      try (Database database = new Database(folder, LIMITS)) {
+        add(database, file * RECORDS, value(1));
+      }
+    }
+    try (Database database = new Database(folder, LIMITS)) {
+      database.add(new Stage(), _ -> {});
+      Keepers.await("a merge", () -> database.bytes(SPACE) < 15 * STAGE_BYTES);
+    }
+  }
+
+  @Test
   void deletedRecordsGiveUpTheirRoom() throws Exception {
     try (Database database = new Database(folder, LIMITS)) {
       for (byte[] value : Arrays.asList(value(1), null)) {

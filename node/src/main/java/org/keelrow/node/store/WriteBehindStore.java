@@ -26,7 +26,7 @@ import org.keelrow.protocol.store.Write;
 public final class WriteBehindStore implements Store, AutoCloseable {
   private static final long FLUSH_BYTES = 8 << 20;
   private static final long FULL_BYTES = 48 << 20;
-  private static final int ENTRY_OVERHEAD_BYTES = 128;
+  private static final long ENTRY_OVERHEAD_BYTES = 128;
 
   private final RocksCache disk;
 
