@@ -56,6 +56,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [sealed-records](sealed-records.md): Sealing a node's records against its keepers.
 - [keeper-disk](keeper-disk.md): An append log with RocksDB behind it.
 - [keeper-merges](keeper-merges.md): What a keeper spends on merges and wake-ups.
+- [keeper-writes](keeper-writes.md): Where the disk's bytes go, and merging only for a reason.
 - [keeper-heap](keeper-heap.md): What filled a keeper's heap.
 - [watchtower-reads](watchtower-reads.md): Making the watchtower's work grow with disputes and not with writes.
 - [further-answers](further-answers.md): Keeping repeated answers from delaying first ones.

@@ -14,6 +14,7 @@ rewriting contracts rewrote every lease.
 **Choice.** Avoid the work.
 
 - Contracts live in other column families than leases, and a family merges only when it has 16 files.
+  That was [later replaced](keeper-writes.md).
 - There is no memtable. Writes gather in a hash table of reused arrays, and go to RocksDB as sorted files.
 - One thread reads, syncs and replies. Everything that costs time for each write is on another.
 - The next log file is renamed or filled in the background, so a sync never waits for the file system's journal.

@@ -24,6 +24,8 @@ The node's cache is in clear, so to take an old record out of the digest it must
 of the record, and a key for each salt. It also ends the question of nonces: random ones under one key reach GCM's limit of 2³² in twenty hours at 60,000 a
 second, and a counter is lost with the disk. Keys of requests, notes and events are wrapped and not hashed, because a deletion in an entry has no value in which to carry the real key.
 
+The salt has [since become the tag](keeper-writes.md#sealing) too, under one AES key.
+
 A MAC for each keeper would be cheaper than a signature for each entry, but a new keeper could check nothing that was written before it came.
 
 ## Cost

@@ -70,13 +70,15 @@ final class Merges implements AutoCloseable {
       byte[] key = {(byte) family};
       byte[] stored = Rocks.call(() -> db.get(garbageCounts, key));
       // Layout 2 kept no count.
-      garbage.set(family, stored == null ? bytes(files(family)) / 3 : ByteBuffer.wrap(stored).getLong());
+      garbage.set(
+          family, stored == null ? bytes(files(family)) / 3 : ByteBuffer.wrap(stored).getLong());
     }
   }
 
   /** It is not synced, since a count that is a little out only moves a merge. */
   synchronized void noteGarbage(int family, long bytes) {
-    byte[] count = ByteBuffer.allocate(Long.BYTES).putLong(garbage.addAndGet(family, bytes)).array();
+    byte[] count =
+        ByteBuffer.allocate(Long.BYTES).putLong(garbage.addAndGet(family, bytes)).array();
     Rocks.run(() -> db.put(garbageCounts, new byte[] {(byte) family}, count));
   }
 
