@@ -18,6 +18,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.core.Stored;
@@ -26,16 +27,8 @@ import org.keelrow.protocol.party.core.Stored;
 class MachinesTest {
   private static final String PARTY = Party.class.getPackageName();
 
-  /** Packages that are not machines of their own yet, and so may still reach into each other. */
-  private static final Set<String> NOT_YET = Set.of("lease", "channel", "account");
-
-  /** Records whose fields others still set. */
-  private static final Set<String> OPEN_RECORDS =
-      Set.of("LeaseState", "ChannelState", "PartyState", "RequestState");
-
-  /** The party's own classes that a machine must not see. The rest are what its host gives it. */
-  private static final Set<String> WIRING =
-      Set.of("Party", "Router", "Context", "Commands", "Views", "Housekeeping");
+  /** What a party's host gives it and gets from it. A machine sees nothing else of the party. */
+  private static final Set<String> BOUNDARY = Set.of("Setup", "Effects", "Send", "Answered");
 
   private static final Set<String> SAVES =
       Set.of("save", "changed", "completed", "saveWithTheNextChange");
@@ -48,8 +41,8 @@ class MachinesTest {
   private static final DescribedPredicate<JavaClass> RECORDS =
       assignableTo(Stored.class)
           .or(assignableTo(Stored.Part.class))
-          .and(describe("not the base", type -> !type.getName().startsWith(Stored.class.getName())))
-          .and(describe("rebuilt", type -> !OPEN_RECORDS.contains(type.getSimpleName())));
+          .and(
+              describe("not the base", type -> !type.getName().startsWith(Stored.class.getName())));
 
   @Test
   void aMachineSeesOnlyTheCoreAndTheSeam() {
@@ -82,11 +75,13 @@ class MachinesTest {
             CLASSES.that(RECORDS).stream()
                 .flatMap(type -> type.getMethods().stream())
                 .filter(method -> !method.getModifiers().contains(JavaModifier.STATIC))
-                .filter(MachinesTest::changesAField))
+                .filter(method -> !method.getModifiers().contains(JavaModifier.PRIVATE))
+                .filter(method -> withItsHelpers(method).anyMatch(MachinesTest::changesAField)))
         .isNotEmpty()
         .filteredOn(
             method ->
-                method.getMethodCallsFromSelf().stream()
+                withItsHelpers(method)
+                    .flatMap(part -> part.getMethodCallsFromSelf().stream())
                     .noneMatch(call -> SAVES.contains(call.getName())))
         .isEmpty();
   }
@@ -97,17 +92,22 @@ class MachinesTest {
     }
     String to = packageOf(target);
     if (to.isEmpty()) {
-      return !WIRING.contains(target.getSimpleName()) || NOT_YET.contains(from);
+      return BOUNDARY.contains(target.getSimpleName());
     }
-    return to.equals(from)
-        || to.equals("core")
-        || (to.equals("seam") && !from.equals("core"))
-        || (NOT_YET.contains(from)
-            && (NOT_YET.contains(to) || target.getSimpleName().endsWith("Machine")));
+    return to.equals(from) || to.equals("core") || (to.equals("seam") && !from.equals("core"));
   }
 
   private static String packageOf(JavaClass type) {
     return type.getPackageName().substring(PARTY.length()).replace(".", "");
+  }
+
+  private static Stream<JavaMethod> withItsHelpers(JavaMethod method) {
+    return Stream.concat(
+        Stream.of(method),
+        method.getMethodCallsFromSelf().stream()
+            .flatMap(call -> call.getTarget().resolveMember().stream())
+            .filter(called -> called.getModifiers().contains(JavaModifier.PRIVATE))
+            .flatMap(MachinesTest::withItsHelpers));
   }
 
   /** It sets a field that is stored, or as a command changes a collection. */
@@ -119,6 +119,7 @@ class MachinesTest {
 
   private static boolean setsAStoredField(JavaFieldAccess access) {
     return access.getAccessType() == JavaFieldAccess.AccessType.SET
+        && RECORDS.test(access.getTargetOwner())
         && access.getTarget().resolveMember().stream()
             .noneMatch(field -> field.getModifiers().contains(JavaModifier.TRANSIENT));
   }

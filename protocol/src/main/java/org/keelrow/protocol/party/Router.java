@@ -1,38 +1,181 @@
 package org.keelrow.protocol.party;
 
+import java.util.Collection;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.party.lease.LeaseReading;
-import org.keelrow.protocol.party.lease.LeaseState;
-import org.keelrow.protocol.party.lease.Leases;
+import org.keelrow.protocol.party.account.Account;
+import org.keelrow.protocol.party.channel.ChannelMachine;
+import org.keelrow.protocol.party.contract.ContractMachine;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.lease.LeaseMachine;
+import org.keelrow.protocol.party.seam.AccountPort;
 import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.ChannelPort;
+import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.ContractPort;
 import org.keelrow.protocol.party.seam.ContractToLease;
+import org.keelrow.protocol.party.seam.DepositWanted;
 import org.keelrow.protocol.party.seam.LeaseFacts;
+import org.keelrow.protocol.party.seam.LeasePort;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
+import org.keelrow.protocol.party.seam.LeaseToContract;
+import org.keelrow.protocol.party.seam.PotCredited;
+import org.keelrow.protocol.party.seam.ProxyFacts;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 
-/**
- * Carries events and facts between a party's machines. It is the only class that knows them all.
- */
-final class Router implements ContractPort {
-  private final Context c;
+/** Holds a party's machines, and carries the events and facts that pass between them. */
+final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort {
+  final ContractMachine contracts;
+  final LeaseMachine leases;
+  final ChannelMachine channels;
+  final Account account;
 
-  Router(Context c) {
-    this.c = c;
+  Router(MachineContext shared, Setup setup) {
+    contracts = new ContractMachine(shared, setup, this);
+    leases = new LeaseMachine(shared, setup, this);
+    channels = new ChannelMachine(shared, this);
+    account = new Account(shared, this);
+  }
+
+  /** Rebuilds what the machines keep in memory from their records. */
+  void restore(Store store, int party) {
+    scan(store, party, Records.Kind.CHANNEL, (_, value) -> channels.restore(value));
+    scan(
+        store,
+        party,
+        Records.Kind.LEASE,
+        (key, value) -> leases.restore(Views.address(key), value));
+    channels.onLeasesRestored();
+    scan(
+        store,
+        party,
+        Records.Kind.CONTRACT,
+        (key, value) -> contracts.restore(Views.address(key), value));
+  }
+
+  boolean hasStatusesWaiting() {
+    return leases.statusesWaiting() + contracts.statusesWaiting() > 0
+        || channels.hasStatusesWaiting();
+  }
+
+  boolean hasReady() {
+    return channels.hasReady() || leases.hasReady() || contracts.hasReady();
+  }
+
+  /** Advances every record that something has happened to, until none is left. */
+  void settle() {
+    do {
+      channels.advanceReady();
+      leases.advanceReady();
+      contracts.advanceReady();
+      if (!hasReady()) {
+        channels.propose();
+      }
+    } while (hasReady());
+  }
+
+  // Events.
+
+  @Override
+  public void send(ContractToLease event) {
+    leases.on(event);
+  }
+
+  @Override
+  public void send(LeaseToContract event) {
+    contracts.on(event);
+  }
+
+  @Override
+  public void send(LeaseToChannel event) {
+    channels.on(event);
+  }
+
+  @Override
+  public void send(ChannelToLease event) {
+    leases.on(event);
+  }
+
+  @Override
+  public void send(DepositWanted event) {
+    account.on(event);
+  }
+
+  @Override
+  public void send(PotCredited event) {
+    leases.on(event);
+  }
+
+  @Override
+  public void catchUpLease(Hash address) {
+    leases.catchUp(address);
+  }
+
+  @Override
+  public void catchUpContract(Hash address) {
+    contracts.catchUp(address);
+  }
+
+  // Facts.
+
+  @Override
+  public @Nullable ContractFacts contract(Hash address) {
+    return contracts.facts(address);
   }
 
   @Override
   public @Nullable LeaseFacts lease(Hash address) {
-    LeaseState lease = c.lease(address);
-    return lease == null ? null : new LeaseReading(lease, c.params);
+    leases.catchUp(address);
+    return leases.facts(address);
+  }
+
+  @Override
+  public @Nullable ProxyFacts proxiesOf(Hash lease) {
+    return leases.proxyFacts(lease);
+  }
+
+  @Override
+  public boolean awaitsPot(Hash lease) {
+    return leases.awaitsPot(lease);
+  }
+
+  @Override
+  public long feeReserve() {
+    return leases.feeReserve();
   }
 
   @Override
   public @Nullable ChannelFacts channel(int id) {
-    return c.channels.get(id);
+    return channels.facts(id);
   }
 
   @Override
-  public void send(ContractToLease event) {
-    Leases.on(c, event);
+  public Collection<? extends ChannelFacts> channels() {
+    return channels.all();
+  }
+
+  @Override
+  public boolean hasHeardFrom(int neighbour, long since) {
+    return channels.hasHeardFrom(neighbour, since);
+  }
+
+  @Override
+  public long fundsUnderWay() {
+    return account.fundsUnderWay();
+  }
+
+  private static void scan(
+      Store store, int party, Records.Kind kind, BiConsumer<byte[], byte[]> visitor) {
+    byte[] prefix = Records.prefix(party, kind);
+    store.scan(
+        prefix,
+        prefix,
+        (key, value) -> {
+          visitor.accept(key, value);
+          return true;
+        });
   }
 }

@@ -4,8 +4,10 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.party.core.Journal;
+import org.keelrow.protocol.party.core.MachineContext;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
 /**
@@ -19,6 +21,7 @@ final class Sweep {
   private static final int MARKS_A_RUN = 256;
   private static final int READS_A_MARK = 3;
 
+  private final Store store;
   private long dueAt = Long.MAX_VALUE;
   private boolean eventsDone;
   private int readsOwed;
@@ -28,23 +31,27 @@ final class Sweep {
 
   private byte @Nullable [] nextRequest;
 
+  Sweep(Store store) {
+    this.store = store;
+  }
+
   /** The parties of a node are due at different heights. */
-  void start(Context c) {
-    dueAt = c.height + c.account % c.params.lease();
+  void start(MachineContext c) {
+    dueAt = c.height() + c.account % c.params.lease();
   }
 
-  boolean isDue(Context c) {
-    return c.height >= dueAt || readsOwed > 0 || c.requests.marksSinceSweep >= MARKS_A_RUN;
+  boolean isDue(MachineContext c) {
+    return c.height() >= dueAt || readsOwed > 0 || c.requests.marksSinceSweep >= MARKS_A_RUN;
   }
 
-  void run(Context c, int most) {
+  void run(MachineContext c, int most) {
     readsOwed += READS_A_MARK * c.requests.marksSinceSweep;
     c.requests.marksSinceSweep = 0;
-    if (c.height < dueAt) {
+    if (c.height() < dueAt) {
       int reads = Math.min(most, readsOwed);
       readsOwed = sweepRequests(c, reads) ? 0 : readsOwed - reads;
-    } else if (c.height <= c.margins.retention() || (eventsDone && sweepRequests(c, most))) {
-      dueAt = c.height + c.params.lease();
+    } else if (c.height() <= c.margins.retention() || (eventsDone && sweepRequests(c, most))) {
+      dueAt = c.height() + c.params.lease();
       eventsDone = false;
     } else if (!eventsDone) {
       eventsDone = sweepEvents(c, most);
@@ -52,9 +59,9 @@ final class Sweep {
   }
 
   /** Events are in order of age, so it stops at the first that stays. Says if it got there. */
-  private boolean sweepEvents(Context c, int most) {
-    long before = c.height - c.margins.retention();
-    long archived = c.setup.store().archive().through(c.account);
+  private boolean sweepEvents(MachineContext c, int most) {
+    long before = c.height() - c.margins.retention();
+    long archived = store.archive().through(c.account);
     nextEvents =
         scan(
             c,
@@ -65,7 +72,7 @@ final class Sweep {
               Event last = Journal.decode(value).getLast();
               boolean old = last.height() < before && last.number() <= archived;
               if (old) {
-                c.looseWrites.add(new Write(key, null));
+                c.outbox.write(new Write(key, null));
                 c.journal.noteCount();
               }
               return old;
@@ -74,7 +81,7 @@ final class Sweep {
   }
 
   /** Ids are in no order of age, so all are read. Says if it reached the last. */
-  private boolean sweepRequests(Context c, int most) {
+  private boolean sweepRequests(MachineContext c, int most) {
     nextRequest =
         scan(
             c,
@@ -83,9 +90,9 @@ final class Sweep {
             most,
             (key, value) -> {
               RequestState request = RequestState.decode(0, value);
-              long kept = request.brief ? c.margins.markRetention() : c.margins.retention();
-              if (request.height + kept < c.height) {
-                c.looseWrites.add(new Write(key, null));
+              long kept = request.isBrief() ? c.margins.markRetention() : c.margins.retention();
+              if (request.height + kept < c.height()) {
+                c.outbox.write(new Write(key, null));
               }
               return true;
             });
@@ -93,8 +100,8 @@ final class Sweep {
   }
 
   /** Returns the key at which to go on, if it stopped for having read enough. */
-  private static byte @Nullable [] scan(
-      Context c,
+  private byte @Nullable [] scan(
+      MachineContext c,
       Records.Kind kind,
       byte @Nullable [] from,
       int most,
@@ -102,15 +109,13 @@ final class Sweep {
     byte[] prefix = Records.prefix(c.account, kind);
     byte[][] next = {null};
     int[] read = {0};
-    c.setup
-        .store()
-        .scan(
-            prefix,
-            from == null ? prefix : from,
-            (key, value) -> {
-              next[0] = read[0]++ == most ? key : null;
-              return next[0] == null && visitor.test(key, value);
-            });
+    store.scan(
+        prefix,
+        from == null ? prefix : from,
+        (key, value) -> {
+          next[0] = read[0]++ == most ? key : null;
+          return next[0] == null && visitor.test(key, value);
+        });
     return next[0];
   }
 }

@@ -1,16 +1,15 @@
 package org.keelrow.protocol.party;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.channel.ChannelCodec;
 import org.keelrow.protocol.party.contract.ContractCodec;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.PartyState;
 import org.keelrow.protocol.party.core.RequestState;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.lease.LeaseCodec;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
@@ -23,8 +22,8 @@ public final class RecordCodecs {
     int account = Records.account(key);
     return switch (kindOf(key)) {
       case PARTY -> PartyState.load(holding(value), account).encode();
-      case CHANNEL -> ChannelState.decode(account, value).encode();
-      case LEASE -> LeaseState.decode(account, Views.address(key), value, params).encode();
+      case CHANNEL -> ChannelCodec.recode(account, value);
+      case LEASE -> LeaseCodec.recode(account, Views.address(key), value, params);
       case CONTRACT -> ContractCodec.recode(account, Views.address(key), value);
       case REQUEST ->
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
@@ -35,22 +34,15 @@ public final class RecordCodecs {
 
   /** A lease's record as releases wrote it that kept no list of unfinished renewals. */
   public static byte[] withoutUnfinishedRenewals(byte[] key, byte[] value, Params params) {
-    LeaseState lease = LeaseState.decode(Records.account(key), Views.address(key), value, params);
-    lease.unfinished = List.of();
-    return lease.encode();
+    return LeaseCodec.withoutUnfinishedRenewals(
+        Records.account(key), Views.address(key), value, params);
   }
 
   /**
    * A lease's record as releases wrote it that noted no reference, nor which version added a proxy.
    */
   public static byte[] withUndatedProxies(byte[] key, byte[] value, Params params) {
-    LeaseState lease = LeaseState.decode(Records.account(key), Views.address(key), value, params);
-    lease.reference = null;
-    for (int hop : lease.hops()) {
-      LeaseState.Placed placed = lease.placed(hop);
-      lease.place(hop, placed == null ? null : placed.withAddedIn(LeaseState.Placed.UNKNOWN));
-    }
-    return lease.encode();
+    return LeaseCodec.withUndatedProxies(Records.account(key), Views.address(key), value, params);
   }
 
   public static Records.Kind kindOf(byte[] key) {

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.channel;
 
-import java.util.List;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
@@ -10,43 +9,36 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.party.seam.ChannelToLease;
 
 /** A channel on the ledger: making a claim, answering one, and taking in how it ended. */
-public final class ChannelClaims {
+final class ChannelClaims {
   private ChannelClaims() {}
 
-  public static long waitId(int channel) {
+  static long waitId(int channel) {
     return Requests.idOf("close channel", out -> out.count(channel));
   }
 
-  static void onStatus(Context c, Status.Channel status) {
+  static void onStatus(ChannelContext c, Status.Channel status) {
     ChannelState channel = c.channels.get(status.id());
     if (channel == null) {
       channel = ChannelState.empty(c.account, status);
       c.channels.add(channel);
     }
-    channel.heardAt = c.height;
-    Status.Channel before = channel.status;
+    channel.inFlight.heardAt = c.height();
+    Status.Channel before = channel.status();
     if (status.equals(before)) {
       return;
     }
-    channel.status = status;
-    c.changed(channel);
-    c.busyChannels.add(channel);
+    boolean wasOpen = channel.phase() instanceof ChannelPhase.Open;
+    channel.onLedger(status, c.height());
+    c.busy.add(channel);
     ChannelFunds.recordChanges(c, channel, before);
     if (!status.isUsable()) {
-      Status.Window window = status.window();
-      boolean stale = status.shown() < channel.applied.number();
-      String who =
-          window == null
-              ? "someone"
-              : window.sender() == c.account ? "this party" : "the neighbour";
-      trouble(
-          c,
-          channel,
-          who + " claimed it" + (stale ? " with the stale version " + status.shown() : ""));
+      if (wasOpen) {
+        tellOfClaim(c, channel, describeClaim(c, channel));
+      }
       c.requests.succeedAll(waitId(channel.id()), Reply.Done.with(channel.id()));
       answer(c, channel);
     }
@@ -55,55 +47,72 @@ public final class ChannelClaims {
     }
   }
 
-  /** Decides to close the channel. That is saved before the claim leaves, and ends all signing. */
-  public static void claim(Context c, ChannelState channel, String reason) {
-    if (channel.isUsable()) {
-      channel.claimed = true;
-      channel.repeatAt = 0;
-      trouble(c, channel, reason);
+  /** Decides to close the channel, unless it is claimed already. */
+  static void claim(ChannelContext c, ChannelState channel, String reason) {
+    if (channel.phase() instanceof ChannelPhase.Open) {
+      channel.claim(c.height());
+      channel.inFlight.repeatAt = 0;
+      tellOfClaim(c, channel, reason);
       repeat(c, channel);
     }
   }
 
   /** Repeats a claim or an answer that the ledger does not show yet. */
-  static void repeat(Context c, ChannelState channel) {
-    if (c.height < channel.repeatAt) {
+  static void repeat(ChannelContext c, ChannelState channel) {
+    if (c.height() < channel.inFlight.repeatAt) {
       return;
     }
-    if (channel.claimed && channel.status.isUsable()) {
+    if (channel.phase() instanceof ChannelPhase.Claiming) {
       c.submit(new Item.ClaimChannel(channel.id(), channel.versions.complete()));
-      channel.repeatAt = c.margins.retry(channel.troubleAt, c.height);
+      channel.inFlight.repeatAt = c.margins.retry(channel.claimedAt(), c.height());
     }
     answer(c, channel);
   }
 
   /** Rule 8. A party does not answer its own claim: nothing has counted for it since. */
-  static void answer(Context c, ChannelState channel) {
+  static void answer(ChannelContext c, ChannelState channel) {
     Answer answer = channel.answer();
-    Status.Window window = channel.status.window();
+    Status.Window window = channel.status().window();
     if (answer != null
         && window != null
         && window.sender() != c.account
-        && answer.beats(channel.status)) {
+        && answer.beats(channel.status())) {
       c.outbox.answer(answer);
-      channel.repeatAt = c.height + 2;
+      channel.inFlight.repeatAt = c.height() + 2;
     }
   }
 
-  private static void trouble(Context c, ChannelState channel, String reason) {
-    if (channel.troubleAt == 0) {
-      channel.troubleAt = Math.max(1, c.height);
-      channel.reason = reason;
-      c.journal.money(Event.Kind.CHANNEL_DISPUTED, Hash.ZERO, channel.id(), 0, 0, 0, reason);
-      c.changed(channel);
-      c.busyChannels.add(channel);
-      visitLeases(c, channel);
+  private static String describeClaim(ChannelContext c, ChannelState channel) {
+    Status.Window window = channel.status().window();
+    long shown = channel.status().shown();
+    String who =
+        window == null ? "someone" : window.sender() == c.account ? "this party" : "the neighbour";
+    return who
+        + " claimed it"
+        + (shown < channel.counted.version().number() ? " with the stale version " + shown : "");
+  }
+
+  private static void tellOfClaim(ChannelContext c, ChannelState channel, String reason) {
+    channel.explain(reason);
+    c.journal.money(Event.Kind.CHANNEL_DISPUTED, Hash.ZERO, channel.id(), 0, 0, 0, reason);
+    c.busy.add(channel);
+    c.port.send(new ChannelToLease.LeasesDue(channel));
+  }
+
+  /** Gives up what a closed channel owes beyond its proxies, once it can never pay that. */
+  static void writeOffTheRest(ChannelContext c, ChannelState channel) {
+    long owed = channel.owed();
+    if (owed > 0 && channel.proxies() == 0 && channel.isSpent(c.height(), c.margins.window())) {
+      channel.writeOff(owed);
+
+      c.journal.money(
+          Event.Kind.CHANNEL_CLOSED, Hash.ZERO, channel.id(), 0, 0, -owed, Event.UNPAID);
     }
   }
 
   /** Makes the records show the version that stood, and drops every other. */
-  private static void closed(Context c, ChannelState channel) {
-    long stood = channel.status.shown();
+  private static void closed(ChannelContext c, ChannelState channel) {
+    long stood = channel.status().shown();
     Proposal<ChannelVersion, Change> signed =
         channel.proposalsThatCouldStand().stream()
             .filter(proposal -> proposal.version().number() == stood)
@@ -111,31 +120,27 @@ public final class ChannelClaims {
             .orElse(null);
     if (signed != null && stood != channel.versions.held().number()) {
       channel.versions.adopt(signed.version());
-      channel.unapplied =
+      channel.counted.replace(
           signed.changes().stream()
               .map(mine -> new Change(mine.slot(), mine.proxy(), mine.pays(), null))
-              .toList();
+              .toList());
     }
     if (!channel.isCurrent() && channel.versions.held().number() == stood) {
       ChannelProxies.apply(c, channel);
     }
-    channel.versions.adopt(channel.applied);
-    channel.unapplied = List.of();
-    channel.overtaken = List.of();
-    if (channel.applied.number() != stood) {
-      channel.reason += "; the stale version stood";
+    channel.versions.adopt(channel.counted.version());
+    channel.counted.dropTheRest();
+    if (channel.counted.version().number() != stood) {
+      channel.explain(channel.reason() + "; the stale version stood");
     }
     long free =
         channel
-            .applied
-            .free(channel.status.deposited(), channel.status.withdrawn())
+            .counted
+            .version()
+            .free(channel.status().deposited(), channel.status().withdrawn())
             .of(channel.side);
     c.journal.money(
-        Event.Kind.CHANNEL_CLOSED, Hash.ZERO, channel.id(), -free, 0, free, channel.reason);
-    visitLeases(c, channel);
-  }
-
-  public static void visitLeases(Context c, ChannelState channel) {
-    channel.slots.forEach(lease -> c.leaseAgenda.add(c.height, lease));
+        Event.Kind.CHANNEL_CLOSED, Hash.ZERO, channel.id(), -free, 0, free, channel.reason());
+    c.port.send(new ChannelToLease.LeasesDue(channel));
   }
 }

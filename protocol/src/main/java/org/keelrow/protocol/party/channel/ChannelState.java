@@ -1,101 +1,72 @@
 package org.keelrow.protocol.party.channel;
 
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Withdrawal;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.Removals;
 import org.keelrow.protocol.store.Records;
 
-/** One party's record of a channel. Its proxies are in their leases' records. Always in memory. */
-public final class ChannelState extends Stored implements ChannelFacts {
-  static final int MAX_REASON = 400;
+/**
+ * One party's state of a channel: its {@link ChannelPhase}, and the parts that hold its versions
+ * and withdrawals. Its proxies are in their leases' records. It is always in memory, and {@link
+ * ChannelRecord} is its stored form.
+ */
+final class ChannelState extends Stored implements ChannelFacts {
+  final Side side;
+  final Versions<ChannelVersion, Change> versions;
+  final Counted counted;
+  final Withdrawals withdrawals;
+  final UnwrittenRemovals unwritten;
+  final ChannelInFlight inFlight = new ChannelInFlight();
 
-  public final Side side;
-  public final Versions<ChannelVersion, Change> versions;
-  public Status.Channel status;
+  private ChannelPhase phase;
+  private Status.Channel status;
+  private String reason;
+  private int proxies;
+  private long writtenOff;
+  private OptionalLong handOffUntil;
 
-  /** The last version that counts. The leases' records and the tree show this one. */
-  public ChannelVersion applied;
-
-  /** What leads from there to the held version. Its removal signatures are the neighbour's. */
-  List<Change> unapplied = List.of();
-
-  /** This party's proposals below the held version. Until that counts, any of them could stand. */
-  List<Proposal<ChannelVersion, Change>> overtaken = List.of();
-
-  /** The highest such proposal below the version that counts, or 0. */
-  long lastOvertaken;
-
-  /** The removal signatures that went with this party's acceptance of the held version. */
-  List<Signature> removalsGiven = List.of();
-
-  /** Withdrawals that this party has signed and that may still land. */
-  @Nullable Withdrawal ownWithdrawal;
-
-  @Nullable Withdrawal peerWithdrawal;
-  long withdrawalRequest;
-
-  /** Whether this party has decided to claim it. */
-  boolean claimed;
-
-  /** When this party decided to claim it or first saw a claim; 0 if neither. */
-  public long troubleAt;
-
-  public String reason = "";
-
-  /** How many proxies have been neither removed nor paid. */
-  public int proxies;
-
-  /** How much of what the ledger says it owes this party will never come. */
-  long writtenOff;
-
-  /** The last height at which a hand-off that this party sent from it could still land. */
-  public long handOffUntil;
-
-  public final UnwrittenRemovals unwritten = new UnwrittenRemovals();
-
-  // Not saved.
-  public final ProxySlots slots = new ProxySlots();
-
-  /** The status whose money was last counted against the proxies. */
-  public Status.@Nullable Channel audited;
-
-  /** Leases that may want a change in the next version. */
-  public final Set<Hash> wishes = new LinkedHashSet<>();
-
-  /** A proposal that came while the version before it did not count yet. */
-  @Nullable Proposal<ChannelVersion, Change> parked;
-
-  /** The sum of its proxies' totals. */
-  public long carried;
-
-  /** The last block that had its status. */
-  long heardAt;
-
-  long pingedAt;
-  long repeatAt;
-
-  private ChannelState(Status.Channel status, Versions<ChannelVersion, Change> versions) {
+  ChannelState(
+      Status.Channel status,
+      ChannelPhase phase,
+      Versions<ChannelVersion, Change> versions,
+      Counted counted,
+      Withdrawals withdrawals,
+      UnwrittenRemovals unwritten,
+      String reason,
+      int proxies,
+      long writtenOff,
+      OptionalLong handOffUntil) {
     this.status = status;
-    this.versions = versions;
+    this.phase = phase;
+    this.versions = own(versions);
+    this.counted = own(counted);
+    this.withdrawals = own(withdrawals);
+    this.unwritten = own(unwritten);
+    this.reason = reason;
+    this.proxies = proxies;
+    this.writtenOff = writtenOff;
+    this.handOffUntil = handOffUntil;
     side = versions.side;
-    applied = versions.held();
   }
 
   /** A channel as it was before the first deposit. */
@@ -114,63 +85,268 @@ public final class ChannelState extends Stored implements ChannelFacts {
             false,
             0,
             Amounts.NONE);
+    ChannelVersion initial = ChannelVersion.initial(seen.id());
     return new ChannelState(
-        status, new Versions<>(seen.sideOf(account), ChannelVersion.initial(seen.id()), null));
+        status,
+        ChannelPhase.Open.NOW,
+        new Versions<>(seen.sideOf(account), initial, null),
+        new Counted(initial, List.of(), List.of(), 0, List.of()),
+        new Withdrawals(null, null, 0),
+        UnwrittenRemovals.none(),
+        "",
+        0,
+        0,
+        OptionalLong.empty());
   }
 
-  public static ChannelState decode(int account, byte[] value) {
-    In in = new In(value);
-    Answer.OnChannel answer = Records.answer(in, Answer.OnChannel.class);
-    Status.Channel status = Status.read(in, Status.Channel.class);
-    Cosigned<ChannelVersion> complete = answer == null ? null : answer.version();
-    ChannelState channel =
-        new ChannelState(
-            status,
-            Versions.read(
-                in, status.sideOf(account), complete, ChannelVersion::read, Change::read));
-    if (in.flag()) {
-      channel.applied = ChannelVersion.read(in);
-      channel.unapplied = in.list(Proposal.MAX_CHANGES, Change::read);
-      channel.overtaken =
-          in.list(Integer.MAX_VALUE, i -> Proposal.read(i, ChannelVersion::read, Change::read));
+  // What it is.
+
+  @Override
+  public int id() {
+    return status.id();
+  }
+
+  @Override
+  public int peer() {
+    return side == Side.FIRST ? status.second() : status.first();
+  }
+
+  @Override
+  public Side side() {
+    return side;
+  }
+
+  @Override
+  public Status.Channel status() {
+    return status;
+  }
+
+  ChannelPhase phase() {
+    return phase;
+  }
+
+  @Override
+  public boolean isUsable() {
+    return phase instanceof ChannelPhase.Open;
+  }
+
+  @Override
+  public long claimedAt() {
+    return ((ChannelPhase.Claimed) phase).since();
+  }
+
+  /** Why it is being closed, in words; or empty. */
+  String reason() {
+    return reason;
+  }
+
+  @Nullable Answer answer() {
+    Cosigned<ChannelVersion> complete = versions.complete();
+    return complete == null ? null : new Answer.OnChannel(complete);
+  }
+
+  /** Whether the held version counts. */
+  boolean isCurrent() {
+    return counted.version().number() == versions.held().number();
+  }
+
+  /** What this party has proposed on top of the last version that counts. */
+  List<Proposal<ChannelVersion, Change>> proposalsThatCouldStand() {
+    return isCurrent() ? versions.pending() : counted.overtaken();
+  }
+
+  // Its money.
+
+  /** Each side's free balance in a version. A withdrawal is spent from the moment it is signed. */
+  Amounts free(ChannelVersion version) {
+    Amounts withdrawn =
+        Amounts.seenBy(
+            side,
+            withdrawn(side, withdrawals.own()),
+            withdrawn(side.other(), withdrawals.neighbours()));
+    return version.free(status.deposited(), withdrawn);
+  }
+
+  /** The least that a side has free in any version that could still stand. */
+  long leastFree(Side of) {
+    long least = Math.min(free(counted.version()).of(of), free(versions.held()).of(of));
+    for (Proposal<ChannelVersion, Change> proposal : proposalsThatCouldStand()) {
+      least = Math.min(least, free(proposal.version()).of(of));
     }
-    channel.removalsGiven = in.list(Proposal.MAX_CHANGES, Signature::read);
-    channel.ownWithdrawal = in.maybe(Withdrawal::read);
-    channel.peerWithdrawal = in.maybe(Withdrawal::read);
-    channel.withdrawalRequest = in.signed();
-    channel.claimed = in.flag();
-    channel.troubleAt = in.count();
-    channel.reason = in.text(MAX_REASON);
-    channel.proxies = in.id();
-    if (!in.isDone()) {
-      channel.lastOvertaken = in.count();
-      channel.writtenOff = in.cents();
+    return least;
+  }
+
+  @Override
+  public Amounts freeNow() {
+    Amounts free = free(versions.held());
+    return new Amounts(free.of(side), free.of(side.other()));
+  }
+
+  @Override
+  public long ownFree() {
+    return free(counted.version()).of(side);
+  }
+
+  @Override
+  public long totalFree() {
+    return counted.version().free(status.deposited(), status.withdrawn()).total();
+  }
+
+  @Override
+  public long owed() {
+    return status.owed().of(side) - writtenOff;
+  }
+
+  /** How much of what the ledger says it owes this party will never come. */
+  long writtenOff() {
+    return writtenOff;
+  }
+
+  @Override
+  public boolean closedStale() {
+    return status.closed() && status.shown() < counted.version().number();
+  }
+
+  @Override
+  public boolean mayHaveClosedAtOwnProposal() {
+    return Side.proposerOf(status.shown()) == side && status.shown() <= counted.lastOvertaken();
+  }
+
+  /**
+   * Only an unjudged or pending hand-off's pot can still come in. That may be of a lease which this
+   * party has forgotten, so it waits until the longest window has passed with no news of the
+   * channel.
+   */
+  @Override
+  public boolean isSpent(long height, int window) {
+    return status.holds() == 0
+        && status.unjudged() == 0
+        && height >= inFlight.heardAt + (long) Params.LONGEST_WINDOWS * window;
+  }
+
+  // Its proxies.
+
+  @Override
+  public int proxies() {
+    return proxies;
+  }
+
+  @Override
+  public long carried() {
+    return inFlight.carried;
+  }
+
+  @Override
+  public void forEachLease(Consumer<Hash> visitor) {
+    inFlight.slots.forEach(visitor);
+  }
+
+  @Override
+  public boolean mayTake(int slot) {
+    return inFlight.slots.mayTake(slot);
+  }
+
+  @Override
+  public boolean mayChange(Hash lease) {
+    return counted.unapplied().stream().anyMatch(change -> change.lease().equals(lease))
+        || proposalsThatCouldStand().stream()
+            .flatMap(proposal -> proposal.changes().stream())
+            .anyMatch(change -> change.lease().equals(lease));
+  }
+
+  @Override
+  public Item.Proven prove(int slot, Proxy proxy) {
+    return new Item.Proven(proxy, inFlight.slots.tree.proof(slot));
+  }
+
+  @Override
+  public OptionalLong handOffUntil() {
+    return handOffUntil;
+  }
+
+  @Override
+  public Removals removals() {
+    return unwritten;
+  }
+
+  // Transitions.
+
+  /** Holds a complete version. Its changes wait until it counts. */
+  void complete(
+      ChannelVersion version,
+      Signature own,
+      Signature others,
+      List<Change> changes,
+      List<Signature> given) {
+    counted.await(changes, versions.pending(), given);
+    versions.complete(version, own, others);
+    completed();
+  }
+
+  /** Decides to claim it. That is saved before the claim leaves, and ends all signing. */
+  void claim(long height) {
+    long since =
+        phase instanceof ChannelPhase.Claimed was ? was.since() : Heights.of(height).getAsLong();
+    phase = ChannelPhase.claimed(status, since, true);
+    changed();
+  }
+
+  /** Takes in what the ledger says. */
+  void onLedger(Status.Channel next, long height) {
+    status = next;
+    if (phase instanceof ChannelPhase.Claimed was) {
+      phase = ChannelPhase.claimed(next, was.since(), was.claimedHere());
+    } else if (!next.isUsable()) {
+      phase = ChannelPhase.claimed(next, Heights.of(height).getAsLong(), false);
     }
-    channel.handOffUntil = in.isDone() ? 0 : in.count();
-    if (!in.isDone()) {
-      channel.unwritten.read(in);
-    }
-    return channel;
+    changed();
+  }
+
+  void explain(String words) {
+    reason = words;
+    save();
+  }
+
+  void proxyAdded(long total) {
+    proxies++;
+    inFlight.carried += total;
+    save();
+  }
+
+  /** A proxy has been removed, or in a closed channel paid or written off. */
+  void proxyEnded(long total) {
+    proxies--;
+    inFlight.carried -= total;
+    save();
+  }
+
+  void writeOff(long cents) {
+    writtenOff += cents;
+    changed();
+  }
+
+  void handOffSent(long until) {
+    handOffUntil = OptionalLong.of(until);
+    save();
+  }
+
+  @Override
+  protected void checkInvariants() {
+    require(versions.isWhole(), "its signatures and its answer are for versions that it has");
+    require(proxies >= 0, "it has no fewer proxies than none");
+    require(status.isUsable() || !(phase instanceof ChannelPhase.Open), "rule 7: a claim ends it");
+    assert versions.neverReuseANumber() : "rule 1";
+    assert !isCurrent() || (counted.unapplied().isEmpty() && counted.overtaken().isEmpty())
+        : "rule 3: nothing waits once the held version counts";
+    assert status.closed() || proxies == inFlight.slots.count() : "each proxy has a slot";
+    assert status.closed() || inFlight.slots.tree.root().equals(counted.version().root())
+        : "rule 3: the tree is that of the version which counts";
+    assert !isUsable() || leastFree(side) >= 0 : "rule 2: it signs no debt of its own";
   }
 
   @Override
   public byte[] encode() {
-    Out out = Records.begin(answer()).put(status);
-    versions.write(out);
-    out.flag(!isCurrent());
-    if (!isCurrent()) {
-      out.put(applied).list(unapplied).list(overtaken);
-    }
-    out.list(removalsGiven).maybe(ownWithdrawal).maybe(peerWithdrawal).signed(withdrawalRequest);
-    out.flag(claimed).count(troubleAt).text(reason).count(proxies);
-    boolean inAnExit = handOffUntil > 0 || unwritten.hadAnyAfter(0);
-    if (lastOvertaken > 0 || writtenOff > 0 || inAnExit) {
-      out.count(lastOvertaken).count(writtenOff);
-    }
-    if (inAnExit) {
-      out.count(handOffUntil).put(unwritten);
-    }
-    return out.toBytes();
+    return ChannelRecord.encode(this);
   }
 
   @Override
@@ -183,73 +359,9 @@ public final class ChannelState extends Stored implements ChannelFacts {
     return true;
   }
 
-  public int id() {
-    return status.id();
-  }
-
-  public int peer() {
-    return side == Side.FIRST ? status.second() : status.first();
-  }
-
-  @Nullable Answer answer() {
-    return versions.complete() == null ? null : new Answer.OnChannel(versions.complete());
-  }
-
-  /** Rule 7: whether this party has neither made nor seen a claim. */
   @Override
-  public boolean isUsable() {
-    return !claimed && status.isUsable();
-  }
-
-  /** Whether it closed at an older version than the records show. */
-  public boolean closedStale() {
-    return status.closed() && status.shown() < applied.number();
-  }
-
-  /** What the closed channel has been too short to pay this party, and may yet pay. */
-  public long owed() {
-    return status.owed().of(side) - writtenOff;
-  }
-
-  /** Whether the held version counts. */
-  boolean isCurrent() {
-    return applied.number() == versions.held().number();
-  }
-
-  /** Each side's free balance in a version. A withdrawal is spent from the moment it is signed. */
-  public Amounts free(ChannelVersion version) {
-    Amounts withdrawn =
-        Amounts.seenBy(
-            side, withdrawn(side, ownWithdrawal), withdrawn(side.other(), peerWithdrawal));
-    return version.free(status.deposited(), withdrawn);
-  }
-
-  @Override
-  public Amounts freeNow() {
-    Amounts free = free(versions.held());
-    return new Amounts(free.of(side), free.of(side.other()));
-  }
-
-  /** The least that a side has free in any version that could still stand. */
-  long leastFree(Side of) {
-    long least = Math.min(free(applied).of(of), free(versions.held()).of(of));
-    for (Proposal<ChannelVersion, Change> proposal : proposalsThatCouldStand()) {
-      least = Math.min(least, free(proposal.version()).of(of));
-    }
-    return least;
-  }
-
-  /** Whether a version that could still stand changes this lease's proxy. */
-  public boolean mayChange(Hash lease) {
-    return unapplied.stream().anyMatch(change -> change.lease().equals(lease))
-        || proposalsThatCouldStand().stream()
-            .flatMap(proposal -> proposal.changes().stream())
-            .anyMatch(change -> change.lease().equals(lease));
-  }
-
-  /** What this party has proposed on top of the last version that counts. */
-  List<Proposal<ChannelVersion, Change>> proposalsThatCouldStand() {
-    return isCurrent() ? versions.pending() : overtaken;
+  public String toString() {
+    return "channel " + id();
   }
 
   private long withdrawn(Side of, @Nullable Withdrawal signed) {

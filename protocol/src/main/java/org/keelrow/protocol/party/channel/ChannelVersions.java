@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party.channel;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -17,36 +15,34 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.Objection;
 import org.keelrow.protocol.message.Proposal;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.core.Versions;
-import org.keelrow.protocol.party.lease.LeaseProxies;
-import org.keelrow.protocol.party.lease.LeaseRounds;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.ProxyFacts;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
 /** Agrees on a channel's next version, which carries the changes that many leases want. */
-public final class ChannelVersions {
+final class ChannelVersions {
   private ChannelVersions() {}
 
   /** Lets the held version count if it may, then considers or proposes the next. */
-  public static void advance(Context c, ChannelState channel) {
+  static void advance(ChannelContext c, ChannelState channel) {
     if (!channel.isUsable()) {
-      channel.wishes.clear();
+      channel.inFlight.waiting.clear();
       return;
     }
     if (!channel.isCurrent() && channel.isSaved()) {
       ChannelProxies.apply(c, channel);
     }
-    Proposal<ChannelVersion, Change> parked = channel.parked;
+    Proposal<ChannelVersion, Change> parked = channel.inFlight.parked;
     if (parked != null && channel.isCurrent()) {
-      channel.parked = null;
+      channel.inFlight.parked = null;
       onProposal(c, channel, parked);
     }
   }
 
   static void onProposal(
-      Context c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
+      ChannelContext c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
     if (channel.versions.isOwedATurn() && !c.batches.isFull()) {
       propose(c, channel); // Else a slow party would always have the next one to accept first.
     }
@@ -56,17 +52,17 @@ public final class ChannelVersions {
       sendAcceptance(c, channel);
     } else if (reception != Versions.Reception.IGNORE && channel.isUsable()) {
       if (!channel.isCurrent() || reception == Versions.Reception.KEEP) {
-        channel.parked = proposal;
+        channel.inFlight.parked = proposal;
       } else if (c.isBy(channel.peer(), proposal.signature(), version.digest(c.network))) {
         consider(c, channel, proposal, reception == Versions.Reception.CONSIDER);
       }
     }
   }
 
-  static void onAccept(Context c, ChannelState channel, ChannelMessage.Accept accept) {
+  static void onAccept(ChannelContext c, ChannelState channel, ChannelMessage.Accept accept) {
     Proposal<ChannelVersion, Change> mine = channel.versions.awaited(accept.version().number());
     if (mine == null
-        || channel.status.closed()
+        || channel.status().closed()
         || !c.isBy(channel.peer(), accept.signature(), mine.version().digest(c.network))) {
       return;
     }
@@ -79,55 +75,54 @@ public final class ChannelVersions {
       }
       changes.add(new Change(change.slot(), change.proxy(), change.pays(), removal));
     }
-    channel.overtaken = channel.versions.pending();
-    channel.versions.complete(mine.version(), mine.signature(), accept.signature());
-    hold(c, channel, changes, List.of());
+    channel.complete(mine.version(), mine.signature(), accept.signature(), changes, List.of());
+    onComplete(c, channel);
   }
 
-  static void onRefuse(Context c, ChannelState channel, ChannelMessage.Refuse refusal) {
+  static void onRefuse(ChannelContext c, ChannelState channel, ChannelMessage.Refuse refusal) {
     Proposal<ChannelVersion, Change> mine = channel.versions.awaited(refusal.number());
     if (mine == null) {
       return;
     }
     channel.versions.onRefused();
-    mine.changes().forEach(change -> channel.wishes.add(change.lease()));
+    mine.changes().forEach(change -> channel.inFlight.waiting.add(change.lease()));
     for (Objection objection : refusal.objections()) {
       if (objection.index() < mine.changes().size()) {
         Change change = mine.changes().get(objection.index());
-        channel.wishes.remove(change.lease());
-        LeaseState lease = c.lease(change.lease());
+        channel.inFlight.waiting.remove(change.lease());
         // Any other objection may only mean that the lease's offer is late; the lease asks again.
-        if (lease != null && change.pays() == null && objection.code() == Refusal.NO_CAPACITY) {
-          LeaseRounds.declineDraft(c, lease, lease.position + 1, objection.code());
+        if (change.pays() == null && objection.code() == Refusal.NO_CAPACITY) {
+          c.port.send(new ChannelToLease.NoCapacity(change.lease(), true));
         }
       }
     }
-    c.changed(channel);
   }
 
-  /** Proposes what the leases wish for or, to kill a refused version, no change at all. */
-  public static void propose(Context c, ChannelState channel) {
+  /** Proposes what the leases want or, to kill a refused version, no change at all. */
+  static void propose(ChannelContext c, ChannelState channel) {
     Versions<ChannelVersion, Change> versions = channel.versions;
     if (!channel.isUsable() || !channel.isCurrent() || !versions.mayPropose()) {
       return;
     }
     List<Change> changes = new ArrayList<>();
-    ChannelVersion next = channel.applied;
+    ChannelVersion next = channel.counted.version();
     int slot = -1;
-    Iterator<Hash> wishes = channel.wishes.iterator();
-    while (wishes.hasNext()
+    Iterator<Hash> waiting = channel.inFlight.waiting.iterator();
+    while (waiting.hasNext()
         && changes.size() < Proposal.MAX_CHANGES
         && !versions.mustProposeNothing()) {
-      LeaseState lease = c.lease(wishes.next());
-      wishes.remove();
-      int free = channel.slots.nextFree(slot + 1);
-      Change change = lease == null ? null : LeaseProxies.wish(c, lease, channel, free);
+      Hash address = waiting.next();
+      c.port.catchUpLease(address);
+      ProxyFacts lease = c.port.proxiesOf(address);
+      waiting.remove();
+      int free = channel.inFlight.slots.nextFree(slot + 1);
+      Change change = lease == null ? null : lease.wanted(channel, free);
       if (lease == null || change == null) {
         continue;
       }
-      ChannelVersion with = Movement.of(channel, lease, change).applyTo(next);
+      ChannelVersion with = lease.movement(channel, change).applyTo(next);
       if (!isAffordable(channel, with)) {
-        LeaseRounds.declineDraft(c, lease, lease.position, Refusal.NO_CAPACITY);
+        c.port.send(new ChannelToLease.NoCapacity(address, false));
         continue;
       }
       next = with;
@@ -139,12 +134,12 @@ public final class ChannelVersions {
           c,
           channel,
           versions.propose(c, seal(channel, next, versions.nextNumber(), changes), changes));
-      c.channels.changed(channel);
-      c.busyChannels.add(channel);
+
+      c.busy.add(channel);
     }
   }
 
-  static void resend(Context c, ChannelState channel) {
+  static void resend(ChannelContext c, ChannelState channel) {
     Proposal<ChannelVersion, Change> overdue = channel.versions.takeOverdue(c);
     if (overdue != null && channel.isUsable()) {
       send(c, channel, overdue);
@@ -152,7 +147,7 @@ public final class ChannelVersions {
   }
 
   private static void consider(
-      Context c,
+      ChannelContext c,
       ChannelState channel,
       Proposal<ChannelVersion, Change> proposal,
       boolean mayAccept) {
@@ -160,20 +155,21 @@ public final class ChannelVersions {
     List<Objection> objections = new ArrayList<>();
     Set<Hash> leases = new HashSet<>();
     Set<Integer> slots = new HashSet<>();
-    ChannelVersion next = channel.applied;
+    ChannelVersion next = channel.counted.version();
     for (int i = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
       try {
-        LeaseState lease = c.lease(change.lease());
+        c.port.catchUpLease(change.lease());
+        ProxyFacts lease = c.port.proxiesOf(change.lease());
         if (lease == null) {
           throw Refusal.NOT_FOUND.because("no such lease");
         }
         Refusal.INVALID.unless(leases.add(change.lease()) && slots.add(change.slot()), "repeated");
-        LeaseProxies.check(c, lease, channel, change);
+        lease.check(channel, change);
         Refusal.BAD_SIGNATURE.unless(
             change.removal() == null || isRemoval(c, channel, change.lease(), change.removal()),
             "not the neighbour's removal");
-        ChannelVersion with = Movement.of(channel, lease, change).applyTo(next);
+        ChannelVersion with = lease.movement(channel, change).applyTo(next);
         Refusal.NO_CAPACITY.unless(isAffordable(channel, with), "a balance would be negative");
         next = with;
       } catch (Refused refused) {
@@ -187,20 +183,19 @@ public final class ChannelVersions {
       accept(c, channel, proposal);
     } else {
       channel.versions.refuse(version);
-      c.changed(channel);
       c.outbox.send(
           channel.peer(), new ChannelMessage.Refuse(channel.id(), version.number(), objections));
     }
   }
 
   private static void accept(
-      Context c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
+      ChannelContext c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
     List<Signature> removals = new ArrayList<>();
     for (Change change : proposal.changes()) {
       if (change.pays() != null) {
-        LeaseRounds.abandonIfUnsigned(c, requireNonNull(c.lease(change.lease())), "refunded");
+        c.port.send(new ChannelToLease.RemovalSigned(change.lease()));
       } else {
-        LeaseRounds.onProxySigned(c, requireNonNull(c.lease(change.lease())));
+        c.port.send(new ChannelToLease.ProxySigned(change.lease()));
       }
       if (change.removal() != null) {
         removals.add(c.sign(SignedLease.removalDigest(c.network, change.lease())));
@@ -212,33 +207,37 @@ public final class ChannelVersions {
           .pending()
           .getLast()
           .changes()
-          .forEach(lost -> channel.wishes.add(lost.lease()));
+          .forEach(lost -> channel.inFlight.waiting.add(lost.lease()));
     }
     ChannelVersion version = proposal.version();
-    channel.overtaken = channel.versions.pending();
-    channel.versions.complete(version, c.sign(version.digest(c.network)), proposal.signature());
-    if (!channel.wishes.isEmpty()) {
+    channel.complete(
+        version,
+        c.sign(version.digest(c.network)),
+        proposal.signature(),
+        proposal.changes(),
+        removals);
+    if (!channel.inFlight.waiting.isEmpty()) {
       channel.versions.passedOver();
     }
-    hold(c, channel, proposal.changes(), removals);
+    onComplete(c, channel);
     sendAcceptance(c, channel);
   }
 
-  private static void hold(
-      Context c, ChannelState channel, List<Change> changes, List<Signature> given) {
-    channel.unapplied = changes;
-    c.batches.count(changes.size());
-    channel.removalsGiven = given;
-    channel.completedIn = c.batches.current();
-    c.changed(channel);
+  private static void onComplete(ChannelContext c, ChannelState channel) {
+    c.batches.count(channel.counted.unapplied().size());
     ChannelClaims.answer(c, channel);
   }
 
   private static ChannelVersion seal(
       ChannelState channel, ChannelVersion totals, long number, List<Change> changes) {
-    Hash root = channel.slots.tree.rootWith(ProxySlots.leaves(changes));
+    Hash root = channel.inFlight.slots.tree.rootWith(ProxySlots.leaves(changes));
     return new ChannelVersion(
-        channel.id(), number, channel.applied.number(), totals.net(), totals.locked(), root);
+        channel.id(),
+        number,
+        channel.counted.version().number(),
+        totals.net(),
+        totals.locked(),
+        root);
   }
 
   private static boolean isAffordable(ChannelState channel, ChannelVersion version) {
@@ -246,20 +245,22 @@ public final class ChannelVersions {
   }
 
   private static boolean isRemoval(
-      Context c, ChannelState channel, Hash lease, @Nullable Signature removal) {
+      ChannelContext c, ChannelState channel, Hash lease, @Nullable Signature removal) {
     return removal != null
         && c.isBy(channel.peer(), removal, SignedLease.removalDigest(c.network, lease));
   }
 
   private static void send(
-      Context c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
-    c.outbox.send(channel.peer(), new ChannelMessage.Propose(c.height, proposal));
+      ChannelContext c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
+    c.outbox.send(channel.peer(), new ChannelMessage.Propose(c.height(), proposal));
   }
 
-  private static void sendAcceptance(Context c, ChannelState channel) {
+  private static void sendAcceptance(ChannelContext c, ChannelState channel) {
     c.outbox.send(
         channel.peer(),
         new ChannelMessage.Accept(
-            channel.versions.held(), channel.versions.ownSignature(), channel.removalsGiven));
+            channel.versions.held(),
+            channel.versions.ownSignature(),
+            channel.counted.removalsGiven()));
   }
 }

@@ -12,12 +12,16 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
 
 /** Which lease has which slot of a channel's Merkle tree. Rebuilt from the leases at a restart. */
-public final class ProxySlots {
-  public final MerkleTree tree = new MerkleTree();
+final class ProxySlots {
+  final MerkleTree tree = new MerkleTree();
   private final BitSet taken = new BitSet(0);
   private long[] leases = new long[0];
   private int count;
   private int lowestFree;
+
+  boolean isTaken(int slot) {
+    return taken.get(slot);
+  }
 
   int count() {
     return count;
@@ -29,13 +33,13 @@ public final class ProxySlots {
   }
 
   /** Whether a neighbour may put a proxy here. Low slots keep the tree small. */
-  public boolean mayTake(int slot) {
+  boolean mayTake(int slot) {
     return !taken.get(slot)
         && slot < count + Proposal.MAX_CHANGES
         && slot < 1 << MerkleTree.MAX_DEPTH;
   }
 
-  public void take(int slot, Hash lease) {
+  void take(int slot, Hash lease) {
     if (leases.length <= 4 * slot) {
       leases = Arrays.copyOf(leases, 4 * (slot + slot / 4 + 2));
     }
@@ -53,7 +57,7 @@ public final class ProxySlots {
     count--;
   }
 
-  public void forEach(Consumer<Hash> visitor) {
+  void forEach(Consumer<Hash> visitor) {
     taken.stream()
         .mapToObj(
             s -> new Hash(leases[4 * s], leases[4 * s + 1], leases[4 * s + 2], leases[4 * s + 3]))

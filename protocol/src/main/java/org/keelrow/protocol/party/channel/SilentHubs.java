@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.keelrow.protocol.party.Context;
+import org.keelrow.protocol.message.ChannelMessage;
 
 /**
  * A hub claims its channel with a hub that has stayed silent for as long as its policy allows.
@@ -15,7 +15,7 @@ import org.keelrow.protocol.party.Context;
  * down, paused or without a fresh view counts for one round at most. The wait starts again whenever
  * most other neighbours are silent too, since then the fault may well be in its own network.
  */
-public final class SilentHubs {
+final class SilentHubs {
   private static final int LEAST_ROUNDS = 6;
 
   /** With fewer hubs than this for neighbours, traders make up the number that it listens to. */
@@ -29,18 +29,18 @@ public final class SilentHubs {
   private long lastRound;
   private long gap;
 
-  public boolean isDue(Context c) {
+  boolean isDue(ChannelContext c) {
     return c.policy().lending().silentHubBlocks() > 0
-        && c.height >= lastRound + gapFor(c)
+        && c.height() >= lastRound + gapFor(c)
         && (c.directory.offer(c.account) != null || c.policy().lending().draining());
   }
 
-  public void atBlock(Context c) {
+  void atBlock(ChannelContext c) {
     if (!isDue(c)) {
       return;
     }
     // Rounds of another length, or before a time with none, say nothing about the present wait.
-    if (gap != gapFor(c) || c.height > lastRound + LEAST_ROUNDS * gap) {
+    if (gap != gapFor(c) || c.height() > lastRound + LEAST_ROUNDS * gap) {
       gap = gapFor(c);
       roundsInTouch = 0;
     }
@@ -57,11 +57,11 @@ public final class SilentHubs {
           boolean heard = c.lastHeard.getOrDefault(peer, -1L) >= lastRound;
           quiet.put(peer, heard ? 0 : quietRounds.getOrDefault(peer, 0L) + 1);
           if (!heard) {
-            Channels.ping(c, channels.getFirst());
+            ping(c, channels.getFirst());
           }
         });
     quietRounds = quiet;
-    lastRound = c.height;
+    lastRound = c.height();
     long well = quiet.values().stream().filter(rounds -> rounds <= MOST_ROUNDS_WHEN_WELL).count();
     roundsInTouch = well > 0 && 2 * well >= quiet.size() ? roundsInTouch + 1 : 0;
     hubs.forEach(
@@ -74,21 +74,28 @@ public final class SilentHubs {
         });
   }
 
+  static void ping(ChannelContext c, ChannelState channel) {
+    if (channel.inFlight.pingedAt < c.height()) {
+      channel.inFlight.pingedAt = c.height();
+      c.outbox.send(channel.peer(), new ChannelMessage.Ping(channel.id(), true));
+    }
+  }
+
   /** The hubs, or else the traders, with their usable channels that carry a lease. */
-  private static Map<Integer, List<ChannelState>> neighbours(Context c, boolean hubs) {
+  private static Map<Integer, List<ChannelState>> neighbours(ChannelContext c, boolean hubs) {
     return c.channels.inMemory().stream()
-        .filter(channel -> channel.isUsable() && channel.proxies > 0)
+        .filter(channel -> channel.isUsable() && channel.proxies() > 0)
         .filter(channel -> c.directory.hubNeighbours(c.account).containsKey(channel.peer()) == hubs)
         .collect(
             Collectors.groupingBy(
                 ChannelState::peer, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
   }
 
-  private static long waitFor(Context c) {
+  private static long waitFor(ChannelContext c) {
     return Math.max(LEAST_ROUNDS, c.policy().lending().silentHubBlocks());
   }
 
-  private static long gapFor(Context c) {
+  private static long gapFor(ChannelContext c) {
     return waitFor(c) / LEAST_ROUNDS;
   }
 }

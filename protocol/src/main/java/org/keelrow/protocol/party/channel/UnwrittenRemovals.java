@@ -9,94 +9,96 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.LeaseTerms;
+import org.keelrow.protocol.party.core.Stored;
+import org.keelrow.protocol.party.seam.Removals;
 
 /**
- * The proxies that have left a channel after fast hand-offs, and that their leases' records still
- * show. Each takes about eight bytes of the channel's record, which the version writes anyway, in
+ * Each removal takes about eight bytes of the channel's record, which the version writes anyway, in
  * place of a write of the whole lease. It is dropped when the lease is next written, which is at
  * the latest when its pot is claimed.
  */
-public final class UnwrittenRemovals implements Writable {
+final class UnwrittenRemovals extends Stored.Part implements Removals, Writable {
   /** Every write of the channel repeats them all, so further leases are written at once. */
   private static final int MOST = 2048;
 
-  /**
-   * All that a lease's record lacks.
-   *
-   * @param version the channel's version that removed the proxy
-   * @param potHop the hop from which the lease was handed off
-   * @param sentByLeft whether that hop's left party handed it off
-   * @param since when this party took the hand-off in
-   */
-  public record Removal(long version, int potHop, boolean sentByLeft, long potHeight, long since)
-      implements Writable {
-    private static Removal read(In in) {
-      long version = in.count();
-      int place = (int) in.upTo(2 * LeaseTerms.MAX_HUBS + 1);
-      long potHeight = in.count();
-      return new Removal(version, place / 2, place % 2 == 0, potHeight, potHeight + in.count());
-    }
-
-    @Override
-    public void write(Out out) {
-      out.count(version).count(2L * potHop + (sentByLeft ? 0 : 1));
-      out.count(potHeight).count(since - potHeight);
-    }
-  }
-
-  private Int2ObjectMap<Removal> bySlot = Int2ObjectMaps.emptyMap();
+  private Int2ObjectMap<Removal> bySlot;
 
   /** The last version that made one, even if it has been dropped since. */
   private long lastVersion;
 
-  void read(In in) {
-    lastVersion = in.count();
-    for (long left = in.upTo(MOST); left > 0; left--) {
-      put(in.id(), Removal.read(in));
+  private UnwrittenRemovals(Int2ObjectMap<Removal> bySlot, long lastVersion) {
+    this.bySlot = bySlot;
+    this.lastVersion = lastVersion;
+  }
+
+  static UnwrittenRemovals none() {
+    return new UnwrittenRemovals(Int2ObjectMaps.emptyMap(), 0);
+  }
+
+  static UnwrittenRemovals read(In in) {
+    long lastVersion = in.count();
+    int count = (int) in.upTo(MOST);
+    Int2ObjectMap<Removal> bySlot =
+        count == 0 ? Int2ObjectMaps.emptyMap() : new Int2ObjectLinkedOpenHashMap<>(count);
+    for (int i = 0; i < count; i++) {
+      int slot = in.id();
+      long version = in.count();
+      int place = (int) in.upTo(2 * LeaseTerms.MAX_HUBS + 1);
+      long potHeight = in.count();
+      bySlot.put(
+          slot, new Removal(version, place / 2, place % 2 == 0, potHeight, potHeight + in.count()));
     }
+    return new UnwrittenRemovals(bySlot, lastVersion);
   }
 
   @Override
   public void write(Out out) {
     out.count(lastVersion).count(bySlot.size());
-    Int2ObjectMaps.fastForEach(bySlot, entry -> out.count(entry.getIntKey()).put(entry.getValue()));
+    Int2ObjectMaps.fastForEach(
+        bySlot,
+        entry -> {
+          Removal removal = entry.getValue();
+          out.count(entry.getIntKey()).count(removal.version());
+          out.count(2L * removal.potHop() + (removal.sentByLeft() ? 0 : 1));
+          out.count(removal.potHeight()).count(removal.since() - removal.potHeight());
+        });
   }
 
-  /** Whether it takes the removal. A slot's earlier lease may still need the place. */
-  public boolean add(int slot, Removal removal) {
-    if (bySlot.size() >= MOST || bySlot.containsKey(slot)) {
-      return false;
-    }
-    put(slot, removal);
-    lastVersion = removal.version;
-    return true;
-  }
-
-  /**
-   * The removal of the proxy that this version put in this slot, and not of a slot's earlier one.
-   */
+  @Override
   public @Nullable Removal of(int slot, long addedIn) {
     Removal removal = bySlot.get(slot);
-    return removal != null && addedIn < removal.version ? removal : null;
+    return removal != null && addedIn < removal.version() ? removal : null;
   }
 
-  /** Whether any has ever been made after this version. */
+  @Override
   public boolean hadAnyAfter(long version) {
     return lastVersion > version;
   }
 
-  public boolean isEmpty() {
-    return bySlot.isEmpty();
+  @Override
+  public boolean hasRoomFor(int slot) {
+    return bySlot.size() < MOST && !bySlot.containsKey(slot);
   }
 
-  /** Its lease has been written. */
-  public void drop(int slot) {
-    if (bySlot.remove(slot) != null && bySlot.isEmpty()) {
-      bySlot = Int2ObjectMaps.emptyMap();
+  void add(int slot, Removal removal) {
+    if (bySlot.isEmpty()) {
+      bySlot = new Int2ObjectLinkedOpenHashMap<>(2);
+    }
+    bySlot.put(slot, removal);
+    lastVersion = removal.version();
+    save();
+  }
+
+  /** Its lease has been written. The channel is written again only for the last. */
+  void onWritten(int slot) {
+    drop(slot);
+    if (bySlot.isEmpty()) {
+      changed();
     }
   }
 
-  public void dropUnless(IntPredicate needed) {
+  /** At a start, drops those whose leases were written after the channel last was. */
+  void dropUnless(IntPredicate needed) {
     for (int slot : bySlot.keySet().toIntArray()) {
       if (!needed.test(slot)) {
         drop(slot);
@@ -104,10 +106,10 @@ public final class UnwrittenRemovals implements Writable {
     }
   }
 
-  private void put(int slot, Removal removal) {
-    if (bySlot.isEmpty()) {
-      bySlot = new Int2ObjectLinkedOpenHashMap<>(2);
+  private void drop(int slot) {
+    if (bySlot.remove(slot) != null && bySlot.isEmpty()) {
+      bySlot = Int2ObjectMaps.emptyMap();
     }
-    bySlot.put(slot, removal);
+    saveWithTheNextChange();
   }
 }

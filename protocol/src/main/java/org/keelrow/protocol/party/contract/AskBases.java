@@ -92,16 +92,16 @@ final class AskBases {
             ? c.requests.table.get(recordOf(contract, ask))
             : null;
     if (used != null) {
-      throw used.failed == null
+      throw used.failed() == null
           ? Refusal.ALREADY_DONE.because("that ask has ended")
-          : used.failed.code().because("that ask has ended: " + used.failed.detail());
+          : used.failed().code().because("that ask has ended: " + used.failed().detail());
     }
   }
 
   /** Whether the other end's ask was rejected or withdrawn, which outlasts the ask itself. */
   static boolean wasRejected(ContractContext c, ContractState contract, long ask) {
     RequestState used = c.requests.table.get(recordOf(contract, ask));
-    return used != null && used.failed != null && used.failed.code() == Refusal.REJECTED;
+    return used != null && used.failed() != null && used.failed().code() == Refusal.REJECTED;
   }
 
   /** A freeze can go back to any version, so then only the one that stood will do. */

@@ -2,7 +2,9 @@ package org.keelrow.protocol.party.contract;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -22,8 +24,11 @@ import org.keelrow.protocol.store.Write;
  * A party's contracts. Every command, message, status and event for one comes in here, and only
  * adds to its facts. {@link Contracts#advance} then does what those allow.
  */
-public final class ContractMachine extends Machine<ContractState, Status.Contract> {
+public final class ContractMachine extends Machine<ContractState> {
   private final ContractContext c;
+
+  /** Statuses that their contracts have not taken in yet. */
+  private final Map<Hash, Status.Contract> unseen = new LinkedHashMap<>();
 
   public ContractMachine(MachineContext shared, Setup setup, ContractPort port) {
     this(new ContractContext(shared, setup, port));
@@ -47,6 +52,31 @@ public final class ContractMachine extends Machine<ContractState, Status.Contrac
     c.agenda.add(contract.firstVisit(), address);
     if (!atRest) {
       c.agenda.add(0, address);
+    }
+  }
+
+  /** Keeps a status for later, but no later than the next use of its contract. */
+  public void onStatus(Status.Contract status) {
+    unseen.put(status.address(), status);
+  }
+
+  @Override
+  public int statusesWaiting() {
+    return unseen.size();
+  }
+
+  @Override
+  public void takeStatuses(int most) {
+    for (int i = 0; i < most && !unseen.isEmpty(); i++) {
+      catchUp(unseen.keySet().iterator().next());
+    }
+  }
+
+  @Override
+  public void catchUp(Hash address) {
+    Status.Contract status = unseen.isEmpty() ? null : unseen.remove(address);
+    if (status != null) {
+      ContractClaims.onStatus(c, status);
     }
   }
 
@@ -173,11 +203,6 @@ public final class ContractMachine extends Machine<ContractState, Status.Contrac
 
   public long trustUsed() {
     return Trust.used(c);
-  }
-
-  @Override
-  protected void take(Status.Contract status) {
-    ContractClaims.onStatus(c, status);
   }
 
   @Override

@@ -107,7 +107,7 @@ final class ContractOutcomes {
   /** Replies once the held version counts. */
   static void confirmLater(ContractState contract, long id, long number, Reply reply) {
     contract.inFlight.unconfirmed.add(
-        new InFlight.Unconfirmed(contract.completedIn(), number, id, reply));
+        new ContractInFlight.Unconfirmed(contract.completedIn(), number, id, reply));
   }
 
   /** Rule 3, for the replies that wait. */
@@ -115,9 +115,9 @@ final class ContractOutcomes {
     Status.Contract status = contract.dispute().status();
     long shown = status == null ? -1 : status.shown().number();
     contract.forgetOvertaken(c.batches);
-    Iterator<InFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
+    Iterator<ContractInFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
     while (all.hasNext()) {
-      InFlight.Unconfirmed next = all.next();
+      ContractInFlight.Unconfirmed next = all.next();
       if (!c.batches.isSaved(next.batch())) {
         return;
       }

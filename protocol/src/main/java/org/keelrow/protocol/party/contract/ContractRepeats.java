@@ -28,15 +28,15 @@ final class ContractRepeats {
     StepId stepId = new StepId(contract.side, id);
     RecentSteps.Done recent = contract.recent.get(stepId);
     Step overtaken = contract.overtaken(stepId);
-    if (request != null && request.done != null) {
-      repeatDone(contract, id, request.done.number(), request.done.version());
+    if (request != null && request.done() != null) {
+      repeatDone(contract, id, request.done().number(), request.done().version());
     } else if (recent != null) {
       repeatDone(contract, id, recent.number(), null);
-    } else if (request != null && request.failed != null) {
+    } else if (request != null && request.failed() != null) {
       if (overtaken == null) {
-        throw request.failed.code().because(request.failed.detail());
+        throw request.failed().code().because(request.failed().detail());
       }
-      replyLater(contract, id, contract.versions.held().number(), request.failed);
+      replyLater(contract, id, contract.versions.held().number(), request.failed());
     } else if (overtaken != null && contract.isDisputed()) {
       // A restart has emptied the queue. The version that stands will decide it.
       contract.inFlight.queue.putIfAbsent(stepId, overtaken);

@@ -44,7 +44,7 @@ final class ContractState extends Stored {
   final Funding funding;
   final Routing routing;
   final Waits waits;
-  final InFlight inFlight = new InFlight();
+  final ContractInFlight inFlight = new ContractInFlight();
 
   private Phase phase;
   private Dispute dispute;

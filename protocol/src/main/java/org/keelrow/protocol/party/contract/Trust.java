@@ -2,7 +2,6 @@ package org.keelrow.protocol.party.contract;
 
 import java.time.Duration;
 import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.AskEffect;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Step;
@@ -57,7 +56,7 @@ final class Trust {
     }
     contract.funding.stakeByTrust(staked);
     c.totals.trustStakes += staked;
-    lose(c, conceded);
+    c.self.loseByTrust(conceded);
     return true;
   }
 
@@ -74,14 +73,14 @@ final class Trust {
         contract.phase() instanceof Phase.Failed
             ? 0
             : contract.funding.stakes().of(contract.side) - contract.funding.payout();
-    lose(c, Math.clamp(loss, 0, contract.funding.trustStake()));
+    c.self.loseByTrust(Math.clamp(loss, 0, contract.funding.trustStake()));
     c.totals.trustStakes -= contract.funding.trustStake();
     contract.funding.releaseTrust();
   }
 
   /** How much of the limit is at stake or has been lost. */
   static long used(ContractContext c) {
-    return c.totals.trustStakes + c.self.trustLost;
+    return c.totals.trustStakes + c.self.trustLost();
   }
 
   /** At a fair price, more to lose than to win is still an option for the asker. */
@@ -98,13 +97,6 @@ final class Trust {
     }
     long life = Math.max(0, c.rulesOf(contract).maturity(contract.terms.params()) - c.height());
     return Interest.cents(added, HubPrices.limit(c, contract), life, c.params.blockMs());
-  }
-
-  private static void lose(ContractContext c, long cents) {
-    if (cents > 0) {
-      c.self.trustLost = Math.min(In.MAX_CENTS, c.self.trustLost + cents);
-      c.self.dirty = true;
-    }
   }
 
   private static boolean isTrusted(ContractContext c, ContractState contract) {

@@ -14,27 +14,19 @@ import org.keelrow.protocol.store.Write;
 
 /** A party's numbered events. Those of one flush share a record, keyed by the last one's number. */
 public final class Journal {
-  /** Ties an event of an end's lease to its trade. */
-  public interface Bookings {
-    @Nullable Booking of(Event.Kind kind, Hash subject, long amount);
-  }
 
   /** The party's own record notes the count only this often, and a restart reads on from there. */
   private static final int NOTE_EVERY = 1024;
 
   private final PartyState self;
   private final LedgerTime time;
-  private Bookings bookings = (_, _, _) -> null;
+
   private final List<Event> fresh = new ArrayList<>();
   private long last;
 
   Journal(PartyState self, LedgerTime time) {
     this.self = self;
     this.time = time;
-  }
-
-  public void bookLeasesBy(Bookings leases) {
-    bookings = leases;
   }
 
   /**
@@ -81,7 +73,7 @@ public final class Journal {
   }
 
   public void restore(Store store, int account) {
-    last = self.eventsNoted;
+    last = self.eventsNoted();
     read(
         store,
         account,
@@ -109,7 +101,19 @@ public final class Journal {
       long interest,
       long amount,
       String text) {
-    Booking booking = bookings.of(kind, subject, amount);
+    money(kind, subject, channel, change, interest, amount, text, null);
+  }
+
+  /** The booking ties an end's event to its trade. */
+  public void money(
+      Event.Kind kind,
+      Hash subject,
+      int channel,
+      long change,
+      long interest,
+      long amount,
+      String text,
+      @Nullable Booking booking) {
     add(
         new Event(
             last + 1,
@@ -132,8 +136,7 @@ public final class Journal {
   }
 
   public void noteCount() {
-    self.eventsNoted = last;
-    self.dirty = true;
+    self.noteEvents(last);
   }
 
   public void flush(int account, List<Write> writes) {

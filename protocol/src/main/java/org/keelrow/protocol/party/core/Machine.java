@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party.core;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
@@ -9,23 +7,17 @@ import org.keelrow.protocol.crypto.Hash;
  * they are needed, and advances when something happens to one or its height comes.
  *
  * @param <R> a record
- * @param <S> what the ledger says of one
  */
-public abstract class Machine<R extends Stored, S> {
+public abstract class Machine<R extends Stored> {
   private final MachineContext c;
   private final Table<Hash, R> records;
   private final Agenda agenda;
-
-  /** Statuses that their records have not taken in yet. A block may bring many thousands. */
-  private final Map<Hash, S> statuses = new LinkedHashMap<>();
 
   protected Machine(MachineContext c, Table<Hash, R> records, Agenda agenda) {
     this.c = c;
     this.records = records;
     this.agenda = agenda;
   }
-
-  protected abstract void take(S status);
 
   /**
    * Does what the record's facts allow, and puts it back on the agenda.
@@ -34,30 +26,13 @@ public abstract class Machine<R extends Stored, S> {
    */
   protected abstract void advance(R record, boolean repeat);
 
-  /** Keeps a status for later, but no later than the next use of its record. */
-  public final void onStatus(Hash address, S status) {
-    statuses.put(address, status);
-  }
+  public abstract int statusesWaiting();
 
-  public final int statusesWaiting() {
-    return statuses.size();
-  }
-
-  /** Takes in the oldest statuses. */
-  public final void takeStatuses(int most) {
-    for (int i = 0; i < most && !statuses.isEmpty(); i++) {
-      Hash address = statuses.keySet().iterator().next();
-      catchUp(address);
-    }
-  }
+  /** Takes in about so many of the statuses that wait. A block may bring many thousands. */
+  public abstract void takeStatuses(int most);
 
   /** Rule 3: takes in what the blocks so far say of a record, before anything acts on it. */
-  public final void catchUp(Hash address) {
-    S status = statuses.isEmpty() ? null : statuses.remove(address);
-    if (status != null) {
-      take(status);
-    }
-  }
+  public abstract void catchUp(Hash address);
 
   public final void wakeNow(Hash address) {
     agenda.add(c.height(), address);

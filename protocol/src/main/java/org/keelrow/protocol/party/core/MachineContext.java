@@ -75,7 +75,7 @@ public class MachineContext {
   }
 
   public final Policy policy() {
-    return self.policy == null ? defaultPolicy : self.policy;
+    return self.policyOr(defaultPolicy);
   }
 
   public final Signature sign(Hash digest) {

@@ -29,6 +29,7 @@ public final class Outbox {
   private record Ranked(Item.FastHandOff item, long rank) {}
 
   private final Setup setup;
+  private final List<Write> writes = new ArrayList<>();
   private final List<Effects.Send> sends = new ArrayList<>();
   private final List<Submission> submissions = new ArrayList<>();
   private final List<Effects.Answered> replies = new ArrayList<>();
@@ -45,6 +46,18 @@ public final class Outbox {
 
   public void send(int to, Message message) {
     sends.add(new Effects.Send(to, message));
+  }
+
+  /** Writes a record that no table holds. */
+  public void write(Write write) {
+    writes.add(write);
+  }
+
+  /** Starts a batch's list of writes with those. */
+  public List<Write> takeWrites() {
+    List<Write> taken = new ArrayList<>(writes);
+    writes.clear();
+    return taken;
   }
 
   public void answer(Answer answer) {
@@ -116,15 +129,9 @@ public final class Outbox {
     expiry = Long.MAX_VALUE;
   }
 
-  public Effects drain(long batch, List<Write> writes, long lastEvent) {
+  public Effects drain(long batch, List<Write> all, long lastEvent) {
     return new Effects(
-        batch,
-        writes,
-        take(sends),
-        take(submissions),
-        take(replies),
-        take(confirmations),
-        lastEvent);
+        batch, all, take(sends), take(submissions), take(replies), take(confirmations), lastEvent);
   }
 
   /** Keeps the list, since a new one in each of many idle parties is work for the collector. */

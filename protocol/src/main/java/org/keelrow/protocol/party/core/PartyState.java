@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
@@ -12,49 +13,99 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
-/** A party's own record: its policy, its ledger account and its errands on the ledger. */
+/** A party's own record: its policy, its ledger account and its requests to the ledger. */
 public final class PartyState extends Stored {
   /** Items that a client asked for, repeated until the ledger shows them or they expire. */
-  public record Errand(long id, List<Item> items, long since, long expiry) implements Writable {
+  public record LedgerRequest(long id, List<Item> items, long since, long expiry)
+      implements Writable {
+    private static LedgerRequest read(In in) {
+      return new LedgerRequest(
+          in.i64(), in.list(Integer.MAX_VALUE, Item::read), in.count(), in.count());
+    }
+
     @Override
     public void write(Out out) {
       out.i64(id).list(items).count(since).count(expiry);
     }
   }
 
-  public @Nullable Policy policy;
-  public Status.Balance balance;
-  long eventsNoted;
+  private Status.Balance balance;
+  private @Nullable Policy policy;
+  private long eventsNoted;
+  private List<LedgerRequest> ledgerRequests = List.of();
+  private long cheaperFrom;
+  private long trustLost;
 
-  /** The height at which it last set out to lower its price as a hub. */
-  public long cheaperFrom;
+  private PartyState(int account) {
+    balance = new Status.Balance(account, 0, 0, 0, 0, 0);
+  }
 
-  /** What approvals by trust have cost it in all. */
-  public long trustLost;
-
-  public List<Errand> errands = new ArrayList<>();
-
-  private PartyState(Status.Balance balance) {
-    this.balance = balance;
+  private PartyState(In in) {
+    Records.answer(in);
+    balance = Status.read(in, Status.Balance.class);
+    policy = in.maybe(Policy::read);
+    eventsNoted = in.count();
+    ledgerRequests = List.copyOf(in.list(Integer.MAX_VALUE, LedgerRequest::read));
+    cheaperFrom = in.isDone() ? 0 : in.count();
+    trustLost = in.isDone() ? 0 : in.cents();
   }
 
   public static PartyState load(Store store, int account) {
     byte[] value = store.get(Records.prefix(account, Records.Kind.PARTY));
-    if (value == null) {
-      return new PartyState(new Status.Balance(account, 0, 0, 0, 0, 0));
+    return value == null ? new PartyState(account) : new PartyState(new In(value));
+  }
+
+  public Status.Balance balance() {
+    return balance;
+  }
+
+  public List<LedgerRequest> ledgerRequests() {
+    return ledgerRequests;
+  }
+
+  /** It last set out to lower its price as a hub at this height, or never did before it. */
+  public long cheaperFrom() {
+    return cheaperFrom;
+  }
+
+  /** What approvals by trust have cost it in all. */
+  public long trustLost() {
+    return trustLost;
+  }
+
+  public void onLedger(Status.Balance next) {
+    balance = next;
+    save();
+  }
+
+  public void setPolicy(Policy next) {
+    // What could not be read back must never be saved.
+    policy = In.decode(next.encode(), Policy::read);
+    save();
+  }
+
+  public void add(LedgerRequest request) {
+    ledgerRequests = Stream.concat(ledgerRequests.stream(), Stream.of(request)).toList();
+    save();
+  }
+
+  public void remove(LedgerRequest request) {
+    List<LedgerRequest> rest = new ArrayList<>(ledgerRequests);
+    rest.remove(request);
+    ledgerRequests = List.copyOf(rest);
+    save();
+  }
+
+  public void lowersItsPrice(long height) {
+    cheaperFrom = height;
+    save();
+  }
+
+  public void loseByTrust(long cents) {
+    if (cents > 0) {
+      trustLost = Math.min(In.MAX_CENTS, trustLost + cents);
+      save();
     }
-    In in = new In(value);
-    Records.answer(in);
-    PartyState self = new PartyState(Status.read(in, Status.Balance.class));
-    self.policy = in.maybe(Policy::read);
-    self.eventsNoted = in.count();
-    self.errands =
-        in.list(
-            Integer.MAX_VALUE,
-            i -> new Errand(i.i64(), i.list(Integer.MAX_VALUE, Item::read), i.count(), i.count()));
-    self.cheaperFrom = in.isDone() ? 0 : in.count();
-    self.trustLost = in.isDone() ? 0 : in.cents();
-    return self;
   }
 
   @Override
@@ -64,7 +115,22 @@ public final class PartyState extends Stored {
 
   @Override
   public byte[] encode() {
-    Out out = Records.begin(null).put(balance).maybe(policy).count(eventsNoted).list(errands);
+    Out out =
+        Records.begin(null).put(balance).maybe(policy).count(eventsNoted).list(ledgerRequests);
     return out.count(cheaperFrom).count(trustLost).toBytes();
+  }
+
+  Policy policyOr(Policy fallback) {
+    return policy == null ? fallback : policy;
+  }
+
+  /** A restart reads on through the events from this number. */
+  long eventsNoted() {
+    return eventsNoted;
+  }
+
+  void noteEvents(long count) {
+    eventsNoted = count;
+    save();
   }
 }

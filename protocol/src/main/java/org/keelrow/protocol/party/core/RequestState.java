@@ -27,11 +27,11 @@ public final class RequestState extends Stored {
   final long id;
   final long command;
   public final long height;
-  public Reply.@Nullable Done done;
-  public Reply.@Nullable Failed failed;
+  private Reply.@Nullable Done done;
+  private Reply.@Nullable Failed failed;
 
   /** Whether it is a mark that is done. Those are many, and so are not kept for long. */
-  public boolean brief;
+  private boolean brief;
 
   RequestState(long id, long command, long height) {
     this.id = id;
@@ -63,6 +63,34 @@ public final class RequestState extends Stored {
   /** Release 0.4.0 saved the height of a {@link Command.FirstTry} as the words of a refusal. */
   private static boolean isAFirstTry(Reply.Failed failed) {
     return failed.code() == Refusal.TOO_OLD && failed.detail().matches("[0-9]{1,18}");
+  }
+
+  public Reply.@Nullable Done done() {
+    return done;
+  }
+
+  public Reply.@Nullable Failed failed() {
+    return failed;
+  }
+
+  public boolean isBrief() {
+    return brief;
+  }
+
+  void succeed(Reply.Done reply) {
+    done = reply;
+    save();
+  }
+
+  void fileAsMark(long number) {
+    brief = true;
+    done = Reply.Done.with(number);
+    save();
+  }
+
+  void fail(Reply.Failed reply) {
+    failed = reply;
+    save();
   }
 
   boolean isFor(Command.Once asked) {

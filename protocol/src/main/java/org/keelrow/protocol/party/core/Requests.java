@@ -60,10 +60,10 @@ public final class Requests {
    */
   public Reply.@Nullable Done begin(long id, Command.Once command) {
     RequestState known = tie(id, command);
-    if (known.done == null && known.failed != null) {
-      throw known.failed.code().because(known.failed.detail());
+    if (known.done() == null && known.failed() != null) {
+      throw known.failed().code().because(known.failed().detail());
     }
-    return known.done;
+    return known.done();
   }
 
   /** For a command that is done when it is saved. */
@@ -106,7 +106,7 @@ public final class Requests {
     RequestState known = table.get(id);
     if (known == null) {
       fileMark(id, RequestState.SOME_UPDATE, number);
-    } else if (known.done == null) {
+    } else if (known.done() == null) {
       remember(id, Reply.Done.with(number));
     }
   }
@@ -119,8 +119,7 @@ public final class Requests {
   public void remember(long id, Reply.Done done) {
     RequestState request = table.get(id);
     if (request != null) {
-      request.done = done;
-      table.changed(request);
+      request.succeed(done);
     }
   }
 
@@ -130,9 +129,8 @@ public final class Requests {
    */
   public void remember(long id, Reply.Failed failed) {
     RequestState request = failed.code().isTransient() ? null : table.get(id);
-    if (request != null && request.done == null && request.failed == null) {
-      request.failed = failed;
-      table.changed(request);
+    if (request != null && request.done() == null && request.failed() == null) {
+      request.fail(failed);
     }
   }
 
@@ -186,9 +184,7 @@ public final class Requests {
   }
 
   private void fileMark(long id, long command, long number) {
-    RequestState request = add(id, command);
-    request.done = Reply.Done.with(number);
-    request.brief = true;
+    add(id, command).fileAsMark(number);
     marksSinceSweep++;
   }
 

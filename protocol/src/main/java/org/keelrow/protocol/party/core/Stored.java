@@ -2,8 +2,10 @@ package org.keelrow.protocol.party.core;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.Write;
 
 /**
  * A record of a party's state, and where it stands between memory and the keepers. Its fields are
@@ -26,18 +28,20 @@ public abstract class Stored {
         whole.changed();
       }
     }
+
+    protected final void saveWithTheNextChange() {}
   }
 
   /** Null while it is only being read, or has not been admitted. */
   @Nullable Table<?, ?> table;
 
   /** Changed since it was last written. */
-  public boolean dirty;
+  boolean dirty;
 
   /** Changed only in ways that a restart would repeat. It stays in memory until it is written. */
-  public boolean deferred;
+  boolean deferred;
 
-  public boolean deleted;
+  boolean deleted;
 
   /** On its table's list for the next flush. */
   boolean listed;
@@ -46,16 +50,16 @@ public abstract class Stored {
   long writtenIn;
 
   /** The batch that saves its newest complete version, which cannot count before that is saved. */
-  public long completedIn;
+  long completedIn;
 
   /** The earliest height for which it is on the agenda. */
-  public long scheduled;
+  long scheduled;
 
   /** While it is being advanced, the earliest height at which it has something to do. */
   private long wake = Long.MAX_VALUE;
 
   /** A wake height that is not on the agenda yet, and for which it stays in memory. */
-  public long heldWake = Long.MAX_VALUE;
+  long heldWake = Long.MAX_VALUE;
 
   public abstract byte[] key(int account);
 
@@ -79,6 +83,19 @@ public abstract class Stored {
 
   public final long completedIn() {
     return completedIn;
+  }
+
+  /** Whether it has changed since it was last written. */
+  public final boolean isDirty() {
+    return dirty;
+  }
+
+  public final boolean isDeferred() {
+    return deferred;
+  }
+
+  public final boolean holdsAWakeBy(long height) {
+    return heldWake <= height;
   }
 
   public final boolean isDeleted() {
@@ -119,6 +136,16 @@ public abstract class Stored {
   /** Puts it on the agenda for the height that it had kept to itself. */
   public final void scheduleHeld(Agenda agenda, Hash address, long now) {
     putOn(agenda, address, heldWake, now);
+  }
+
+  /** Adds its write to a batch, if it has changed. */
+  public final void flush(int account, List<Write> writes) {
+    if (dirty) {
+      checkInvariants();
+      writes.add(new Write(key(account), deleted ? null : encode()));
+      dirty = false;
+      deferred = false;
+    }
   }
 
   /** For a record that has just been read. */

@@ -60,7 +60,7 @@ public final class Table<K, R extends Stored> {
   public void add(R record) {
     hold(record);
     record.dirty = false;
-    changed(record);
+    write(record);
   }
 
   /** Takes in a record that was just read from the store. */
@@ -69,7 +69,8 @@ public final class Table<K, R extends Stored> {
     cache.put(identify.apply(record), record);
   }
 
-  public void changed(R record) {
+  /** Writes a record in this batch, although its changes were deferred. */
+  public void write(R record) {
     batches.count(record.dirty ? 0 : weight);
     record.dirty = true;
     list(record);
@@ -81,9 +82,19 @@ public final class Table<K, R extends Stored> {
     record.deferred = true;
   }
 
+  /** What was deferred is saved in another record. */
+  public void savedElsewhere(R record) {
+    record.deferred = false;
+  }
+
+  /** For a record that stays in memory, and that this flush need not look at. */
+  public @Nullable R peek(K id) {
+    return cache.get(id);
+  }
+
   public void delete(R record) {
     record.deleted = true;
-    changed(record);
+    write(record);
   }
 
   public Collection<R> inMemory() {
@@ -114,10 +125,7 @@ public final class Table<K, R extends Stored> {
       record.listed = false;
       if (record.dirty) {
         listener.accept(record);
-        record.checkInvariants();
-        writes.add(new Write(record.key(account), record.deleted ? null : record.encode()));
-        record.dirty = false;
-        record.deferred = false;
+        record.flush(account, writes);
         record.writtenIn = batch;
         unsaved.add(new Written<>(batch, record));
       } else if (record.deferred) {
@@ -144,26 +152,26 @@ public final class Table<K, R extends Stored> {
     }
   }
 
-  public void markReady(K id) {
-    ready.add(id);
-  }
-
   public int readyCount() {
     return ready.size();
   }
 
-  /** Removing one at a time costs nothing for the capacity that a burst left. */
   public List<K> takeReady() {
-    if (ready.isEmpty()) {
+    return drain(ready);
+  }
+
+  /** Empties a set. Removing one at a time costs nothing for the capacity that a burst left. */
+  public static <T> List<T> drain(Set<T> set) {
+    if (set.isEmpty()) {
       return List.of();
     }
-    List<K> taken = new ArrayList<>(ready);
-    taken.forEach(ready::remove);
+    List<T> taken = new ArrayList<>(set);
+    taken.forEach(set::remove);
     return taken;
   }
 
   void saveOwn(Stored record) {
-    changed(own(record));
+    write(own(record));
   }
 
   void markOwnReady(Stored record) {

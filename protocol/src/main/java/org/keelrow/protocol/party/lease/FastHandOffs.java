@@ -2,14 +2,13 @@ package org.keelrow.protocol.party.lease;
 
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 
 /**
  * Which form a hand-off takes. The fast form is a fifth of the size and needs no signature check,
  * but its pot takes a claim later. So it is used only when there are many.
  */
-public final class FastHandOffs {
+final class FastHandOffs {
   /** About as many complete hand-offs as one transaction holds. */
   static final int MANY = 48;
 
@@ -17,16 +16,16 @@ public final class FastHandOffs {
   private int inThisBlock;
 
   /** Counts a hand-off, and says whether it is to be a fast one. */
-  boolean choose(Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
+  boolean choose(LeaseContext c, LeaseState lease, LeaseVersion.Active term, ChannelFacts channel) {
     if (c.params.itemsPerTx() <= MANY || c.directory.edition().isFirst()) {
       return false;
     }
-    if (height != c.height) {
-      height = c.height;
+    if (height != c.height()) {
+      height = c.height();
       inThisBlock = 0;
     }
     boolean many =
-        ++inThisBlock > MANY || c.isRush() || (!channel.isUsable() && channel.proxies > MANY);
+        ++inThisBlock > MANY || c.isRush() || (!channel.isUsable() && channel.proxies() > MANY);
     return many && isSafe(c, lease, term, channel) && canWait(c, lease, term, channel);
   }
 
@@ -36,7 +35,7 @@ public final class FastHandOffs {
    * most channels are small. All senders see the same sizes, so a small channel's leases tend to
    * share a block, and the last blocks touch only a few large channels.
    */
-  static long rank(Context c, LeaseState lease, int neighbour) {
+  static long rank(LeaseContext c, LeaseState lease, int neighbour) {
     long smallest = Long.MAX_VALUE;
     for (int id : lease.terms.channels()) {
       Status.Channel channel = c.directory.channel(id);
@@ -49,20 +48,20 @@ public final class FastHandOffs {
 
   /** The ledger will take it, and the pot will stand. */
   private static boolean isSafe(
-      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
-    return c.height > c.params.lastJoin(lease.terms.armBy())
-        && c.height + c.margins.window() <= term.deadline()
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, ChannelFacts channel) {
+    return c.height() > c.params.lastJoin(lease.terms.armBy())
+        && c.height() + c.margins.window() <= term.deadline()
         && Grounds.counts(lease)
-        && !channel.status.bars(c.account)
-        && (lease.status == null || !lease.status.potReturned());
+        && !channel.status().bars(c.account)
+        && (lease.status() == null || !lease.status().potReturned());
   }
 
   /** A verdict that is needed anyway comes sooner by the complete form. */
   private static boolean canWait(
-      Context c, LeaseState lease, LeaseVersion.Active term, ChannelState channel) {
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, ChannelFacts channel) {
     for (int hop : lease.hops()) {
       // A hub is repaid in its other channel, and a closing one pays only by the verdict.
-      ChannelState other = c.channelOf(lease, hop);
+      ChannelFacts other = c.channelOf(lease, hop);
       if (other.id() != channel.id() && !other.isUsable()) {
         return false;
       }

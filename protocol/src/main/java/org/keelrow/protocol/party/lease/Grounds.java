@@ -1,13 +1,13 @@
 package org.keelrow.protocol.party.lease;
 
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
-import org.keelrow.protocol.party.Context;
 
 /** When a party may rely on a lease's version (rule 3), and remove its proxies (rule 4). */
-public final class Grounds {
+final class Grounds {
   private Grounds() {}
 
   /** Rule 3: its newest complete version is saved, and no window or verdict is to be seen. */
@@ -16,45 +16,61 @@ public final class Grounds {
   }
 
   /** Rule 6: whether a contract version may name this lease. */
-  public static boolean mayBack(LeaseState lease) {
-    boolean shown = lease.status != null && lease.status.shown() instanceof LeaseVersion.Active;
-    return lease.term != null && (counts(lease) || shown) && !isSpent(lease);
+  static boolean mayBack(LeaseState lease) {
+    boolean shown = lease.status() != null && lease.status().shown() instanceof LeaseVersion.Active;
+    return lease.isArmed() && (counts(lease) || shown) && !isSpent(lease);
   }
 
   /** Whether this lease will never back a contract. */
-  public static boolean isSpent(LeaseState lease) {
+  static boolean isSpent(LeaseState lease) {
     Verdict verdict = lease.verdict();
-    return lease.abandoned
+    return lease.isAbandoned()
         || lease.hasSignedClose()
-        || lease.released
-        || lease.collected
+        || lease.isReleased()
+        || lease.isCollected()
         || (verdict != null && !(verdict instanceof Verdict.HandedOff));
   }
 
   /** Rule 4: the verdict that nothing can overturn, or null while there is none. */
-  static @Nullable Verdict toRemove(Context c, LeaseState lease) {
+  static @Nullable Verdict toRemove(LeaseContext c, LeaseState lease) {
     if (lease.verdict() != null) {
       return lease.verdict();
     }
-    if (lease.abandoned) {
+    if (lease.isAbandoned()) {
       return new Verdict.Voided();
     }
-    if (lease.closed != null) {
+    if (lease.agreement().closed() != null) {
       // Signing a removal while its own hand-off could still land, or is unjudged, would cost this
       // party its bond.
-      boolean safe = counts(lease) && c.height >= lease.handOffUntil && !lease.isDrawnOn();
-      return safe ? ((LeaseVersion.Closed) lease.closed.version()).verdict() : null;
+      boolean safe = counts(lease) && !lease.ending.mayLandAfter(c.height()) && !lease.isDrawnOn();
+      return safe ? ((LeaseVersion.Closed) lease.agreement().closed().version()).verdict() : null;
     }
     return byPendingHandOff(c, lease);
   }
 
   /** Whether this party has signed nothing that outranks the term. */
   static boolean isHighestSigned(LeaseState lease, LeaseVersion.Active term) {
-    return term.number() == lease.signedNumber && !lease.hasSignedClose();
+    return term.number() == lease.round.signedNumber() && !lease.hasSignedClose();
   }
 
-  private static @Nullable Verdict byPendingHandOff(Context c, LeaseState lease) {
-    Status.Lease status = lease.status;
+  /** How the lease has ended or is about to. For showing only; {@link #toRemove} is for acting. */
+  static @Nullable Verdict likelyVerdict(LeaseState lease, Params params) {
+    Status.Pot pot = lease.pot();
+    LeaseVersion.Active active = lease.active();
+    if (lease.verdict() != null) {
+      return lease.verdict();
+    } else if (lease.agreement().closed() != null) {
+      return ((LeaseVersion.Closed) lease.agreement().closed().version()).verdict();
+    } else if (pot != null
+        && active != null
+        && (lease.unjudged() == null || pot.height() <= active.deadline())) {
+      return active.handedOff(pot.hop(), pot.height(), lease.terms.total(), params.blockMs());
+    }
+    return lease.isAbandoned() ? new Verdict.Voided() : null;
+  }
+
+  private static @Nullable Verdict byPendingHandOff(LeaseContext c, LeaseState lease) {
+    Status.Lease status = lease.status();
     Status.Pot pot = lease.pot();
     LeaseVersion.Active term = lease.active();
     if (status == null || pot == null || term == null) {

@@ -7,16 +7,14 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Proxy;
-import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Whether a party takes part in a lease, and whether it may sign a version of it (rules 5 to 7).
  */
-public final class LeaseChecks {
+final class LeaseChecks {
 
   /**
    * Each renewal leaves events, so a lease has this many, and one more for each window of its age.
@@ -26,15 +24,15 @@ public final class LeaseChecks {
   private LeaseChecks() {}
 
   /** Refuses a new lease unless its first term is sound and this party can and will carry it. */
-  static void admit(Context c, LeaseState lease, LeaseVersion.Active draft) {
+  static void admit(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     LeaseTerms terms = lease.terms;
-    Refusal.EXPIRED.unless(c.height <= terms.armBy(), "arm-by has passed");
+    Refusal.EXPIRED.unless(c.height() <= terms.armBy(), "arm-by has passed");
     Refusal.INVALID.unless(
-        terms.armBy() <= c.margins.armBy(c.height)
+        terms.armBy() <= c.margins.armBy(c.height())
             && draft.number() == 1
-            && draft.from() <= c.height
+            && draft.from() <= c.height()
             && draft.deadline() >= c.margins.earliestDeadline(terms)
-            && draft.deadline() <= c.height + c.params.lease()
+            && draft.deadline() <= c.height() + c.params.lease()
             && draft.deadline() - draft.from() <= c.params.lease()
             && draft.loans().stream().allMatch(loan -> loan.accrued() == 0),
         "the first term must end over three windows from now and within the lease length");
@@ -43,46 +41,49 @@ public final class LeaseChecks {
         terms.parties().stream().allMatch(party -> c.directory.listing(party) != null),
         "the path names an account that does not exist");
     for (int hop : lease.hops()) {
-      ChannelState channel = c.channels.get(terms.channels().get(hop));
-      if (channel == null || !channel.status.joins(lease.partyAt(hop), lease.partyAt(hop + 1))) {
+      ChannelFacts channel = c.port.channel(terms.channels().get(hop));
+      if (channel == null || !channel.status().joins(lease.partyAt(hop), lease.partyAt(hop + 1))) {
         throw Refusal.INVALID.because("a hop names the wrong channel");
       }
       Refusal.DISPUTED.unless(channel.isUsable(), "a channel is closing");
       Amounts locks =
-          new Proxy(lease.address, lease.reserveFor(draft, hop, c.params), 0).locks(terms);
-      Side left = channel.status.sideOf(lease.partyAt(hop));
+          new Proxy(lease.address, LeaseInterest.reserveFor(lease.terms, draft, hop, c.params), 0)
+              .locks(terms);
+
       Refusal.NO_CAPACITY.unless(
           channel
-              .free(channel.versions.held())
-              .covers(Amounts.seenBy(left, locks.first(), locks.second())),
+              .freeNow()
+              .covers(Amounts.seenBy(lease.sideOn(hop), locks.first(), locks.second())),
           "a channel has too little free");
     }
     Refusal.INSUFFICIENT_FUNDS.unless(
-        c.tally.reserve.hasRoomFor(c, lease, 0),
+        c.totals.reserve.hasRoomFor(c, lease, 0),
         "the ledger account could not pay for leaving another lease alone");
     if (lease.isHub()) {
       admitAsHub(c, lease, draft);
     } else if (lease.isLast()) {
       // It would not know of a fast hand-off from before it had the lease. Hubs stop sooner.
       Refusal.EXPIRED.unless(
-          c.height <= c.params.lastJoin(terms.armBy()), "it came too late to arm in time");
-      c.send(new LeaseToContract.Offered(terms.contract(), terms));
+          c.height() <= c.params.lastJoin(terms.armBy()), "it came too late to arm in time");
+      c.port.send(new LeaseToContract.Offered(terms.contract(), terms));
     }
   }
 
   /** Whether a draft continues the held term, with all the interest earned so far. */
-  static boolean continues(Context c, LeaseState lease, LeaseVersion.Active draft) {
+  static boolean continues(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     LeaseVersion.Active term = lease.active();
     if (term == null
-        || draft.number() <= lease.signedNumber
-        || draft.number() > RENEWALS_AT_ONCE + (c.height - lease.terms.armBy()) / c.margins.window()
+        || draft.number() <= lease.round.signedNumber()
+        || draft.number()
+            > RENEWALS_AT_ONCE + (c.height() - lease.terms.armBy()) / c.margins.window()
         || draft.from() < term.from()
-        || draft.from() > Math.min(c.height, term.deadline())
-        || draft.deadline() < Math.max(lease.greatestDeadline, c.margins.shortestRenewal(c.height))
-        || draft.deadline() > c.height + c.params.lease()) {
+        || draft.from() > Math.min(c.height(), term.deadline())
+        || draft.deadline()
+            < Math.max(lease.round.greatestDeadline(), c.margins.shortestRenewal(c.height()))
+        || draft.deadline() > c.height() + c.params.lease()) {
       return false;
     }
-    return (!lease.isHub() || lease.hasRoomForARenewal())
+    return (!lease.isHub() || lease.round.hasRoomForARenewal())
         && LeaseInterest.isRight(c, lease, term, draft);
   }
 
@@ -90,7 +91,7 @@ public final class LeaseChecks {
    * Whether a hub's published price is met, from when it has had that price. An end is paid
    * nothing.
    */
-  static boolean paysEnough(Context c, LeaseState lease, LeaseVersion.Active draft) {
+  static boolean paysEnough(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     Profile.Offer offer = c.directory.offer(c.account);
     return !lease.isHub()
         || offer == null
@@ -98,27 +99,27 @@ public final class LeaseChecks {
             && !LeaseInterest.isBackdated(c, lease, draft));
   }
 
-  static boolean declinesRenewal(Context c, LeaseState lease) {
+  static boolean declinesRenewal(LeaseContext c, LeaseState lease) {
     Policy.Lending lending = c.policy().lending();
     return lease.isHub()
-        && (lease.leaving
+        && (lease.isLeaving()
             || lending.draining()
             || !lending.renew()
             || c.directory.offer(c.account) == null);
   }
 
   /** Moves a hub's deadline earlier, a window at a time, out of spans too full to exit in time. */
-  static LeaseVersion.Active flatten(Context c, LeaseState lease, LeaseVersion.Active draft) {
+  static LeaseVersion.Active flatten(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     long earliest =
         Math.max(
-            Math.max(lease.greatestDeadline, c.margins.earliestDeadline(lease.terms)),
+            Math.max(lease.round.greatestDeadline(), c.margins.earliestDeadline(lease.terms)),
             Math.max(
-                c.height + c.params.lease() / 2,
-                c.margins.shortestRenewal(c.height) + c.margins.window()));
+                c.height() + c.params.lease() / 2,
+                c.margins.shortestRenewal(c.height()) + c.margins.window()));
     long crowded = c.margins.handOffsPerBlock() * c.margins.window() / 8;
     long deadline = draft.deadline();
     while (lease.isHub()
-        && c.tally.endingAround(deadline) > crowded
+        && c.totals.endingAround(deadline) > crowded
         && deadline - c.margins.window() >= earliest) {
       deadline -= c.margins.window();
     }
@@ -126,16 +127,16 @@ public final class LeaseChecks {
   }
 
   /** Whether this party may still sign any version at all. */
-  static boolean isOpenToSigning(Context c, LeaseState lease) {
-    return !lease.abandoned
-        && !lease.sawHandOff
+  static boolean isOpenToSigning(LeaseContext c, LeaseState lease) {
+    return !lease.isAbandoned()
+        && !lease.ending.hasSeenAPot()
         && !lease.hasSignedClose()
         && lease.verdict() == null
-        && lease.exitAt == 0
-        && c.height >= lease.handOffUntil;
+        && !lease.ending.isDue()
+        && !lease.ending.mayLandAfter(c.height());
   }
 
-  static boolean maySign(Context c, LeaseState lease, LeaseVersion version) {
+  static boolean maySign(LeaseContext c, LeaseState lease, LeaseVersion version) {
     return isOpenToSigning(c, lease)
         && Grounds.counts(lease)
         && switch (version) {
@@ -146,19 +147,19 @@ public final class LeaseChecks {
   }
 
   /** Whether the interest is right and up to date and, for an end, the split is the contract's. */
-  static boolean agreesToClose(Context c, LeaseState lease, LeaseVersion.Closed closed) {
+  static boolean agreesToClose(LeaseContext c, LeaseState lease, LeaseVersion.Closed closed) {
     LeaseVersion.Active term = lease.active();
     return term != null
         && closed.asOf() >= term.from()
         && !isTooOld(c, lease, closed)
-        && (lease.position > 0 || closed.asOf() <= c.height)
+        && (!lease.isFirst() || closed.asOf() <= c.height())
         && LeaseInterest.isRight(c, lease, term, closed)
         && (lease.isHub() || Objects.equals(Pots.leftShare(c, lease), closed.leftShare()));
   }
 
   /** A hub earns nothing after a close's date, so it signs none that is over three windows old. */
-  static boolean isTooOld(Context c, LeaseState lease, LeaseVersion.Closed closed) {
-    return lease.isHub() && closed.asOf() < c.height - 3L * c.margins.window();
+  static boolean isTooOld(LeaseContext c, LeaseState lease, LeaseVersion.Closed closed) {
+    return lease.isHub() && closed.asOf() < c.height() - 3L * c.margins.window();
   }
 
   /** A close after a torn renewal may owe more than the held term's reserve. */
@@ -170,16 +171,17 @@ public final class LeaseChecks {
     return (left == null ? 0 : left.funded()) >= closed.verdict().interestOn(lease.position - 1);
   }
 
-  private static boolean maySignTerm(Context c, LeaseState lease, LeaseVersion.Active version) {
-    if (!(lease.draft instanceof LeaseVersion.Active draft)
+  private static boolean maySignTerm(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active version) {
+    if (!(lease.round.draft() instanceof LeaseVersion.Active draft)
         || !isSameRound(draft, version)
-        || version.number() <= lease.signedNumber
+        || version.number() <= lease.round.signedNumber()
         || version.deadline() > draft.deadline()
         || version.deadline() < c.margins.earliestDeadline(lease.terms)) {
       return false;
     }
     boolean inTime =
-        version.number() == 1 ? c.height <= lease.terms.armBy() : continues(c, lease, version);
+        version.number() == 1 ? c.height() <= lease.terms.armBy() : continues(c, lease, version);
     // The second end does not let a lease that backs nothing go on locking its stake.
     if (!inTime || (lease.isLast() && version.number() > 1 && Pots.leftShare(c, lease) != null)) {
       return false;
@@ -188,7 +190,8 @@ public final class LeaseChecks {
       Proxy proxy = lease.proxy(hop);
       if (proxy == null
           || !c.channelOf(lease, hop).isUsable()
-          || (hop < lease.position && proxy.funded() < lease.reserveFor(version, hop, c.params))) {
+          || (hop < lease.position
+              && proxy.funded() < LeaseInterest.reserveFor(lease.terms, version, hop, c.params))) {
         return false;
       }
     }
@@ -202,30 +205,30 @@ public final class LeaseChecks {
         && one.loans().equals(other.loans());
   }
 
-  private static void admitAsHub(Context c, LeaseState lease, LeaseVersion.Active draft) {
+  private static void admitAsHub(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     long total = lease.terms.total();
     Profile.Offer offer = c.directory.offer(c.account);
     Policy.Lending lending = c.policy().lending();
     Refusal.DECLINED.unless(
         offer != null && offer.lends(total) && !lending.draining(), "not lending this");
     Refusal.RATE_TOO_LOW.unless(paysEnough(c, lease, draft), "the rate is below the offer");
-    Refusal.NO_CAPACITY.unless(!c.setup.overQuota().getAsBoolean(), "over the keepers' quota");
+    Refusal.NO_CAPACITY.unless(!c.overQuota.getAsBoolean(), "over the keepers' quota");
     Refusal.NO_CAPACITY.unless(
-        c.tally.committed() + total <= lending.budget(), "over the capital budget");
+        c.totals.committed() + total <= lending.budget(), "over the capital budget");
     for (int hop : lease.hops()) {
-      ChannelState channel = c.channelOf(lease, hop);
+      ChannelFacts channel = c.channelOf(lease, hop);
       Refusal.NO_CAPACITY.unless(
-          channel.carried + total <= lending.capFor(channel.peer()), "over a neighbour's cap");
+          channel.carried() + total <= lending.capFor(channel.peer()), "over a neighbour's cap");
     }
 
     Refusal.OVERLOADED.unless(
-        c.height <= c.margins.lastOffer(lease.terms), "it came too late to arm in time");
+        c.height() <= c.margins.lastOffer(lease.terms), "it came too late to arm in time");
     // Hand-offs start by the last quarter of a term at the latest.
     Refusal.NO_CAPACITY.unless(
-        c.tally.openLeases() < c.margins.handOffsPerBlock() * c.params.lease() / 4,
+        c.totals.openLeases() < c.margins.handOffsPerBlock() * c.params.lease() / 4,
         "the ledger could not hand off more in time");
-    c.tally.unpaid.check(c, lease);
-    c.tally.unarmed.admit(c, lease);
-    c.tally.unpaid.admitted(c, lease);
+    c.totals.unpaid.check(c, lease);
+    c.totals.unarmed.admit(c, lease);
+    c.totals.unpaid.admitted(c, lease);
   }
 }

@@ -15,20 +15,28 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelClaims;
-import org.keelrow.protocol.party.channel.ChannelProxies;
-import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.channel.WriteOffs;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 
 /**
  * A lease on the ledger: its statuses, answers, claims for a verdict, and closed channels' payouts.
  */
-public final class LeaseClaims {
+final class LeaseClaims {
   private LeaseClaims() {}
 
-  public static void onStatus(Context c, @Nullable LeaseState lease, Status.Lease status) {
-    if (lease != null && status.equals(lease.status)) {
+  static void catchUp(LeaseContext c, Hash address) {
+    Status.Lease status = c.unseen.take(address);
+    if (status != null) {
+      LeaseState lease = c.leases.get(address);
+      if (lease != null) {
+        Repayments.takeStatus(c, lease, status);
+      } else {
+        onStatus(c, null, status);
+      }
+    }
+  }
+
+  static void onStatus(LeaseContext c, @Nullable LeaseState lease, Status.Lease status) {
+    if (lease != null && status.equals(lease.status())) {
       return;
     }
     catchCheat(c, lease, status);
@@ -37,53 +45,41 @@ public final class LeaseClaims {
       return;
     }
     Status.Pot pot = status.pot();
-    if (pot != null && !pot.equals(lease.pot())) {
-      notePot(lease, pot.hop());
-      // An unjudged pot may go back while this party's own hand-off can still land.
-      lease.handOffUntil = status.unjudged() == null ? 0 : lease.handOffUntil;
-      lease.handOffNote = status.unjudged() == null ? lease.reason : lease.reason + Event.UNJUDGED;
-    }
-    if ((pot == null) != (lease.pot() == null)
-        || (status.verdict() == null) != (lease.verdict() == null)) {
-      lease.since = c.height;
-    }
+    boolean newPot = pot != null && !pot.equals(lease.pot());
     Status.Window window = status.window();
     if (lease.isHub()
         && window != null
         && window.sender() == c.account
         && !window.equals(lease.window())) {
-      c.tally.unpaid.paidFor(c, lease, window.opened());
+      c.totals.unpaid.paidFor(c, lease, window.opened());
     }
-    lease.status = status;
+    lease.onLedger(status, c.height());
+    if (newPot) {
+      lease.inFlight.handOffNote =
+          status.unjudged() == null ? lease.reason() : lease.reason() + Event.UNJUDGED;
+    }
     if (status.shown() instanceof LeaseVersion.Active shown && shown.rank() > lease.heldRank()) {
       LeaseRounds.holdTerm(c, lease, new SignedLease(shown, List.of()));
     }
-    c.changed(lease);
+
     answer(c, lease);
   }
 
-  static void notePot(LeaseState lease, int hop) {
-    lease.sawHandOff = true;
-    if (lease.reason.isEmpty()) {
-      lease.reason = "handed off from hop " + hop;
-    }
-  }
-
   /** Rule 8. */
-  static void answer(Context c, LeaseState lease) {
+  static void answer(LeaseContext c, LeaseState lease) {
     Answer answer = lease.window() == null ? null : lease.answer();
-    if (lease.status != null && answer != null && answer.beats(lease.status)) {
+    if (lease.status() != null && answer != null && answer.beats(lease.status())) {
       c.outbox.answer(answer);
-      lease.wakeBy(c.height + 2 - c.height % 2);
+      lease.wakeBy(c.height() + 2 - c.height() % 2);
     }
   }
 
   /** Gets a verdict where only that can free a proxy, and then the payouts of closed channels. */
-  static void advance(Context c, LeaseState lease, boolean repeat) {
+  static void advance(LeaseContext c, LeaseState lease, boolean repeat) {
     boolean inClosedChannel = false;
     for (int hop : lease.hops()) {
-      ChannelState channel = c.channelOf(lease, hop);
-      if (lease.proxy(hop) != null && channel.status.closed()) {
+      ChannelFacts channel = c.channelOf(lease, hop);
+      if (lease.proxy(hop) != null && channel.status().closed()) {
         inClosedChannel = true;
         collect(c, lease, channel, hop, repeat);
       }
@@ -91,9 +87,9 @@ public final class LeaseClaims {
     if (lease.verdict() != null || lease.window() != null || lease.unjudged() != null) {
       return;
     }
-    if (lease.closed != null && inClosedChannel) {
-      claim(c, lease, lease.closed, lease.since, repeat);
-    } else if (lease.heldRank() == 0 && (lease.signedNumber > 0 || inClosedChannel)) {
+    if (lease.agreement().closed() != null && inClosedChannel) {
+      claim(c, lease, lease.agreement().closed(), lease.since(), repeat);
+    } else if (lease.heldRank() == 0 && (lease.round.hasSigned() || inClosedChannel)) {
       // A torn open. Hubs go first, since they have many of them to a transaction.
       claim(
           c,
@@ -104,27 +100,27 @@ public final class LeaseClaims {
     }
   }
 
-  static Item.Proven prove(ChannelState channel, LeaseState lease, int hop) {
-    LeaseState.Placed placed = requireNonNull(lease.placed(hop));
-    return new Item.Proven(placed.proxy(), channel.slots.tree.proof(placed.slot()));
+  static Item.Proven prove(ChannelFacts channel, LeaseState lease, int hop) {
+    Placed placed = requireNonNull(lease.proxies.on(hop));
+    return channel.prove(placed.slot(), placed.proxy());
   }
 
   private static void claim(
-      Context c, LeaseState lease, @Nullable SignedLease version, long from, boolean repeat) {
-    if (c.height >= from && repeat) {
+      LeaseContext c, LeaseState lease, @Nullable SignedLease version, long from, boolean repeat) {
+    if (c.height() >= from && repeat) {
       c.submit(new Item.ClaimLease(lease.terms, version));
     }
-    lease.wakeBy(c.height < from ? from : c.margins.retry(from, c.height));
+    lease.wakeBy(c.height() < from ? from : c.margins.retry(from, c.height()));
   }
 
   private static void collect(
-      Context c, LeaseState lease, ChannelState channel, int hop, boolean repeat) {
-    Status.Lease status = lease.status;
+      LeaseContext c, LeaseState lease, ChannelFacts channel, int hop, boolean repeat) {
+    Status.Lease status = lease.status();
     Verdict verdict = lease.verdict();
     if (status == null || verdict == null) {
       return;
     }
-    LeaseState.Placed placed = requireNonNull(lease.placed(hop));
+    Placed placed = requireNonNull(lease.proxies.on(hop));
     Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
     if (channel.closedStale()) {
       WriteOffs.endProxy(c, lease, hop, verdict, status.hasPaid(hop));
@@ -134,23 +130,23 @@ public final class LeaseClaims {
       if (!status.hasPaid(hop) && pays.total() > 0) {
         c.submit(new Item.PayProxy(channel.id(), prove(channel, lease, hop)));
       }
-      ChannelProxies.paid(c, lease, hop, verdict, 0);
+      ProxyMoney.paid(c, lease, hop, verdict, 0);
     }
     if (lease.proxy(hop) == null) {
       return;
     }
     // One payout serves both parties, so the one that gets more goes first.
     Side side = lease.sideOn(hop);
-    long from = lease.since + (pays.of(side) >= pays.of(side.other()) ? 1 : c.margins.window());
-    if (c.height >= from && repeat && !status.hasPaid(hop)) {
+    long from = lease.since() + (pays.of(side) >= pays.of(side.other()) ? 1 : c.margins.window());
+    if (c.height() >= from && repeat && !status.hasPaid(hop)) {
       c.submit(new Item.PayProxy(channel.id(), prove(channel, lease, hop)));
     }
-    long waited = c.height - from;
-    lease.wakeBy(waited < 0 ? from : c.height + c.margins.window() - waited % c.margins.window());
+    long waited = c.height() - from;
+    lease.wakeBy(waited < 0 ? from : c.height() + c.margins.window() - waited % c.margins.window());
   }
 
   /** Rule 8: closes the channel of a neighbour that draws on it for a lease that is not in it. */
-  private static void catchCheat(Context c, @Nullable LeaseState lease, Status.Lease status) {
+  private static void catchCheat(LeaseContext c, @Nullable LeaseState lease, Status.Lease status) {
     Status.Pot pot = status.pot();
     Status.Window window = status.window();
     int position = status.accounts().indexOf(c.account);
@@ -162,7 +158,7 @@ public final class LeaseClaims {
         || (position != pot.hop() && position != pot.hop() + 1)) {
       return;
     }
-    if (lease != null && (lease.proxy(pot.hop()) != null || lease.sawHandOff)) {
+    if (lease != null && (lease.proxy(pot.hop()) != null || lease.ending.hasSeenAPot())) {
       return;
     }
     String reason =
@@ -174,35 +170,35 @@ public final class LeaseClaims {
     if (drawnOn == null) {
       // The status does not name the channel, and there may be several with this neighbour.
       int neighbour = status.accounts().get(position == pot.hop() ? position + 1 : pot.hop());
-      for (ChannelState channel : List.copyOf(c.channels.inMemory())) {
+      for (ChannelFacts channel : List.copyOf(c.port.channels())) {
         if (channel.peer() == neighbour && channel.isUsable() && isOverdrawn(c, channel)) {
-          ChannelClaims.claim(c, channel, reason);
+          c.claim(channel, reason);
         }
       }
     } else {
-      ChannelState channel = c.channels.get(drawnOn);
+      ChannelFacts channel = c.port.channel(drawnOn);
       if (channel != null) {
-        ChannelClaims.claim(c, channel, reason);
+        c.claim(channel, reason);
       }
     }
   }
 
   /** Whether the channel holds less than its free balances and its proxies come to. */
-  private static boolean isOverdrawn(Context c, ChannelState channel) {
-    Status.Channel status = channel.status;
+  private static boolean isOverdrawn(LeaseContext c, ChannelFacts channel) {
+    Status.Channel status = channel.status();
     // It reads every lease, so once for each status is enough.
-    if (status.equals(channel.audited)) {
+    if (status.equals(c.audited.put(channel.id(), status))) {
       return false;
     }
-    channel.audited = status;
     List<Hash> leases = new ArrayList<>();
-    channel.slots.forEach(leases::add);
-    long needed = channel.applied.free(status.deposited(), status.withdrawn()).total();
+    channel.forEachLease(leases::add);
+    long needed = channel.totalFree();
     for (Hash address : leases) {
-      LeaseState lease = requireNonNull(c.lease(address));
+      catchUp(c, address);
+      LeaseState lease = requireNonNull(c.leases.get(address));
       int hop = lease.hopIn(channel.id());
       Status.Pot pot = lease.pot();
-      needed += requireNonNull(lease.placed(hop)).proxy().locks(lease.terms).total();
+      needed += requireNonNull(lease.proxies.on(hop)).proxy().locks(lease.terms).total();
       needed -= pot != null && pot.hop() == hop ? lease.terms.total() : 0;
     }
     return status.holds() < needed;

@@ -9,7 +9,6 @@ import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.rules.Refusal;
@@ -17,11 +16,11 @@ import org.keelrow.protocol.rules.Refusal;
 /**
  * The first end's part: it drafts every version, prices it from the hubs' offers, and repeats it.
  */
-public final class LeaseDrafts {
+final class LeaseDrafts {
   private LeaseDrafts() {}
 
   /** Starts a lease for a contract through the given hubs. */
-  static LeaseState open(Context c, ContractToLease.LeaseWanted wanted) {
+  static LeaseState open(LeaseContext c, ContractToLease.LeaseWanted wanted) {
     List<Integer> hubs = wanted.hubs();
     Route route = wanted.route();
     List<Integer> parties = new ArrayList<>(hubs);
@@ -46,9 +45,9 @@ public final class LeaseDrafts {
             parties,
             channels,
             wanted.stakes(),
-            c.margins.armBy(c.height),
+            c.margins.armBy(c.height()),
             wanted.nonce());
-    LeaseState lease = new LeaseState(terms.address(), terms, c.account);
+    LeaseState lease = LeaseState.unarmed(terms.address(), terms, c.account);
     List<LeaseVersion.Loan> loans = new ArrayList<>();
     for (int hub : hubs) {
       long rate = rateOf(c, hub);
@@ -58,8 +57,8 @@ public final class LeaseDrafts {
       loans.add(new LeaseVersion.Loan(0, rate));
     }
     long deadline =
-        route.deadline() > 0 ? route.deadline() : c.margins.deadline(c.height, lease.address);
-    LeaseVersion.Active draft = new LeaseVersion.Active(1, c.height, deadline, loans);
+        route.deadline() > 0 ? route.deadline() : c.margins.deadline(c.height(), lease.address);
+    LeaseVersion.Active draft = new LeaseVersion.Active(1, c.height(), deadline, loans);
     LeaseChecks.admit(c, lease, draft);
 
     LeaseRounds.begin(c, lease, draft, route.renewAt());
@@ -67,23 +66,23 @@ public final class LeaseDrafts {
   }
 
   /** When the first end starts to renew the held term. */
-  public static long renewAt(LeaseState lease, LeaseVersion.Active term) {
-    return lease.renewAt > 0 ? lease.renewAt : (term.from() + term.deadline()) / 2;
+  static long renewAt(LeaseState lease, LeaseVersion.Active term) {
+    return lease.round.renewAt().orElse((term.from() + term.deadline()) / 2);
   }
 
-  static void advance(Context c, LeaseState lease, boolean repeat) {
+  static void advance(LeaseContext c, LeaseState lease, boolean repeat) {
     if (!LeaseChecks.isOpenToSigning(c, lease)) {
       return;
     }
     LeaseVersion.Active term = lease.active();
-    LeaseVersion next = lease.draft;
+    LeaseVersion next = lease.round.draft();
     if (term != null) {
       Long share = Pots.leftShare(c, lease);
       if (share != null) {
         next = closing(c, lease, term, share);
-      } else if (c.height < renewAt(lease, term)) {
+      } else if (c.height() < renewAt(lease, term)) {
         lease.wakeBy(renewAt(lease, term));
-      } else if (lease.declinedBy == LeaseState.NOBODY && !(next instanceof LeaseVersion.Closed)) {
+      } else if (!lease.round.isDeclined() && !(next instanceof LeaseVersion.Closed)) {
         boolean renews =
             RenewalPrices.clear(c, lease, term)
                 && (next != null || mayBeginRenewal(c, lease, term));
@@ -91,14 +90,15 @@ public final class LeaseDrafts {
       }
     }
     if (next != null) {
-      if (!next.equals(lease.draft) || (repeat && mayRepeat(c, lease, next))) {
+      if (!next.equals(lease.round.draft()) || (repeat && mayRepeat(c, lease, next))) {
         LeaseRounds.pass(c, lease, next);
       }
-      lease.wakeBy(c.margins.retry(lease.since, c.height));
+      lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
   }
 
-  private static boolean mayBeginRenewal(Context c, LeaseState lease, LeaseVersion.Active term) {
+  private static boolean mayBeginRenewal(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     return c.waitForCredit(
         lease,
         Credit.Subject.lease(lease.address),
@@ -107,37 +107,37 @@ public final class LeaseDrafts {
   }
 
   /** An open has only a window, and a close frees money, so only a renewal can wait. */
-  private static boolean mayRepeat(Context c, LeaseState lease, LeaseVersion draft) {
+  private static boolean mayRepeat(LeaseContext c, LeaseState lease, LeaseVersion draft) {
     LeaseVersion.Active term = lease.active();
     return term == null
         || draft instanceof LeaseVersion.Closed
-        || c.height >= lastWait(c, lease, term)
+        || c.height() >= lastWait(c, lease, term)
         || c.credit.mayRepeat(Credit.Subject.lease(lease.address), lease.terms.parties());
   }
 
-  private static long lastWait(Context c, LeaseState lease, LeaseVersion.Active term) {
-    return c.margins.renewalUnpaced(renewAt(lease, term), term.deadline(), c.startedAt);
+  private static long lastWait(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    return c.margins.renewalUnpaced(renewAt(lease, term), term.deadline(), c.startedAt());
   }
 
   private static LeaseVersion closing(
-      Context c, LeaseState lease, LeaseVersion.Active term, long share) {
-    if (lease.draft instanceof LeaseVersion.Closed draft
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, long share) {
+    if (lease.round.draft() instanceof LeaseVersion.Closed draft
         && draft.leftShare() == share
-        && draft.asOf() > c.height - c.margins.window() / 2) {
+        && draft.asOf() > c.height() - c.margins.window() / 2) {
       return draft;
     }
-    lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
+    lease.ending.startClosing(c.height());
     return new LeaseVersion.Closed(
-        share, c.height, LeaseInterest.centsOwed(c, lease, term, c.height));
+        share, c.height(), LeaseInterest.centsOwed(c, lease, term, c.height()));
   }
 
   /** The draft under way or, if prices have changed or it has grown old, a new one. */
   private static @Nullable LeaseVersion renewal(
-      Context c, LeaseState lease, LeaseVersion.Active term) {
-    LeaseVersion.Active draft = (LeaseVersion.Active) lease.draft;
-    boolean current = draft != null && draft.deadline() > c.height + c.params.lease() / 2;
-    int number = (draft == null ? lease.signedNumber : draft.number()) + 1;
-    long from = Math.min(c.height, term.deadline());
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+    LeaseVersion.Active draft = (LeaseVersion.Active) lease.round.draft();
+    boolean current = draft != null && draft.deadline() > c.height() + c.params.lease() / 2;
+    int number = (draft == null ? lease.round.signedNumber() : draft.number()) + 1;
+    long from = Math.min(c.height(), term.deadline());
     List<LeaseVersion.Loan> loans = new ArrayList<>();
     for (int hub = 0; hub < lease.terms.hubs(); hub++) {
       long rate = rateOf(c, lease.partyAt(hub + 1));
@@ -148,14 +148,15 @@ public final class LeaseDrafts {
       current = current && requireNonNull(draft).loans().get(hub).ratePpm() == rate;
       loans.add(new LeaseVersion.Loan(LeaseInterest.owed(c, lease, term, hub, from), rate));
     }
-    long deadline = Math.max(lease.greatestDeadline, c.margins.deadline(c.height, lease.address));
-    return current || !lease.hasRoomForARenewal()
+    long deadline =
+        Math.max(lease.round.greatestDeadline(), c.margins.deadline(c.height(), lease.address));
+    return current || !lease.round.hasRoomForARenewal()
         ? draft
         : new LeaseVersion.Active(number, from, deadline, loans);
   }
 
   /** A hub's published rate, or -1 if it has none that this party will pay. */
-  private static long rateOf(Context c, int hub) {
+  private static long rateOf(LeaseContext c, int hub) {
     Profile.Offer offer = c.directory.offer(hub);
     return offer == null || offer.ratePpm() > c.policy().trading().maxRatePpm()
         ? -1

@@ -3,30 +3,33 @@ package org.keelrow.protocol.party.lease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.doc.Interest;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.party.Context;
 
 /**
  * How much interest so far a lease's next version may carry. A hub cannot tell whether the first
  * end signed a renewal that never came back, and the first end cannot tell which of its drafts a
- * hub signed. So both count each {@link LeaseState#unfinished} renewal where it pays more than the
- * held term.
+ * hub signed. So both count each {@link Round#unfinished} renewal where it pays more than the held
+ * term.
  */
 final class LeaseInterest {
   private LeaseInterest() {}
 
   /** Millionths of a cent that a hub has earned by a height, at most, under any of those terms. */
-  static long owed(Context c, LeaseState lease, LeaseVersion.Active term, int hub, long height) {
+  static long owed(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, int hub, long height) {
     long most = term.fineBy(hub, height, lease.terms.total(), c.params.blockMs());
-    for (LeaseVersion.Active renewal : lease.unfinished) {
+    for (LeaseVersion.Active renewal : lease.round.unfinished()) {
       most = Math.max(most, renewal.fineBy(hub, height, lease.terms.total(), c.params.blockMs()));
     }
     return most;
   }
 
   /** The same in cents, for every hub. */
-  static List<Long> centsOwed(Context c, LeaseState lease, LeaseVersion.Active term, long height) {
+  static List<Long> centsOwed(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, long height) {
     List<Long> cents = new ArrayList<>();
     for (int hub = 0; hub < lease.terms.hubs(); hub++) {
       cents.add(owed(c, lease, term, hub, height) / Interest.FINE_PER_CENT);
@@ -35,28 +38,34 @@ final class LeaseInterest {
   }
 
   static boolean isRight(
-      Context c, LeaseState lease, LeaseVersion.Active term, LeaseVersion.Active renewal) {
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, LeaseVersion.Active renewal) {
     List<Long> accrued = renewal.loans().stream().map(LeaseVersion.Loan::accrued).toList();
     return areWithinBounds(c, lease, term, renewal.from(), accrued, 1);
   }
 
   static boolean isRight(
-      Context c, LeaseState lease, LeaseVersion.Active term, LeaseVersion.Closed closed) {
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, LeaseVersion.Closed closed) {
     // Dated before a renewal's start, it would be owed all the interest up to that start.
-    return lease.unfinished.stream().allMatch(renewal -> renewal.from() <= closed.asOf())
+    return lease.round.unfinished().stream().allMatch(renewal -> renewal.from() <= closed.asOf())
         && areWithinBounds(
             c, lease, term, closed.asOf(), closed.interest(), Interest.FINE_PER_CENT);
   }
 
   /** Whether a draft would give a hub its lowered price for blocks that it lent at a higher one. */
-  static boolean isBackdated(Context c, LeaseState lease, LeaseVersion.Active draft) {
+  static boolean isBackdated(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     int hub = lease.position - 1;
-    return draft.from() < c.self.cheaperFrom
-        && Stream.concat(Stream.ofNullable(lease.active()), lease.unfinished.stream())
+    return draft.from() < c.self.cheaperFrom()
+        && Stream.concat(Stream.ofNullable(lease.active()), lease.round.unfinished().stream())
             .anyMatch(
                 term ->
                     term.deadline() > draft.from()
                         && term.loans().get(hub).ratePpm() > draft.loans().get(hub).ratePpm());
+  }
+
+  /** The interest that a hop's proxy must have been given to cover a term. */
+  static long reserveFor(LeaseTerms terms, LeaseVersion.Active version, int hop, Params params) {
+    return Interest.onHop(
+        version.earnedBy(version.deadline(), terms.total(), params.blockMs()), hop);
   }
 
   /**
@@ -64,21 +73,21 @@ final class LeaseInterest {
    * the money on, and bound what they could be made to put up for it.
    */
   private static boolean areWithinBounds(
-      Context c,
+      LeaseContext c,
       LeaseState lease,
       LeaseVersion.Active term,
       long height,
       List<Long> amounts,
       long unit) {
     long total = lease.terms.total();
-    long blocks = Math.max(0, c.height - term.from());
+    long blocks = Math.max(0, c.height() - term.from());
     long atTheHighestRate = Interest.fine(total, Interest.MAX_RATE_PPM, blocks, c.params.blockMs());
     for (int hub = 0; hub < amounts.size(); hub++) {
       long owed = owed(c, lease, term, hub, height);
       long least =
           hub == lease.position - 1 ? owed : term.fineBy(hub, height, total, c.params.blockMs());
       long most =
-          lease.position == 0
+          lease.isFirst()
               ? owed
               : Math.max(owed, term.loans().get(hub).accrued() + atTheHighestRate);
       if (amounts.get(hub) < least / unit || amounts.get(hub) > most / unit) {

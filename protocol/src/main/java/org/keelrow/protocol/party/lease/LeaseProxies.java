@@ -9,28 +9,27 @@ import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelClaims;
-import org.keelrow.protocol.party.channel.ChannelState;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
  * What a lease wants of its proxies, and what it lets a neighbour do to them. A hop's left party
  * adds and tops up, since the reserve is its money. Either party removes.
  */
-public final class LeaseProxies {
+final class LeaseProxies {
   private LeaseProxies() {}
 
   /** Asks each channel for the change that is due, and closes one whose neighbour never agrees. */
-  static void advance(Context c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
+  static void advance(LeaseContext c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
     for (int hop : lease.hops()) {
-      ChannelState channel = c.channelOf(lease, hop);
+      ChannelFacts channel = c.channelOf(lease, hop);
       Proxy proxy = lease.proxy(hop);
       if (verdict != null
           && proxy == null
-          && c.height >= c.outOfPatience(lease.since)
+          && c.height() >= c.outOfPatience(lease.since())
           && channel.mayChange(lease.address)) {
-        ChannelClaims.claim(c, channel, "the neighbour left a proxy half signed: " + lease.address);
+        c.claim(channel, "the neighbour left a proxy half signed: " + lease.address);
       }
       boolean due =
           verdict != null ? proxy != null : hop == lease.position && wanted(c, lease) != null;
@@ -39,28 +38,28 @@ public final class LeaseProxies {
       }
       // CLOSED travels rightwards, so the right party is the one that knows that both have it.
       if (verdict == null || hop < lease.position || repeat) {
-        channel.wishes.add(lease.address);
-        c.stirredChannels.add(channel);
+        c.port.send(new LeaseToChannel.ProxyWanted(channel.id(), lease.address));
       }
       // Others may have kept CLOSED from an honest neighbour, which then has to refuse.
-      if (repeat && lease.closed != null) {
-        c.outbox.send(channel.peer(), new LeaseMessage.Complete(lease.terms, lease.closed));
+      if (repeat && lease.agreement().closed() != null) {
+        c.outbox.send(
+            channel.peer(), new LeaseMessage.Complete(lease.terms, lease.agreement().closed()));
       }
-      lease.wakeBy(c.margins.retry(lease.since, c.height));
+      lease.wakeBy(c.margins.retry(lease.since(), c.height()));
       if (verdict != null
           && proxy != null
-          && c.height >= Math.max(c.outOfPatience(lease.since), refundableFrom(c, lease))
+          && c.height() >= Math.max(c.outOfPatience(lease.since()), refundableFrom(c, lease))
           && proxy.pays(lease.terms, hop, verdict).of(lease.sideOn(hop)) > 0) {
-        ChannelClaims.claim(c, channel, "the neighbour would not pay out lease " + lease.address);
+        c.claim(channel, "the neighbour would not pay out lease " + lease.address);
       }
     }
   }
 
   /** The change to propose now, if any. A new proxy takes the given slot. */
-  public static @Nullable Change wish(
-      Context c, LeaseState lease, ChannelState channel, int freeSlot) {
+  static @Nullable Change changeWanted(
+      LeaseContext c, LeaseState lease, ChannelFacts channel, int freeSlot) {
     int hop = lease.hopIn(channel.id());
-    LeaseState.Placed placed = lease.placed(hop);
+    Placed placed = lease.proxies.on(hop);
     Verdict verdict = Grounds.toRemove(c, lease);
     if (verdict == null) {
       Proxy wanted = hop == lease.position ? wanted(c, lease) : null;
@@ -80,12 +79,12 @@ public final class LeaseProxies {
   }
 
   /** Refuses a neighbour's change unless this party is content with it. */
-  public static void check(Context c, LeaseState lease, ChannelState channel, Change change) {
+  static void check(LeaseContext c, LeaseState lease, ChannelFacts channel, Change change) {
     int hop = lease.hopIn(channel.id());
     Refusal.INVALID.unless(hop >= 0, "the lease does not use this channel");
-    LeaseState.Placed placed = lease.placed(hop);
+    Placed placed = lease.proxies.on(hop);
     Refusal.INVALID.unless(
-        placed == null ? channel.slots.mayTake(change.slot()) : change.slot() == placed.slot(),
+        placed == null ? channel.mayTake(change.slot()) : change.slot() == placed.slot(),
         "wrong slot");
     if (change.pays() != null) {
       checkRemoval(c, lease, hop, change);
@@ -102,9 +101,9 @@ public final class LeaseProxies {
     }
   }
 
-  private static void checkRemoval(Context c, LeaseState lease, int hop, Change change) {
+  private static void checkRemoval(LeaseContext c, LeaseState lease, int hop, Change change) {
     Refusal.INVALID.unless(change.proxy().equals(lease.proxy(hop)), "not the proxy in place");
-    Verdict verdict = lease.signedNumber == 0 ? new Verdict.Voided() : Grounds.toRemove(c, lease);
+    Verdict verdict = !lease.round.hasSigned() ? new Verdict.Voided() : Grounds.toRemove(c, lease);
     if (verdict == null) {
       throw Refusal.NOT_READY.because("nothing says yet how the lease ends");
     }
@@ -115,19 +114,19 @@ public final class LeaseProxies {
   }
 
   /** The proxy that this party wants on its right, if that differs from the one in place. */
-  private static @Nullable Proxy wanted(Context c, LeaseState lease) {
+  private static @Nullable Proxy wanted(LeaseContext c, LeaseState lease) {
     int hop = lease.position;
     Proxy proxy = lease.proxy(hop);
-    if (lease.sawHandOff
+    if (lease.ending.hasSeenAPot()
         || lease.hasSignedClose()
-        || (proxy == null && (!mayAdd(c, lease) || c.tally.unarmed.isHeldBack(lease)))) {
+        || (proxy == null && (!mayAdd(c, lease) || c.totals.unarmed.isHeldBack(lease)))) {
       return null;
     }
     long funded = proxy == null ? 0 : proxy.funded();
     long paid = proxy == null ? 0 : proxy.paid();
-    if (lease.draft instanceof LeaseVersion.Active draft) {
-      funded = Math.max(funded, lease.reserveFor(draft, hop, c.params));
-    } else if (lease.draft instanceof LeaseVersion.Closed draft) {
+    if (lease.round.draft() instanceof LeaseVersion.Active draft) {
+      funded = Math.max(funded, LeaseInterest.reserveFor(lease.terms, draft, hop, c.params));
+    } else if (lease.round.draft() instanceof LeaseVersion.Closed draft) {
       funded = Math.max(funded, draft.verdict().interestOn(hop));
     }
     // Only what the held term starts from moves, because every version signed from now on owes at
@@ -135,7 +134,7 @@ public final class LeaseProxies {
     LeaseVersion.Active term = lease.active();
     if (term != null
         && term.number() > 1
-        && term.number() == lease.signedNumber
+        && term.number() == lease.round.signedNumber()
         && Grounds.counts(lease)) {
       long earned =
           Interest.onHop(term.earnedBy(term.from(), lease.terms.total(), c.params.blockMs()), hop);
@@ -146,13 +145,13 @@ public final class LeaseProxies {
   }
 
   /** Rule 5. */
-  private static boolean mayAdd(Context c, LeaseState lease) {
-    return !lease.abandoned && lease.signedNumber == 0 && c.height <= lease.terms.armBy();
+  private static boolean mayAdd(LeaseContext c, LeaseState lease) {
+    return !lease.isAbandoned() && !lease.round.hasSigned() && c.height() <= lease.terms.armBy();
   }
 
   /** A neighbour that signed a lease which never armed can refund only after the verdict VOID. */
-  private static long refundableFrom(Context c, LeaseState lease) {
-    return lease.verdict() == null && lease.abandoned
+  private static long refundableFrom(LeaseContext c, LeaseState lease) {
+    return lease.verdict() == null && lease.isAbandoned()
         ? lease.terms.armBy() + c.margins.patience()
         : 0;
   }

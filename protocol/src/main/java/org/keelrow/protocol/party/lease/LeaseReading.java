@@ -11,7 +11,7 @@ import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 
 /** What another machine may read of a lease. */
-public record LeaseReading(LeaseState lease, Params params) implements LeaseFacts {
+record LeaseReading(LeaseState lease, Params params) implements LeaseFacts {
   @Override
   public Hash address() {
     return lease.address;
@@ -35,10 +35,11 @@ public record LeaseReading(LeaseState lease, Params params) implements LeaseFact
   @Override
   public OptionalLong handOffSlot() {
     LeaseVersion.Active term = lease.active();
-    return term == null || lease.failedAt == 0
+    OptionalLong failedAt = lease.ending.exit().failedAt();
+    return term == null || failedAt.isEmpty()
         ? OptionalLong.empty()
         : OptionalLong.of(
-            new Margins(params).handOffSlot(lease.failedAt, term.deadline(), lease.address));
+            new Margins(params).handOffSlot(failedAt.getAsLong(), term.deadline(), lease.address));
   }
 
   @Override
@@ -48,7 +49,7 @@ public record LeaseReading(LeaseState lease, Params params) implements LeaseFact
 
   @Override
   public boolean holdsStakes() {
-    Verdict verdict = lease.likelyVerdict(params);
+    Verdict verdict = Grounds.likelyVerdict(lease, params);
     return verdict == null || verdict instanceof Verdict.HandedOff;
   }
 
@@ -59,18 +60,18 @@ public record LeaseReading(LeaseState lease, Params params) implements LeaseFact
 
   @Override
   public @Nullable Decline decline() {
-    return lease.declinedBy == LeaseState.NOBODY
+    return lease.round.declinedBy().isEmpty()
         ? null
-        : new Decline(lease.declinedBy, lease.declinedFor);
+        : new Decline(lease.round.declinedBy().getAsInt(), lease.round.declinedFor());
   }
 
   @Override
   public long since() {
-    return lease.since;
+    return lease.since();
   }
 
   @Override
   public String reason() {
-    return lease.reason;
+    return lease.reason();
   }
 }

@@ -9,8 +9,8 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.core.Credit;
+import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -20,24 +20,23 @@ import org.keelrow.protocol.rules.Refused;
  * left, and the complete version goes right again. Opening, renewing and closing differ only in
  * {@link LeaseChecks}.
  */
-public final class LeaseRounds {
+final class LeaseRounds {
   private LeaseRounds() {}
 
-  static void onOffer(Context c, int from, LeaseMessage.Offer offer) {
+  static void onOffer(LeaseContext c, int from, Hash address, LeaseMessage.Offer offer) {
     int position = offer.terms().parties().indexOf(c.account);
     if (position < 1
         || offer.terms().parties().get(position - 1) != from
         || !offer.draft().fits(offer.terms())) {
       return;
     }
-    Hash address = offer.terms().address();
-    LeaseState lease = c.lease(address);
+    LeaseState lease = c.leases.get(address);
     if (lease == null) {
-      join(c, new LeaseState(address, offer.terms(), c.account), offer);
-    } else if (lease.abandoned) {
+      join(c, LeaseState.unarmed(address, offer.terms(), c.account), offer);
+    } else if (lease.isAbandoned()) {
       sendDecline(c, lease, 1, lease.position - 1);
-    } else if (lease.signedClose != null) {
-      sendSignatures(c, lease, lease.signedClose);
+    } else if (lease.agreement().signedClose() != null) {
+      sendSignatures(c, lease, lease.agreement().signedClose());
     } else if (LeaseChecks.isOpenToSigning(c, lease) && offer.draft().rank() > lease.heldRank()) {
       switch (offer.draft()) {
         case LeaseVersion.Active draft -> onTermOffer(c, lease, draft);
@@ -46,7 +45,7 @@ public final class LeaseRounds {
     }
   }
 
-  static void onSignatures(Context c, int from, LeaseState lease, SignedLease signed) {
+  static void onSignatures(LeaseContext c, int from, LeaseState lease, SignedLease signed) {
     int count = lease.terms.parties().size() - 1 - lease.position;
     if (lease.isLast()
         || lease.partyAt(lease.position + 1) != from
@@ -57,22 +56,23 @@ public final class LeaseRounds {
     if (best != null && best.version().rank() >= signed.version().rank()) {
       c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
     } else if (LeaseChecks.isOpenToSigning(c, lease)
-        && signed.version().rank() > lease.signedNumber
-        && !signed.equals(lease.offered)
+        && signed.version().rank() > lease.round.signedNumber()
+        && !signed.equals(lease.round.offered())
         && signed.isSigned(c.network, c.directory, lease.terms, count)) {
-      lease.offered = signed;
-      c.changed(lease);
+      lease.round.offer(signed);
     }
   }
 
-  static void onComplete(Context c, LeaseState lease, SignedLease signed) {
+  static void onComplete(LeaseContext c, LeaseState lease, SignedLease signed) {
     List<Signature> all = signed.signatures();
     if (signed.version().rank() <= lease.heldRank() || all.size() != lease.terms.parties().size()) {
       return;
     }
     // The signatures from this party rightwards were checked on their way left.
     SignedLease mine =
-        signed.version() instanceof LeaseVersion.Closed ? lease.signedClose : lease.signedTerm;
+        signed.version() instanceof LeaseVersion.Closed
+            ? lease.agreement().signedClose()
+            : lease.round.signedTerm();
     boolean known =
         new SignedLease(signed.version(), all.subList(lease.position, all.size())).equals(mine);
     if (signed.isSigned(c.network, c.directory, lease.terms, known ? lease.position : all.size())) {
@@ -80,7 +80,7 @@ public final class LeaseRounds {
     }
   }
 
-  static void onDecline(Context c, int from, LeaseState lease, LeaseMessage.Decline decline) {
+  static void onDecline(LeaseContext c, int from, LeaseState lease, LeaseMessage.Decline decline) {
     int sender = lease.terms.parties().indexOf(from);
     // What comes from the right cannot put the blame on this party or one before it.
     int by = sender > lease.position ? Math.max(sender, decline.by()) : decline.by();
@@ -93,122 +93,99 @@ public final class LeaseRounds {
   }
 
   /** Gives up the draft under way, if it is a term, and tells both neighbours. */
-  public static void declineDraft(Context c, LeaseState lease, int by, Refusal code) {
-    if (lease.draft instanceof LeaseVersion.Active draft) {
+  static void declineDraft(LeaseContext c, LeaseState lease, int by, Refusal code) {
+    if (lease.round.draft() instanceof LeaseVersion.Active draft) {
       decline(c, lease, draft.number(), by, code);
     }
   }
 
-  public static void decline(Context c, LeaseState lease, long rank, int by, Refusal code) {
+  static void decline(LeaseContext c, LeaseState lease, long rank, int by, Refusal code) {
     if (note(c, lease, rank, by, code)) {
       sendDecline(c, lease, rank, lease.position - 1);
       sendDecline(c, lease, rank, lease.position + 1);
     }
   }
 
-  /** Rule 4's first ground: from now on this party never signs the lease. */
-  public static void abandonIfUnsigned(Context c, LeaseState lease, String reason) {
-    if (lease.signedNumber == 0 && !lease.abandoned) {
-      lease.abandoned = true;
-      lease.draft = null;
-      lease.offered = null;
-      lease.reason = reason;
-      lease.since = c.height;
-      c.changed(lease);
-    }
-  }
-
   /** Signs what has come from the right once that is allowed, and repeats what went unanswered. */
-  static void advance(Context c, LeaseState lease, boolean repeat) {
-    SignedLease waiting = lease.signedClose != null ? lease.signedClose : lease.signedTerm;
-    SignedLease offered = lease.offered;
+  static void advance(LeaseContext c, LeaseState lease, boolean repeat) {
+    SignedLease waiting = lease.incomplete();
+    SignedLease offered = lease.round.offered();
     if (offered != null && LeaseChecks.maySign(c, lease, offered.version())) {
       sign(c, lease, offered);
     } else if (offered != null
         && offered.version() instanceof LeaseVersion.Closed closed
         && LeaseChecks.isTooOld(c, lease, closed)
-        && lease.term != null
+        && lease.isArmed()
         && LeaseChecks.isOpenToSigning(c, lease)) {
       // Those who signed it sign nothing else, so only a hand-off can end the lease now.
       LeaseExit.now(c, lease, "the close came back too late to be signed");
-    } else if (repeat && waiting != null && !lease.sawHandOff) {
+    } else if (repeat && waiting != null && !lease.ending.hasSeenAPot()) {
       sendSignatures(c, lease, waiting);
     }
-    if ((lease.signedClose != null || lease.signedTerm != null) && !lease.sawHandOff) {
-      lease.wakeBy(c.margins.retry(lease.since, c.height));
+    if (lease.incomplete() != null && !lease.ending.hasSeenAPot()) {
+      lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
   }
 
   /** Makes a draft the one under way and passes it on. At the right end it turns round. */
-  static void pass(Context c, LeaseState lease, LeaseVersion draft) {
-    if (!draft.equals(lease.draft)) {
-      lease.draft = draft;
-      if (lease.position == 0) {
-        lease.leaveUnfinished(draft);
-      }
-      lease.offered = lease.isLast() ? new SignedLease(draft, List.of()) : lease.offered;
-      lease.since = c.height;
-      c.changed(lease);
+  static void pass(LeaseContext c, LeaseState lease, LeaseVersion draft) {
+    if (!draft.equals(lease.round.draft())) {
+      lease.draft(draft, c.height());
     }
-    if (!lease.isLast() && !c.tally.unarmed.isHeldBack(lease)) {
-      long renewAt = draft.rank() == 1 ? lease.renewAt : 0;
+    if (!lease.isLast() && !c.totals.unarmed.isHeldBack(lease)) {
+      long renewAt = draft.rank() == 1 ? Heights.stored(lease.round.renewAt()) : 0;
       c.outbox.send(
           lease.partyAt(lease.position + 1),
-          new LeaseMessage.Offer(c.height, lease.terms, draft, renewAt));
+          new LeaseMessage.Offer(c.height(), lease.terms, draft, renewAt));
     }
   }
 
   /** The left neighbour has signed its proxy, so an offer that waited for that goes on. */
-  public static void onProxySigned(Context c, LeaseState lease) {
-    if (c.tally.unarmed.release(lease) && lease.draft != null) {
-      pass(c, lease, lease.draft);
-      c.stirredLeases.add(lease.address);
+  static void onProxySigned(LeaseContext c, LeaseState lease) {
+    if (c.totals.unarmed.release(lease) && lease.round.draft() != null) {
+      pass(c, lease, lease.round.draft());
+      lease.markReady();
     }
   }
 
   /** Starts to keep a lease that has been admitted. */
-  static void begin(Context c, LeaseState lease, LeaseVersion.Active draft, long renewAt) {
-    lease.renewAt = Math.min(renewAt, c.margins.latestRenewal(draft.deadline()));
+  static void begin(LeaseContext c, LeaseState lease, LeaseVersion.Active draft, long renewAt) {
+    if (renewAt > 0) {
+      lease.round.renewFirstAt(Math.min(renewAt, c.margins.latestRenewal(draft.deadline())));
+    }
     c.leases.add(lease);
-    c.tally.update(lease, c.params);
+    c.totals.update(lease, c.params);
     if (!lease.isHub()) {
-      c.send(new LeaseToContract.Begun(lease.terms.contract(), lease.address));
+      c.port.send(new LeaseToContract.Begun(lease.terms.contract(), lease.address));
     }
     pass(c, lease, renewAt > 0 ? draft : LeaseChecks.flatten(c, lease, draft));
   }
 
   /** Holds a complete term. Its signatures are missing if it comes from the ledger. */
-  static void holdTerm(Context c, LeaseState lease, SignedLease signed) {
+  static void holdTerm(LeaseContext c, LeaseState lease, SignedLease signed) {
     LeaseVersion.Active term = (LeaseVersion.Active) signed.version();
     LeaseVersion.Active before = lease.active();
-    if (term.number() == lease.signedNumber) {
-      lease.signedTerm = null;
-    }
     if (term.number() > 1) {
-      lease.renewAt = 0;
-      lease.reason = "";
-      String late = before != null && c.height > before.deadline() ? Event.LATE : "";
-      c.journal.note(Event.Kind.LEASE_RENEWED, lease.address, term.deadline(), late);
+      String late = before != null && c.height() > before.deadline() ? Event.LATE : "";
+      Bookings.note(c, Event.Kind.LEASE_RENEWED, lease, term.deadline(), late);
     }
     // Only now, since the event carries the term that this one replaces.
-    lease.term = signed;
+    lease.hold(signed);
     // A term that was withheld until its own renewal had failed must not put off the hand-off.
-    if (c.height < c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline())) {
-      lease.failedAt = 0;
+    if (c.height() < c.margins.giveUp(LeaseDrafts.renewAt(lease, term), term.deadline())) {
+      lease.ending.recovered();
     }
-    lease.closingSince =
-        lease.hasSignedClose() || SpareLeases.isWaitedOut(c, lease) ? lease.closingSince : 0;
-    lease.declinedBy = LeaseState.NOBODY;
-    dropPassed(lease);
+    if (!lease.hasSignedClose() && !SpareLeases.isWaitedOut(c, lease)) {
+      lease.ending.stopClosing();
+    }
   }
 
-  private static void join(Context c, LeaseState lease, LeaseMessage.Offer offer) {
+  private static void join(LeaseContext c, LeaseState lease, LeaseMessage.Offer offer) {
     if (offer.draft() instanceof LeaseVersion.Active draft && draft.number() == 1) {
       try {
         LeaseChecks.admit(c, lease, draft);
       } catch (Refused refused) {
-        lease.declinedBy = lease.position;
-        lease.declinedFor = refused.code();
+        lease.round.declined(lease.position, refused.code());
         sendDecline(c, lease, 1, lease.position - 1);
         return;
       }
@@ -216,16 +193,17 @@ public final class LeaseRounds {
     }
   }
 
-  private static void onTermOffer(Context c, LeaseState lease, LeaseVersion.Active draft) {
-    if (lease.signedTerm != null) {
-      sendSignatures(c, lease, lease.signedTerm);
+  private static void onTermOffer(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
+    if (lease.round.signedTerm() != null) {
+      sendSignatures(c, lease, lease.round.signedTerm());
     }
-    if (draft.number() <= lease.signedNumber) {
+    if (draft.number() <= lease.round.signedNumber()) {
       return;
     }
-    if (lease.draft instanceof LeaseVersion.Active known && LeaseChecks.isSameRound(known, draft)) {
+    if (lease.round.draft() instanceof LeaseVersion.Active known
+        && LeaseChecks.isSameRound(known, draft)) {
       pass(c, lease, known);
-    } else if (lease.term != null && LeaseChecks.declinesRenewal(c, lease)) {
+    } else if (lease.isArmed() && LeaseChecks.declinesRenewal(c, lease)) {
       decline(c, lease, draft.number(), lease.position, Refusal.DECLINED);
     } else if (LeaseChecks.continues(c, lease, draft) && LeaseChecks.paysEnough(c, lease, draft)) {
       // A price that is out of date gets no reply: the first end's next try has the new one.
@@ -233,39 +211,36 @@ public final class LeaseRounds {
     }
   }
 
-  private static void onCloseOffer(Context c, LeaseState lease, LeaseVersion.Closed draft) {
+  private static void onCloseOffer(LeaseContext c, LeaseState lease, LeaseVersion.Closed draft) {
     // The right end's contract may not count yet, so it keeps the draft and decides when it signs.
-    boolean fresh = draft.asOf() >= c.height - c.margins.window();
-    if (lease.isLast() ? lease.term != null : fresh && LeaseChecks.agreesToClose(c, lease, draft)) {
-      lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
+    boolean fresh = draft.asOf() >= c.height() - c.margins.window();
+    if (lease.isLast() ? lease.isArmed() : fresh && LeaseChecks.agreesToClose(c, lease, draft)) {
+      lease.ending.startClosing(c.height());
       pass(c, lease, draft);
     }
   }
 
   /** Takes note that a version was declined, and says whether that is news. */
-  private static boolean note(Context c, LeaseState lease, long rank, int by, Refusal code) {
-    if (rank <= lease.heldRank() || lease.abandoned || lease.declinedBy != LeaseState.NOBODY) {
+  private static boolean note(LeaseContext c, LeaseState lease, long rank, int by, Refusal code) {
+    if (rank <= lease.heldRank() || lease.isAbandoned() || lease.round.isDeclined()) {
       return false;
     }
     Status.Listing listing = c.directory.listing(lease.partyAt(by));
     String who = listing == null ? "party " + lease.partyAt(by) : listing.profile().name();
-    lease.declinedBy = by;
-    lease.declinedFor = code;
-    lease.reason =
-        (lease.term == null ? "not opened" : "not renewed") + " by " + who + ": " + inWords(code);
-    lease.draft = lease.draft instanceof LeaseVersion.Closed ? lease.draft : null;
-    abandonIfUnsigned(c, lease, lease.reason);
-    if (lease.term != null) {
-      lease.failedAt = lease.failedAt > 0 ? lease.failedAt : Math.max(1, c.height);
+    lease.round.declined(by, code);
+    lease.explain(
+        (!lease.isArmed() ? "not opened" : "not renewed") + " by " + who + ": " + inWords(code));
+    lease.abandonIfUnsigned(lease.reason(), c.height());
+    if (lease.isArmed()) {
+      lease.ending.failed(c.height());
       c.credit.ended(Credit.Subject.lease(lease.address));
-      c.journal.note(Event.Kind.LEASE_DECLINED, lease.address, lease.partyAt(by), lease.reason);
-      if (lease.position == 0 && by > 0 && by <= lease.terms.hubs() && !lease.collected) {
-        c.send(
+      c.journal.note(Event.Kind.LEASE_DECLINED, lease.address, lease.partyAt(by), lease.reason());
+      if (lease.isFirst() && by > 0 && by <= lease.terms.hubs() && !lease.isCollected()) {
+        c.port.send(
             new LeaseToContract.RenewalDeclined(
                 lease.terms.contract(), lease.address, lease.partyAt(by)));
       }
     }
-    c.changed(lease);
     return true;
   }
 
@@ -283,26 +258,12 @@ public final class LeaseRounds {
     };
   }
 
-  private static void sign(Context c, LeaseState lease, SignedLease offered) {
+  private static void sign(LeaseContext c, LeaseState lease, SignedLease offered) {
     List<Signature> signatures = new ArrayList<>(offered.signatures());
     signatures.addFirst(c.sign(offered.version().digest(c.network, lease.address)));
     SignedLease signed = new SignedLease(offered.version(), signatures);
-    if (signed.version() instanceof LeaseVersion.Active term) {
-      lease.signedTerm = signed;
-      lease.signedNumber = term.number();
-      lease.greatestDeadline = term.deadline();
-      if (lease.isHub()) {
-        lease.leaveUnfinished(term);
-      }
-    } else {
-      lease.signedClose = signed;
-      lease.closingSince = lease.closingSince > 0 ? lease.closingSince : c.height;
-    }
-
-    lease.offered = null;
-    lease.since = c.height;
-    c.changed(lease);
-    if (lease.position > 0) {
+    lease.signed(signed, c.height());
+    if (!lease.isFirst()) {
       sendSignatures(c, lease, signed);
       return;
     }
@@ -312,24 +273,18 @@ public final class LeaseRounds {
       c.outbox.send(
           lease.terms.parties().getLast(), new LeaseMessage.Complete(lease.terms, signed));
     } else if (signed.version() instanceof LeaseVersion.Active) {
-      c.tally.renewals++;
+      c.totals.renewals++;
       c.credit.ended(Credit.Subject.lease(lease.address));
     }
   }
 
-  private static void complete(Context c, LeaseState lease, SignedLease signed) {
+  private static void complete(LeaseContext c, LeaseState lease, SignedLease signed) {
     if (signed.version() instanceof LeaseVersion.Active) {
       holdTerm(c, lease, signed);
     } else {
-      lease.closed = signed;
-      lease.signedClose = null;
-      lease.signedTerm = null;
-      lease.term = lease.term == null ? null : new SignedLease(lease.term.version(), List.of());
-      dropPassed(lease);
+      lease.close(signed);
     }
-    lease.since = c.height;
-    lease.completedIn = c.batches.current();
-    c.changed(lease);
+    lease.roundEnded(c.height());
     LeaseClaims.answer(c, lease);
     boolean lastHopOfOpen = signed.version().rank() == 1 && lease.position == lease.terms.hubs();
     if (!lease.isLast() && !lastHopOfOpen) {
@@ -338,28 +293,17 @@ public final class LeaseRounds {
     }
   }
 
-  private static void dropPassed(LeaseState lease) {
-    lease.unfinished =
-        List.copyOf(
-            lease.unfinished.stream().filter(term -> term.rank() > lease.heldRank()).toList());
-    if (lease.draft != null && lease.draft.rank() <= lease.heldRank()) {
-      lease.draft = null;
-    }
-    if (lease.offered != null && lease.offered.version().rank() <= lease.heldRank()) {
-      lease.offered = null;
-    }
-  }
-
-  private static void sendSignatures(Context c, LeaseState lease, SignedLease signed) {
+  private static void sendSignatures(LeaseContext c, LeaseState lease, SignedLease signed) {
     c.outbox.send(
         lease.partyAt(lease.position - 1), new LeaseMessage.Signatures(lease.terms, signed));
   }
 
-  private static void sendDecline(Context c, LeaseState lease, long rank, int to) {
+  private static void sendDecline(LeaseContext c, LeaseState lease, long rank, int to) {
     if (to >= 0 && to < lease.terms.parties().size()) {
-      int by = lease.declinedBy == LeaseState.NOBODY ? lease.position : lease.declinedBy;
+      int by = lease.round.declinedBy().orElse(lease.position);
       c.outbox.send(
-          lease.partyAt(to), new LeaseMessage.Decline(lease.address, rank, by, lease.declinedFor));
+          lease.partyAt(to),
+          new LeaseMessage.Decline(lease.address, rank, by, lease.round.declinedFor()));
     }
   }
 }

@@ -17,7 +17,6 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.ledger.Capacity;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.core.Agenda;
 
 /**
@@ -25,7 +24,7 @@ import org.keelrow.protocol.party.core.Agenda;
  * at the pace of {@link JudgingPace}. Nothing here is saved, since a restart finds the pots again
  * in the leases' records and the snapshot.
  */
-public final class PotClaims {
+final class PotClaims {
   /** So that one flush stays short, however many pots others have claimed meanwhile. */
   private static final int MOST_READ = 128;
 
@@ -46,41 +45,40 @@ public final class PotClaims {
   /** How many more claims the ledger's queue has room for in this block. */
   private long room;
 
-  public PotClaims(int account) {
+  PotClaims(int account) {
     pace = new JudgingPace(account);
   }
 
   /** Whether an end's contract is done with the lease, or has been claimed. */
   static boolean isWantedByAnEnd(LeaseState lease) {
-    return !lease.isHub() && (lease.exitAt > 0 || lease.closingSince > 0);
+    return !lease.isHub() && (lease.ending.isDue() || lease.ending.isClosing());
   }
 
   /** An end needs this lease's pot paid, if it has an unjudged one. */
-  public static void want(Context c, LeaseState lease) {
+  static void want(LeaseContext c, LeaseState lease) {
     if (lease.unjudged() != null && !isWantedByAnEnd(lease)) {
-      lease.exitAt = Math.max(1, c.height);
-      c.changed(lease);
+      lease.ending.handOffNow(c.height());
     }
   }
 
   /** Call it before the lease's record takes the status. */
-  void onStatus(Context c, @Nullable LeaseState lease, Status.Lease status) {
+  void onStatus(LeaseContext c, @Nullable LeaseState lease, Status.Lease status) {
     Status.Unjudged pot = status.unjudged();
     if (pot == null || status.window() != null) {
       sent.remove(status.address());
       unknown.remove(status.address());
     } else if (lease == null) {
-      if (c.channels.get(pot.channel()) != null) {
+      if (c.port.channel(pot.channel()) != null) {
         unknown.add(status.address());
         urgent.add(-pot.total(), status.address());
       }
-    } else if (!isUnclaimed(lease.status)) {
+    } else if (!isUnclaimed(lease.status())) {
       queueIfOwn(c, status);
     }
   }
 
   /** A pot is its sender's to claim, since that is whose bond it holds. */
-  public void queueIfOwn(Context c, Status.@Nullable Lease status) {
+  void queueIfOwn(LeaseContext c, Status.@Nullable Lease status) {
     Status.Unjudged pot = status == null || status.window() != null ? null : status.unjudged();
     if (status != null && pot != null && pot.sender() == c.account) {
       leisurely.add(requireNonNull(status.pot()).height(), status.address());
@@ -92,7 +90,7 @@ public final class PotClaims {
    *
    * @param grounds what it pays its proxies by, if anything
    */
-  void advance(Context c, LeaseState lease, Status.Unjudged pot, @Nullable Verdict grounds) {
+  void advance(LeaseContext c, LeaseState lease, Status.Unjudged pot, @Nullable Verdict grounds) {
     if (lease.window() != null || !lease.isSaved() || sent.containsKey(lease.address)) {
       return;
     }
@@ -103,12 +101,12 @@ public final class PotClaims {
     }
   }
 
-  public boolean isIdle() {
+  boolean isIdle() {
     return urgent.size() + leisurely.size() + sent.size() == 0;
   }
 
-  public void atBlock(Context c) {
-    long lost = c.height - c.margins.window() / 2;
+  void atBlock(LeaseContext c) {
+    long lost = c.height() - c.margins.window() / 2;
     while (!sent.isEmpty() && sent.firstEntry().getValue() <= lost) {
       urgent.add(0, sent.pollFirstEntry().getKey());
     }
@@ -122,12 +120,12 @@ public final class PotClaims {
     }
   }
 
-  public boolean isDue(Context c) {
+  boolean isDue(LeaseContext c) {
     return room > 0 && (urgent.size() > 0 || isLeisurelyDue(c));
   }
 
   /** Sends one transaction of claims. */
-  public void send(Context c) {
+  void send(LeaseContext c) {
     boolean atLeisure = urgent.size() == 0;
     Agenda pots = atLeisure ? leisurely : urgent;
     long most = Math.min(c.params.itemsPerTx(), room);
@@ -146,50 +144,51 @@ public final class PotClaims {
         break;
       }
       claims.add(claim);
-      sent.put(address, c.height);
+      sent.put(address, c.height());
     }
     room -= claims.size();
 
     if (atLeisure) {
       pace.spend(claims.size(), leisurely.size());
     }
-    c.outbox.submitAll(claims, c.margins.expiry(c.height));
+    c.outbox.submitAll(claims, c.margins.expiry(c.height()));
   }
 
-  private boolean isLeisurelyDue(Context c) {
+  private boolean isLeisurelyDue(LeaseContext c) {
     return pace.allows() && isRested(c);
   }
 
   /**
    * The oldest pot has had a window for its repayments, and the rush is over or has lasted long.
    */
-  private boolean isRested(Context c) {
+  private boolean isRested(LeaseContext c) {
     long wait = c.isRush() ? c.margins.patience() / 2 : c.margins.window();
-    return leisurely.hasDue(c.height - wait);
+    return leisurely.hasDue(c.height() - wait);
   }
 
-  private static long span(Context c) {
+  private static long span(LeaseContext c) {
     return JudgingPace.span(
         c.params, c.directory.unjudgedPots(), c.directory.channelsWithUnjudgedPots());
   }
 
-  private Item.@Nullable ClaimPot claimOf(Context c, Hash address) {
-    LeaseState lease = c.lease(address);
+  private Item.@Nullable ClaimPot claimOf(LeaseContext c, Hash address) {
+    LeaseClaims.catchUp(c, address);
+    LeaseState lease = c.leases.get(address);
     if (sent.containsKey(address)) {
       return null;
     }
     if (lease == null) {
       return unknown.contains(address) ? new Item.ClaimPot(address, null) : null;
     }
-    if (lease.status == null || !isUnclaimed(lease.status)) {
+    if (lease.status() == null || !isUnclaimed(lease.status())) {
       return null;
     }
     SignedLease best = lease.best();
     return new Item.ClaimPot(
-        address, best != null && best.version().rank() > lease.status.shownRank() ? best : null);
+        address, best != null && best.version().rank() > lease.status().shownRank() ? best : null);
   }
 
-  private static boolean isNeeded(Context c, LeaseState lease, @Nullable Verdict grounds) {
+  private static boolean isNeeded(LeaseContext c, LeaseState lease, @Nullable Verdict grounds) {
     if (grounds == null) {
       return true;
     }
@@ -205,13 +204,13 @@ public final class PotClaims {
   }
 
   /** If the sender has gone: first its neighbour, then the ends, then a hub that still waits. */
-  private void fallBack(Context c, LeaseState lease) {
+  private void fallBack(LeaseContext c, LeaseState lease) {
     int turn = lease.isDrawnOn() ? 1 : lease.isHub() ? 3 : 2;
-    long due = lease.since + turn * c.margins.patience() + 4 * span(c);
-    if (c.height < due) {
+    long due = lease.since() + turn * c.margins.patience() + 4 * span(c);
+    if (c.height() < due) {
       lease.wakeBy(due);
     } else if (turn < 3 || !Leases.areProxiesGone(c, lease)) {
-      leisurely.add(lease.since, lease.address);
+      leisurely.add(lease.since(), lease.address);
     }
   }
 

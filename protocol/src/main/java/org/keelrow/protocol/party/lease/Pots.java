@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
@@ -12,7 +10,6 @@ import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 
@@ -20,47 +17,48 @@ import org.keelrow.protocol.party.seam.LeaseToContract;
 final class Pots {
   private Pots() {}
 
-  static void advance(Context c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
+  static void advance(LeaseContext c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
     if (verdict instanceof Verdict.HandedOff
         && lease.verdict() == null
-        && c.height > lease.terms.armBy() + c.margins.window()) {
+        && c.height() > lease.terms.armBy() + c.margins.window()) {
       // A mass exit comes by here several times a lease, and the contract has nothing to do yet.
       return;
     }
     ContractFacts contract = c.contractOf(lease);
     if (contract.waitsFor(lease.address)) {
-      c.send(new LeaseToContract.Progressed(lease.terms.contract()));
+      c.port.send(new LeaseToContract.Progressed(lease.terms.contract()));
     }
-    Amounts paid = lease.status == null ? null : lease.status.potPaid();
+    Amounts paid = lease.status() == null ? null : lease.status().potPaid();
     if (paid == null && (verdict == null || verdict instanceof Verdict.HandedOff)) {
       SpareLeases.advance(c, lease, contract);
     }
     if (verdict instanceof Verdict.HandedOff) {
-      c.send(new LeaseToContract.HandedOff(lease.terms.contract(), lease.address));
+      c.port.send(new LeaseToContract.HandedOff(lease.terms.contract(), lease.address));
       if (paid != null) {
-        c.journal.note(Event.Kind.POT_PAID, lease.address, paid.of(lease.endSide()), "");
+        Bookings.note(c, Event.Kind.POT_PAID, lease, paid.of(lease.endSide()), "");
         collected(c, lease, paid.of(lease.endSide()), paid.of(lease.endSide()));
       } else if (lease.verdict() != null) {
         empty(c, lease, contract, repeat);
       }
     } else if (verdict != null && Leases.areProxiesGone(c, lease)) {
       long share = verdict.principalOn(lease.terms, 0).of(lease.endSide());
-      collected(c, lease, share, requireNonNullElse(lease.recovered, share));
+      collected(c, lease, share, lease.inFlight.recovered.orElse(share));
     }
   }
 
-  static void onRelease(Context c, int from, LeaseState lease, LeaseMessage.Releasing message) {
-    if (lease.isHub() || lease.collected || !(lease.verdict() instanceof Verdict.HandedOff)) {
+  static void onRelease(
+      LeaseContext c, int from, LeaseState lease, LeaseMessage.Releasing message) {
+    if (lease.isHub() || lease.isCollected() || !(lease.verdict() instanceof Verdict.HandedOff)) {
       return;
     }
     ContractFacts contract = c.contractOf(lease);
     Release release = message.release();
     Hash digest = release.digest(c.network);
     if (from == lease.otherEnd()
-        && release.expiry() <= c.margins.expiry(c.height)
+        && release.expiry() <= c.margins.expiry(c.height())
         && contract.releaseShares(lease.address, lease.terms).contains(release.leftShare())
         && c.isBy(from, message.signature(), digest)) {
-      markReleased(c, lease);
+      lease.release();
       SpareLeases.onRelease(c, lease, release);
       c.submit(
           new Item.ReleasePot(
@@ -72,48 +70,42 @@ final class Pots {
    * Rule 6: the left end's share if the contract is done with this lease; null while it may be
    * needed.
    */
-  static @Nullable Long leftShare(Context c, LeaseState lease) {
-    return lease.collected ? null : c.contractOf(lease).leftShare(lease.address, lease.terms);
+  static @Nullable Long leftShare(LeaseContext c, LeaseState lease) {
+    return lease.isCollected() ? null : c.contractOf(lease).leftShare(lease.address, lease.terms);
   }
 
   /** The first end goes at once, and the second only if that has come to nothing. */
-  private static void empty(Context c, LeaseState lease, ContractFacts contract, boolean repeat) {
-    boolean act = lease.position == 0 || repeat;
+  private static void empty(
+      LeaseContext c, LeaseState lease, ContractFacts contract, boolean repeat) {
+    boolean act = lease.isFirst() || repeat;
     List<Long> shares = contract.releaseShares(lease.address, lease.terms);
-    long since = Math.max(lease.since, contract.since());
+    long since = Math.max(lease.since(), contract.since());
     if (contract.isFrozen() && (Pots.leftShare(c, lease) != null || contract.isMature())) {
       if (act) {
         c.submit(new Item.CollectPot(lease.address));
       }
     } else if (!shares.isEmpty()) {
       if (act) {
-        markReleased(c, lease);
-        Release release = new Release(lease.address, shares.getFirst(), c.margins.expiry(c.height));
+        lease.release();
+        Release release =
+            new Release(lease.address, shares.getFirst(), c.margins.expiry(c.height()));
         c.outbox.send(
             lease.otherEnd(),
-            new LeaseMessage.Releasing(c.height, release, c.sign(release.digest(c.network))));
+            new LeaseMessage.Releasing(c.height(), release, c.sign(release.digest(c.network))));
       }
       // A contract that goes on elsewhere is claimed for an old pot only by SpareLeases.
-      if (!contract.isLive() && c.height >= c.outOfPatience(since)) {
-        c.send(new LeaseToContract.ReleaseOverdue(lease.terms.contract(), lease.address));
+      if (!contract.isLive() && c.height() >= c.outOfPatience(since)) {
+        c.port.send(new LeaseToContract.ReleaseOverdue(lease.terms.contract(), lease.address));
       }
     } else {
       return;
     }
-    lease.wakeBy(c.margins.retry(since, c.height));
+    lease.wakeBy(c.margins.retry(since, c.height()));
   }
 
-  private static void markReleased(Context c, LeaseState lease) {
-    if (!lease.released) {
-      lease.released = true;
-      c.leases.changed(lease);
-    }
-  }
-
-  private static void collected(Context c, LeaseState lease, long share, long arrived) {
-    lease.collected = true;
-    c.leases.changed(lease);
-    c.send(
+  private static void collected(LeaseContext c, LeaseState lease, long share, long arrived) {
+    lease.collect();
+    c.port.send(
         new LeaseToContract.Paid(
             lease.terms.contract(), lease.address, lease.terms, share, arrived));
   }

@@ -3,7 +3,6 @@ package org.keelrow.protocol.party.lease;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
@@ -22,7 +21,7 @@ final class RenewalPrices {
    * Says whether the lease may be renewed at its hubs' present rates. If not, the contract moves or
    * its owner is asked, until the renewal has to be given up.
    */
-  static boolean clear(Context c, LeaseState lease, LeaseVersion.Active term) {
+  static boolean clear(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     ContractFacts contract = c.contractOf(lease);
     long asked = c.publishedRate(lease.terms.parties().subList(1, lease.terms.hubs() + 1));
     boolean allowed = asked <= rateOf(lease) || asked <= contract.rateLimitPpm();
@@ -30,24 +29,24 @@ final class RenewalPrices {
       return allowed;
     }
     if (allowed) {
-      c.send(new LeaseToContract.RenewalAffordable(lease.terms.contract()));
+      c.port.send(new LeaseToContract.RenewalAffordable(lease.terms.contract()));
       return true;
     }
     long from = LeaseDrafts.renewAt(lease, term);
     long giveUp = c.margins.giveUp(from, term.deadline());
-    if (c.height >= giveUp) {
+    if (c.height() >= giveUp) {
       // The hub that raised its price is then the one to hand the lease off.
       LeaseRounds.decline(
-          c, lease, lease.signedNumber + 1L, raiser(c, lease, term), Refusal.RATE_TOO_LOW);
+          c, lease, lease.round.signedNumber() + 1L, raiser(c, lease, term), Refusal.RATE_TOO_LOW);
       return false;
     }
-    lease.wakeBy(Math.min(giveUp, c.height + Math.max(c.margins.window(), (giveUp - from) / 8)));
-    c.send(new LeaseToContract.RenewalTooDear(lease.terms.contract(), lease.address, asked));
+    lease.wakeBy(Math.min(giveUp, c.height() + Math.max(c.margins.window(), (giveUp - from) / 8)));
+    c.port.send(new LeaseToContract.RenewalTooDear(lease.terms.contract(), lease.address, asked));
     return false;
   }
 
   /** The position of the first hub whose rate has gone up. */
-  private static int raiser(Context c, LeaseState lease, LeaseVersion.Active term) {
+  private static int raiser(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     return IntStream.rangeClosed(1, lease.terms.hubs())
         .filter(
             at -> c.publishedRate(List.of(lease.partyAt(at))) > term.loans().get(at - 1).ratePpm())

@@ -1,69 +1,80 @@
 package org.keelrow.protocol.party.lease;
 
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Verdict;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelState;
-import org.keelrow.protocol.party.channel.UnwrittenRemovals;
-import org.keelrow.protocol.party.channel.UnwrittenRemovals.Removal;
+import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
+import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.party.seam.Removals.Removal;
 
 /**
  * Keeps a handed-off lease in memory from its status until its proxies are removed, so that it is
  * read once. After a fast hand-off it is not written at all, since its channel's record notes the
- * removal and the pot ({@link UnwrittenRemovals}). After a complete one it is written once.
+ * removal and the pot ({@link Removals}). After a complete one it is written once.
  *
  * <p>The status needs no save of its own. It is put off only if nothing can overturn the hand-off
  * (rule 4), so the snapshot after a restart shows the same pot, and that is taken in before the
  * lease is used. Its event is noted in the batch that saves the status, and so exactly once.
  */
-public final class Repayments {
+final class Repayments {
   /** A lease takes over a kilobyte of heap, and a neighbour may be slow to remove it. */
   private static final int MOST_IN_MEMORY = 32_768;
 
   private Repayments() {}
 
-  public static void takeStatus(Context c, LeaseState lease, Status.Lease status) {
-    boolean atRest = !lease.dirty && lease.pot() == null;
+  static void takeStatus(LeaseContext c, LeaseState lease, Status.Lease status) {
+    boolean atRest = !lease.isDirty() && lease.pot() == null;
     long heldRank = lease.heldRank();
-    if (lease.deferred) {
-      c.leases.changed(lease);
+    if (lease.isDeferred()) {
+      c.leases.write(lease);
       noteHandOff(c, lease);
     }
     LeaseClaims.onStatus(c, lease, status);
     if (atRest
-        && lease.dirty
+        && lease.isDirty()
         && lease.heldRank() == heldRank
         && c.leases.inMemory().size() <= MOST_IN_MEMORY
         && awaitsRemoval(c, lease)) {
-      lease.repaying = true;
+      lease.inFlight.repaying = true;
       c.leases.defer(lease);
     } else {
       noteHandOff(c, lease);
     }
   }
 
-  /** Saves that the channel's held version has removed the lease's proxy from a slot. */
-  public static void saveRemoval(Context c, LeaseState lease, ChannelState channel, int slot) {
+  /**
+   * Removes a proxy with no write of the lease, if its channel's record can say all that it lacks.
+   */
+  static boolean removeUnwritten(
+      LeaseContext c, LeaseState lease, int hop, ChannelToLease.ProxyCounts counts) {
     Status.Pot pot = lease.pot();
     Status.Unjudged unjudged = lease.unjudged();
-    if (!lease.dirty && lease.closed == null && pot != null && unjudged != null) {
-      boolean sentByLeft = unjudged.sender() == lease.partyAt(pot.hop());
-      long version = channel.versions.held().number();
-      Removal removal = new Removal(version, pot.hop(), sentByLeft, pot.height(), lease.since);
-      if (lease.since >= pot.height()
-          && statusAfter(lease, removal).equals(lease.status)
-          && channel.unwritten.add(slot, removal)) {
-        lease.setUnwrittenSlot(lease.hopIn(channel.id()), slot);
-        lease.deferred = false;
-        c.tally.update(lease, c.params);
-        c.stirredLeases.add(lease.address);
-        return;
-      }
+    if (lease.isDirty()
+        || lease.isClosed()
+        || pot == null
+        || unjudged == null
+        || counts.change().removal() != null) {
+      return false;
     }
-    c.changed(lease);
+    int slot = counts.change().slot();
+    boolean sentByLeft = unjudged.sender() == lease.partyAt(pot.hop());
+    Removal removal =
+        new Removal(counts.version(), pot.hop(), sentByLeft, pot.height(), lease.since());
+    if (lease.since() < pot.height()
+        || !statusAfter(lease, removal).equals(lease.status())
+        || !counts.channel().removals().hasRoomFor(slot)) {
+      return false;
+    }
+    c.port.send(new LeaseToChannel.RemovalUnwritten(counts.channel().id(), slot, removal));
+    lease.proxies.removalSavedByChannel(hop);
+    c.leases.savedElsewhere(lease);
+    c.totals.update(lease, c.params);
+    lease.markReady();
+    return true;
   }
 
   /**
@@ -71,10 +82,9 @@ public final class Repayments {
    *
    * @param removals of the channel with an id
    */
-  public static void onLoad(
-      LeaseState lease, IntFunction<UnwrittenRemovals> removals, Params params) {
+  static void onLoad(LeaseState lease, IntFunction<Removals> removals, Params params) {
     for (int hop : lease.hops()) {
-      LeaseState.Placed placed = lease.placed(hop);
+      Placed placed = lease.proxies.on(hop);
       if (placed == null) {
         continue;
       }
@@ -84,48 +94,42 @@ public final class Repayments {
         continue;
       }
       if (lease.pot() == null) {
-        lease.status = statusAfter(lease, removal);
-        lease.since = removal.since();
-        LeaseClaims.notePot(lease, removal.potHop());
+        lease.potSavedByChannel(statusAfter(lease, removal), removal.since());
       }
-      lease.place(hop, null);
-      lease.setUnwrittenSlot(hop, placed.slot());
-      lease.tallied = lease.entry(params);
+      lease.proxies.removalSavedByChannel(hop);
+      lease.inFlight.counted = Exposure.of(lease, params);
     }
   }
 
   /** This batch writes the lease, after its channels. */
-  public static void onWrite(Context c, LeaseState lease) {
+  static void onWrite(LeaseContext c, LeaseState lease) {
     noteHandOff(c, lease);
     for (int hop : lease.hops()) {
-      int slot = lease.unwrittenSlot(hop);
-      if (slot != LeaseState.NO_SLOT) {
-        lease.setUnwrittenSlot(hop, LeaseState.NO_SLOT);
-        ChannelState channel = c.channelOf(lease, hop);
-        channel.unwritten.drop(slot);
-        if (channel.unwritten.isEmpty()) {
-          c.changed(channel);
-        }
+      OptionalInt slot = lease.proxies.unwrittenSlot(hop);
+      if (slot.isPresent()) {
+        lease.proxies.removalWritten(hop);
+        c.port.send(
+            new LeaseToChannel.RemovalWritten(lease.terms.channels().get(hop), slot.getAsInt()));
       }
     }
   }
 
   /** Once a wait has run out, the lease is saved as it is and may leave memory. */
-  static void advance(Context c, LeaseState lease, boolean repeat) {
-    lease.repaying &= !repeat;
-    if (lease.deferred && repeat) {
-      c.leases.changed(lease);
-    } else if (lease.deferred && !lease.dirty) {
-      lease.wakeBy(c.margins.retry(lease.since, c.height));
+  static void advance(LeaseContext c, LeaseState lease, boolean repeat) {
+    lease.inFlight.repaying &= !repeat;
+    if (lease.isDeferred() && repeat) {
+      c.leases.write(lease);
+    } else if (lease.isDeferred() && !lease.isDirty()) {
+      lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
   }
 
   /** Only for a lease whose status this batch saves. */
-  public static void noteHandOff(Context c, LeaseState lease) {
+  static void noteHandOff(LeaseContext c, LeaseState lease) {
     Status.Pot pot = lease.pot();
-    if (lease.handOffNote != null && pot != null) {
-      c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), lease.handOffNote);
-      lease.handOffNote = null;
+    if (lease.inFlight.handOffNote != null && pot != null) {
+      c.journal.note(Event.Kind.HANDED_OFF, lease.address, pot.hop(), lease.inFlight.handOffNote);
+      lease.inFlight.handOffNote = null;
     }
   }
 
@@ -146,7 +150,7 @@ public final class Repayments {
         false);
   }
 
-  private static boolean awaitsRemoval(Context c, LeaseState lease) {
+  private static boolean awaitsRemoval(LeaseContext c, LeaseState lease) {
     if (lease.verdict() != null || !(Grounds.toRemove(c, lease) instanceof Verdict.HandedOff)) {
       return false;
     }

@@ -7,8 +7,6 @@ import java.util.Set;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -17,7 +15,7 @@ import org.keelrow.protocol.rules.Refusal;
  * are not armed. A neighbour's credit is the total of the armed leases that come from it. Nothing
  * here is saved: the totals are rebuilt from the leases, and a restart forgets the rest.
  */
-public final class UnarmedLeases {
+final class UnarmedLeases {
   /** Leases that fail may hold over half of a channel for one block in this many. */
   private static final int BLOCKS_PER_BLOCK_HELD = 10;
 
@@ -44,9 +42,9 @@ public final class UnarmedLeases {
   private final Map<Integer, Long> restingUntil = new HashMap<>();
 
   /** Only for a hub's lease. */
-  public void add(LeaseState lease, int sign) {
+  void add(LeaseState lease, int sign) {
     Flow flow = Flow.of(lease);
-    LeaseView.Stage stage = lease.tallied.stage();
+    LeaseView.Stage stage = lease.inFlight.counted.stage();
     if (stage == LeaseView.Stage.INSTALLING) {
       Counts.add(countFrom, flow.from, sign);
       sum(totalFrom, flow.from, sign * lease.terms.total());
@@ -62,7 +60,7 @@ public final class UnarmedLeases {
   }
 
   /** The last of a hub's checks on a new lease, since it takes note of one that passes. */
-  void admit(Context c, LeaseState lease) {
+  void admit(LeaseContext c, LeaseState lease) {
     Flow flow = Flow.of(lease);
     int others = countFrom.getOrDefault(flow.from, 0);
     Refusal.OVERLOADED.unless(
@@ -76,9 +74,9 @@ public final class UnarmedLeases {
             : stakesByChannel.getOrDefault(flow.channel, Amounts.NONE);
     if (!halfOfWhatIsFree(c, lease).covers(taken.plus(lease.terms.stakes()))) {
       Refusal.OVERLOADED.unless(
-          others == 0 && c.height >= restingUntil.getOrDefault(flow.channel, 0L),
+          others == 0 && c.height() >= restingUntil.getOrDefault(flow.channel, 0L),
           "too much is locked for unarmed leases");
-      overShareSince.put(lease.address, c.height);
+      overShareSince.put(lease.address, c.height());
     }
     if (!onCredit) {
       heldBack.add(lease.address);
@@ -95,22 +93,22 @@ public final class UnarmedLeases {
   }
 
   /** The lease is armed, or never will be. */
-  void decided(Context c, LeaseState lease) {
+  void decided(LeaseContext c, LeaseState lease) {
     boolean lockedNothing = release(lease);
     Long since = overShareSince.remove(lease.address);
-    if (since != null && lease.term == null && !lockedNothing) {
+    if (since != null && !lease.isArmed() && !lockedNothing) {
       // A channel that has been left alone bears one failure, so that an honest open can try again.
-      long fresh = c.height - BLOCKS_PER_BLOCK_HELD * (2L * c.margins.window() + 2);
+      long fresh = c.height() - BLOCKS_PER_BLOCK_HELD * (2L * c.margins.window() + 2);
       long from = Math.max(fresh, restingUntil.getOrDefault(onwardChannel(lease), fresh));
-      restingUntil.put(onwardChannel(lease), from + BLOCKS_PER_BLOCK_HELD * (c.height - since + 1));
+      restingUntil.put(
+          onwardChannel(lease), from + BLOCKS_PER_BLOCK_HELD * (c.height() - since + 1));
     }
   }
 
   /** The hub's and the next party's, in the order of the stakes. */
-  private static Amounts halfOfWhatIsFree(Context c, LeaseState lease) {
-    ChannelState onward = c.channelOf(lease, lease.position);
-    Amounts free = onward.free(onward.versions.held());
-    return new Amounts(free.of(onward.side) / 2, free.of(onward.side.other()) / 2);
+  private static Amounts halfOfWhatIsFree(LeaseContext c, LeaseState lease) {
+    Amounts free = c.channelOf(lease, lease.position).freeNow();
+    return new Amounts(free.first() / 2, free.second() / 2);
   }
 
   private static int onwardChannel(LeaseState lease) {

@@ -6,7 +6,6 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseVersion;
-import org.keelrow.protocol.party.Context;
 import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -14,7 +13,7 @@ import org.keelrow.protocol.rules.Refusal;
  * Limits the fees, records and reserve that a hub spends on leases which do not pay for them. Each
  * counts against the neighbour that the lease came from. A restart forgets the costs so far.
  */
-public final class UnpaidWork {
+final class UnpaidWork {
   /** Costs are counted in these parts of a fee. A lease's record and events cost one. */
   private static final int PARTS_PER_FEE = 256;
 
@@ -41,28 +40,28 @@ public final class UnpaidWork {
   private final Map<Integer, Integer> smallFrom = new HashMap<>();
   private long small;
 
-  public UnpaidWork(Params params) {
+  UnpaidWork(Params params) {
     this.params = params;
     fee = Math.max(1, params.fee());
   }
 
   /** Only for a hub's lease. */
-  public void add(LeaseState lease, int sign) {
-    if (isSmall(lease) && lease.tallied.stage() != LeaseView.Stage.ENDED) {
+  void add(LeaseState lease, int sign) {
+    if (isSmall(lease) && lease.inFlight.counted.stage() != LeaseView.Stage.ENDED) {
       Counts.add(smallFrom, neighbour(lease), sign);
       small += sign;
     }
   }
 
   /** Refuses a new lease whose neighbour has cost too much. */
-  void check(Context c, LeaseState lease) {
-    long credit = c.tally.unarmed.creditOf(neighbour(lease));
+  void check(LeaseContext c, LeaseState lease) {
+    long credit = c.totals.unarmed.creditOf(neighbour(lease));
     if (isSmall(lease)) {
-      long fit = c.channelOf(lease, lease.position - 1).status.holds() / fee / SMALL_IN_FEES;
-      long held = small * c.tally.reserve.forLease(lease);
+      long fit = c.channelOf(lease, lease.position - 1).status().holds() / fee / SMALL_IN_FEES;
+      long held = small * c.totals.reserve.forLease(lease);
       Refusal.NO_CAPACITY.unless(
           smallFrom.getOrDefault(neighbour(lease), 0) < SMALL_FOR_ANYONE + fit
-              && c.tally.reserve.hasRoomFor(c, lease, held),
+              && c.totals.reserve.hasRoomFor(c, lease, held),
           "too many small leases");
     }
     long earned = (credit + lease.terms.total()) / CENTS_LENT_PER_CENT / fee;
@@ -71,12 +70,12 @@ public final class UnpaidWork {
         "this neighbour's leases have cost more than they pay");
   }
 
-  void admitted(Context c, LeaseState lease) {
+  void admitted(LeaseContext c, LeaseState lease) {
     costsOf(c, lease).parts++;
   }
 
   /** The ledger took this hub's claim or hand-off of the lease in the block at a height. */
-  void paidFor(Context c, LeaseState lease, long height) {
+  void paidFor(LeaseContext c, LeaseState lease, long height) {
     LeaseVersion.Active term = lease.active();
     long earned =
         term == null
@@ -87,10 +86,10 @@ public final class UnpaidWork {
     }
   }
 
-  private Costs costsOf(Context c, LeaseState lease) {
+  private Costs costsOf(LeaseContext c, LeaseState lease) {
     Costs so = costs.computeIfAbsent(neighbour(lease), _ -> new Costs());
-    if (so.parts == 0 || c.height >= so.since + params.lease()) {
-      so.since = c.height;
+    if (so.parts == 0 || c.height() >= so.since + params.lease()) {
+      so.since = c.height();
       so.parts = 0;
     }
     return so;

@@ -15,7 +15,7 @@ import org.keelrow.protocol.crypto.Hash;
  * the removals on that side, so one version carries all that waits for a channel. A party that is
  * several blocks behind therefore needs fewer versions, which helps it to catch up.
  */
-public final class UnseenStatuses {
+final class UnseenStatuses {
   private final int account;
   private Map<Hash, Status.Lease> byAddress = new HashMap<>();
 
@@ -27,12 +27,12 @@ public final class UnseenStatuses {
   /** What is left of the neighbour whose turn it is. Nothing joins it, so every turn ends. */
   private Queue<Hash> inTurn = new ArrayDeque<>(0);
 
-  public UnseenStatuses(int account) {
+  UnseenStatuses(int account) {
     this.account = account;
   }
 
   /** It replaces any earlier status of its lease. */
-  public void add(Status.Lease status) {
+  void add(Status.Lease status) {
     if (byAddress.put(status.address(), status) == null) {
       int position = status.accounts().indexOf(account);
       int neighbour = status.accounts().get(position > 0 ? position - 1 : 1);
@@ -40,28 +40,28 @@ public final class UnseenStatuses {
     }
   }
 
-  public int size() {
+  int size() {
     return byAddress.size();
   }
 
-  public boolean isEmpty() {
+  boolean isEmpty() {
     return byAddress.isEmpty();
   }
 
   /** Whether some of a neighbour's leases have been taken, and not yet all. */
-  public boolean isMidTurn() {
+  boolean isMidTurn() {
     return !inTurn.isEmpty();
   }
 
   /** The lease whose status is to be taken next, unless it has been already. There must be one. */
-  public Hash next() {
+  Hash next() {
     if (inTurn.isEmpty()) {
       inTurn = byNeighbour.pollFirstEntry().getValue();
     }
     return inTurn.remove();
   }
 
-  public Status.@Nullable Lease take(Hash lease) {
+  Status.@Nullable Lease take(Hash lease) {
     Status.Lease status = byAddress.isEmpty() ? null : byAddress.remove(lease);
     if (status != null && byAddress.isEmpty()) {
       byAddress = new HashMap<>();

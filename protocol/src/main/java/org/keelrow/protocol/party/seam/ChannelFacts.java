@@ -1,12 +1,72 @@
 package org.keelrow.protocol.party.seam;
 
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.Side;
 
 /** A read-only view of a channel. */
 public interface ChannelFacts {
+  int id();
+
+  int peer();
+
+  Side side();
+
+  /** What the ledger last said of it. */
+  Status.Channel status();
+
   /** Rule 7: whether this party has neither made nor seen a claim. */
   boolean isUsable();
 
+  /** When this party decided to claim it, or first saw a claim. Only for one that is not usable. */
+  long claimedAt();
+
   /** What this party and then its neighbour have free in the held version. */
   Amounts freeNow();
+
+  /** What this party has free in the version that counts. */
+  long ownFree();
+
+  /** What both parties have free in the version that counts, by the ledger's withdrawals. */
+  long totalFree();
+
+  /** How many proxies have been neither removed nor paid. */
+  int proxies();
+
+  /** The sum of those proxies' totals. */
+  long carried();
+
+  /** Visits the leases that have a slot in it. */
+  void forEachLease(Consumer<Hash> visitor);
+
+  /** Whether a neighbour may put a new proxy in this slot. */
+  boolean mayTake(int slot);
+
+  /** Whether a version that could still stand changes this lease's proxy. */
+  boolean mayChange(Hash lease);
+
+  /** The proxy, with the proof that it is in this slot of the version that counts. */
+  Item.Proven prove(int slot, Proxy proxy);
+
+  /** The last height at which a hand-off that only this channel's record notes could land. */
+  OptionalLong handOffUntil();
+
+  Removals removals();
+
+  /** Whether it closed at an older version than the records show. */
+  boolean closedStale();
+
+  /** Whether the version that stood may be one of this party's that was refused or crossed. */
+  boolean mayHaveClosedAtOwnProposal();
+
+  /** What the closed channel has been too short to pay this party, and may yet pay. */
+  long owed();
+
+  /** Whether the closed channel is empty, and no pot can come back to it. */
+  boolean isSpent(long height, int window);
 }

@@ -15,15 +15,15 @@ class RequestStateTest {
   void aFirstTryThatWasSavedAsARefusalStillGivesItsHeight() {
     RequestState read = refusedWith("4711");
     assertThat(read.isFor(new Command.FirstTry(9000))).isTrue();
-    assertThat(read.done).isEqualTo(Reply.Done.with(4711));
-    assertThat(read.failed).isNull();
+    assertThat(read.done()).isEqualTo(Reply.Done.with(4711));
+    assertThat(read.failed()).isNull();
   }
 
   @Test
   void aMarkThatWasTooOldStaysRefused() {
     RequestState read = refusedWith("too old to tell whether this mark was applied");
-    assertThat(read.done).isNull();
-    assertThat(read.failed).isNotNull();
+    assertThat(read.done()).isNull();
+    assertThat(read.failed()).isNotNull();
   }
 
   private static RequestState refusedWith(String words) {

@@ -13,7 +13,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.Proposal;
 
 /** A contract's work that is kept only in memory. After a restart, repeats bring it back. */
-final class InFlight {
+final class ContractInFlight {
   /**
    * A reply that waits for the complete version with this number, saved by this batch, to count.
    */

@@ -1,19 +1,17 @@
-package org.keelrow.protocol.party.account;
+package org.keelrow.protocol.party.lease;
 
 import java.util.HashMap;
 import java.util.Map;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.LeaseView;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.core.Counts;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 
 /**
  * What a party's ledger account needs so that it can leave every lease and every channel at once,
  * with no help from anyone (promise 4).
  */
-public final class FeeReserve {
+final class FeeReserve {
   /**
    * Two lease claims, a hand-off and two payouts for a hub. An end has one payout, and also claims
    * its contract and collects the pot.
@@ -30,9 +28,9 @@ public final class FeeReserve {
   }
 
   void add(LeaseState lease, int sign) {
-    forLeases += lease.tallied.mayNeedTheLedger() ? sign * forLease(lease) : 0;
-    potBonds += sign * params.bond() * lease.tallied.potBonds();
-    if (lease.tallied.stage() != LeaseView.Stage.ENDED) {
+    forLeases += lease.inFlight.counted.mayNeedTheLedger() ? sign * forLease(lease) : 0;
+    potBonds += sign * params.bond() * lease.inFlight.counted.potBonds();
+    if (lease.inFlight.counted.stage() != LeaseView.Stage.ENDED) {
       for (int hop : lease.hops()) {
         Counts.add(leasesByChannel, lease.terms.channels().get(hop), sign);
       }
@@ -40,19 +38,19 @@ public final class FeeReserve {
   }
 
   /** A lease has one window open at a time, and an end may have one on its contract as well. */
-  public long forLease(LeaseState lease) {
+  long forLease(LeaseState lease) {
     return STEPS_PER_LEASE * params.fee() + (lease.isHub() ? 1 : 2) * params.bond();
   }
 
-  public long total(Context c) {
-    return forLeases + forAClaim() * c.channels.inMemory().stream().filter(this::isAtStake).count();
+  long total(LeaseContext c) {
+    return forLeases + forAClaim() * c.port.channels().stream().filter(this::isAtStake).count();
   }
 
   /** Whether the account holds the reserve with a new lease in it, and so many cents more. */
-  public boolean hasRoomFor(Context c, LeaseState lease, long more) {
-    long funds = c.self.balance.free() + c.self.balance.bonded() - Errands.underWay(c);
+  boolean hasRoomFor(LeaseContext c, LeaseState lease, long more) {
+    long funds = c.self.balance().free() + c.self.balance().bonded() - c.port.fundsUnderWay();
     long left = funds - forLease(lease) - more;
-    if (left >= forLeases + forAClaim() * c.channels.inMemory().size()) {
+    if (left >= forLeases + forAClaim() * c.port.channels().size()) {
       return true; // Enough for every channel, so none need be looked at.
     }
     for (int hop : lease.hops()) {
@@ -72,9 +70,8 @@ public final class FeeReserve {
   /**
    * Anyone can open a channel with this party, and one that holds nothing of its needs no claim.
    */
-  private boolean isAtStake(ChannelState channel) {
-    return channel.status.isUsable()
-        && (leasesByChannel.containsKey(channel.id())
-            || channel.free(channel.applied).of(channel.side) > 0);
+  private boolean isAtStake(ChannelFacts channel) {
+    return channel.status().isUsable()
+        && (leasesByChannel.containsKey(channel.id()) || channel.ownFree() > 0);
   }
 }

@@ -8,15 +8,15 @@ import java.util.function.BiConsumer;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
-import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.core.Counts;
-import org.keelrow.protocol.party.lease.LeaseState;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 
 /**
  * Messages that rely on a block which this party has not seen yet. Only those that it deals with
  * may have it keep any. One that is dropped costs a few blocks, until its sender repeats it.
  */
-final class EarlyMail {
+final class EarlyMessages {
   private static final int MOST_WEIGHT = 200_000;
 
   /** A neighbour has so many places, and one more for each $100 in its channel. */
@@ -30,10 +30,10 @@ final class EarlyMail {
   private final Map<Integer, Integer> weightFrom = new HashMap<>();
   private int weight;
 
-  void offer(Context c, int from, Message message) {
-    if (message.height() <= c.height + c.params.window()
+  void offer(MachineContext c, Router machines, int from, Message message) {
+    if (message.height() <= c.height() + c.params.window()
         && weight < MOST_WEIGHT
-        && isWelcome(c, from, message)) {
+        && isWelcome(c, machines, from, message)) {
       letters.add(new Letter(from, message));
       count(from, message.weight());
     }
@@ -50,18 +50,17 @@ final class EarlyMail {
     letters.removeIf(letter -> letter.message.height() <= height);
   }
 
-  private boolean isWelcome(Context c, int from, Message message) {
+  private boolean isWelcome(MachineContext c, Router machines, int from, Message message) {
     if (message instanceof ContractMessage about) {
-      return c.contracts.isFundedWith(about.contract(), from);
+      return machines.contracts.isFundedWith(about.contract(), from);
     } else if (message instanceof LeaseMessage.Releasing releasing) {
-      LeaseState lease = c.lease(releasing.release().lease());
-      return lease != null && !lease.isHub() && lease.terms.parties().contains(from);
+      return machines.leases.endsWith(releasing.release().lease(), from);
     }
     Integer id = c.directory.neighbours(c.account).get(from);
-    ChannelState channel = id == null ? null : c.channels.get(id);
+    ChannelFacts channel = id == null ? null : machines.channels.facts(id);
     return channel != null
         && weightFrom.getOrDefault(from, 0)
-            < FOR_ANY_NEIGHBOUR + channel.status.holds() / CENTS_PER_PLACE;
+            < FOR_ANY_NEIGHBOUR + channel.status().holds() / CENTS_PER_PLACE;
   }
 
   private void count(int from, int more) {

@@ -14,22 +14,21 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Context;
-import org.keelrow.protocol.party.channel.ChannelState;
 import org.keelrow.protocol.party.core.PartyState;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.rules.Refusal;
 
 /** A party's own business on the ledger: deposits, transfers, its listing and its fixings. */
-public final class Errands {
-  private static final int MOST_ERRANDS = 256;
+final class LedgerRequests {
+  private static final int MOST_UNDER_WAY = 256;
 
-  private Errands() {}
+  private LedgerRequests() {}
 
-  public static boolean isRunning(Context c, long id) {
-    return c.self.errands.stream().anyMatch(errand -> errand.id() == id);
+  static boolean isRunning(AccountContext c, long id) {
+    return c.self.ledgerRequests().stream().anyMatch(request -> request.id() == id);
   }
 
-  public static void openChannel(Context c, long id, int peer, long deposit) {
+  static void openChannel(AccountContext c, long id, int peer, long deposit) {
     Refusal.NOT_FOUND.unless(c.directory.listing(peer) != null, "no such party");
     Refusal.INVALID.unless(peer != c.account, "a channel needs another party");
     Refusal.WRONG_STATE.unless(
@@ -41,28 +40,28 @@ public final class Errands {
     start(c, id, List.of(open));
   }
 
-  public static boolean isDepositing(Context c, ChannelState channel) {
+  static boolean isDepositing(AccountContext c, ChannelFacts channel) {
     return any(
         c, item -> item instanceof Item.Deposit deposit && deposit.channel() == channel.id());
   }
 
-  public static void deposit(Context c, ChannelState channel, long id, long amount) {
+  static void deposit(AccountContext c, ChannelFacts channel, long id, long amount) {
     Refusal.DISPUTED.unless(channel.isUsable(), "the channel is closing or closed");
     Refusal.OVERLOADED.unless(!isDepositing(c, channel), "another deposit is under way");
     afford(c, amount, 0);
-    long total = channel.status.deposited().of(channel.side) + amount;
+    long total = channel.status().deposited().of(channel.side()) + amount;
     start(c, id, List.of(new Item.Deposit(channel.id(), total)));
   }
 
-  public static void transfer(Context c, long id, int to, long amount) {
+  static void transfer(AccountContext c, long id, int to, long amount) {
     Refusal.NOT_FOUND.unless(c.directory.listing(to) != null, "no such party");
     Refusal.OVERLOADED.unless(
         !any(c, Item.Transfer.class::isInstance), "another transfer is under way");
     afford(c, amount, 0);
-    start(c, id, List.of(new Item.Transfer(c.self.balance.transfers(), to, amount)));
+    start(c, id, List.of(new Item.Transfer(c.self.balance().transfers(), to, amount)));
   }
 
-  public static void sponsor(Context c, long id, Item.Register registration) {
+  static void sponsor(AccountContext c, long id, Item.Register registration) {
     if (c.directory.accountWithKey(registration.key()) == null) {
       String name = registration.profile().name();
       Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
@@ -71,7 +70,7 @@ public final class Errands {
     start(c, id, List.of(registration));
   }
 
-  public static void publish(Context c, long id, Profile profile) {
+  static void publish(AccountContext c, long id, Profile profile) {
     Status.Listing listing = requireNonNull(c.directory.listing(c.account));
     Refusal.INVALID.unless(profile.name().equals(listing.profile().name()), "a name never changes");
     Refusal.OVERLOADED.unless(
@@ -80,19 +79,19 @@ public final class Errands {
     Profile.Offer before = listing.profile().offer();
     if (profile.offer() != null
         && (before == null || profile.offer().ratePpm() < before.ratePpm())) {
-      c.self.cheaperFrom = c.height;
+      c.self.lowersItsPrice(c.height());
     }
   }
 
-  public static void postFixings(Context c, long id, Command.PostFixings post) {
+  static void postFixings(AccountContext c, long id, Command.PostFixings post) {
     Refusal.INVALID.unless(
         !post.values().isEmpty() && post.values().size() <= Command.PostFixings.MAX_VALUES,
         "post 1 to 5,000 values");
     List<Command.PostFixings.Value> values = FixingPosts.checked(c.directory, c.account, post);
     // Above every revision that is posted or on its way.
     long revision = 0;
-    for (PartyState.Errand errand : c.self.errands) {
-      if (errand.items().getLast() instanceof Item.PostFixing fixing) {
+    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
+      if (request.items().getLast() instanceof Item.PostFixing fixing) {
         revision = Math.max(revision, fixing.revision());
       }
     }
@@ -115,65 +114,62 @@ public final class Errands {
   }
 
   /** What the ledger account can spend and still hand off every lease and claim every channel. */
-  public static long spendable(Context c) {
-    long spendable =
-        c.self.balance.free() - c.tally.reserve.total(c) - c.params.fee() - underWay(c);
-    return c.self.errands.size() < MOST_ERRANDS ? spendable : 0;
+  static long spendable(AccountContext c) {
+    long spendable = c.self.balance().free() - c.port.feeReserve() - c.params.fee() - underWay(c);
+    return c.self.ledgerRequests().size() < MOST_UNDER_WAY ? spendable : 0;
   }
 
-  /** What the errands under way will take from the ledger account. */
-  static long underWay(Context c) {
+  /** What the requests under way will take from the ledger account. */
+  static long underWay(AccountContext c) {
     long cents = 0;
-    for (PartyState.Errand errand : c.self.errands) {
-      cents += c.params.fee() + price(c, errand.items()) + cost(c, errand.items().getFirst());
+    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
+      cents += c.params.fee() + price(c, request.items()) + cost(c, request.items().getFirst());
     }
     return cents;
   }
 
-  public static void atBlock(Context c) {
-    for (PartyState.Errand errand : List.copyOf(c.self.errands)) {
-      List<Item> left = errand.items().stream().filter(item -> outcome(c, item) < 0).toList();
+  static void atBlock(AccountContext c) {
+    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
+      List<Item> left = request.items().stream().filter(item -> outcome(c, item) < 0).toList();
       if (left.isEmpty()) {
         long number =
-            errand.items().stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
-        c.requests.succeed(errand.id(), Reply.Done.with(number));
-      } else if (c.height >= errand.expiry()) {
+            request.items().stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
+        c.requests.succeed(request.id(), Reply.Done.with(number));
+      } else if (c.height() >= request.expiry()) {
         String detail =
             "the ledger did not take "
                 + left.size()
                 + " of "
-                + errand.items().size()
+                + request.items().size()
                 + " items in time";
-        c.requests.resolve(errand.id(), new Reply.Failed(Refusal.EXPIRED, detail));
+        c.requests.resolve(request.id(), new Reply.Failed(Refusal.EXPIRED, detail));
       } else {
-        if ((c.height - errand.since()) % 3 == 0) {
-          c.outbox.submitAll(left, errand.expiry());
+        if ((c.height() - request.since()) % 3 == 0) {
+          c.outbox.submitAll(left, request.expiry());
         }
         continue;
       }
-      c.self.errands.remove(errand);
-      c.self.dirty = true;
+      c.self.remove(request);
     }
   }
 
-  private static void start(Context c, long id, List<Item> items) {
+  private static void start(AccountContext c, long id, List<Item> items) {
     Refusal.OVERLOADED.unless(
-        c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
+        c.self.ledgerRequests().size() < MOST_UNDER_WAY, "too many ledger requests are under way");
     Refusal.INSUFFICIENT_FUNDS.unless(
-        c.self.balance.free() >= c.params.fee(), "the account cannot pay the fee");
+        c.self.balance().free() >= c.params.fee(), "the account cannot pay the fee");
     // What could not be read back must never be saved.
     items.forEach(item -> In.decode(item.encode(), Item::read));
-    PartyState.Errand errand =
-        new PartyState.Errand(id, items, c.height, c.margins.expiry(c.height));
-    c.self.errands.add(errand);
-    c.self.dirty = true;
-    c.outbox.submitAll(items, errand.expiry());
+    PartyState.LedgerRequest request =
+        new PartyState.LedgerRequest(id, items, c.height(), c.margins.expiry(c.height()));
+    c.self.add(request);
+    c.outbox.submitAll(items, request.expiry());
   }
 
-  private static void afford(Context c, long amount, long price) {
+  private static void afford(AccountContext c, long amount, long price) {
     Refusal.INVALID.unless(amount >= 0 && amount <= In.MAX_CENTS, "the amount is out of range");
     Refusal.OVERLOADED.unless(
-        c.self.errands.size() < MOST_ERRANDS, "too many ledger requests are under way");
+        c.self.ledgerRequests().size() < MOST_UNDER_WAY, "too many ledger requests are under way");
     long spendable = Math.max(0, spendable(c));
     if (amount + price > spendable) {
       throw Refusal.INSUFFICIENT_FUNDS.because(
@@ -187,12 +183,12 @@ public final class Errands {
   }
 
   /** What the ledger charges for items of one kind, beyond the fee for one place. */
-  private static long price(Context c, List<Item> items) {
+  private static long price(AccountContext c, List<Item> items) {
     long each = c.directory.priceOf(items.getFirst(), c.params);
     return Math.clamp((long) ((double) each * items.size()) - c.params.fee(), 0, In.MAX_CENTS);
   }
 
-  private static long cost(Context c, Item item) {
+  private static long cost(AccountContext c, Item item) {
     return switch (item) {
       case Item.OpenChannel open -> open.deposit();
       case Item.Deposit deposit -> Math.max(0, deposit.total() - deposited(c, deposit));
@@ -203,46 +199,47 @@ public final class Errands {
   }
 
   /** The reply's number once the ledger shows the item, and until then -1. */
-  private static long outcome(Context c, Item item) {
+  private static long outcome(AccountContext c, Item item) {
     return switch (item) {
       case Item.OpenChannel open ->
-          c.channels.inMemory().stream()
+          c.port.channels().stream()
               .filter(
                   ch ->
-                      ch.side == Side.FIRST
+                      ch.side() == Side.FIRST
                           && ch.peer() == open.peer()
-                          && ch.status.nonce() == open.nonce())
-              .mapToLong(ChannelState::id)
+                          && ch.status().nonce() == open.nonce())
+              .mapToLong(ChannelFacts::id)
               .findAny()
               .orElse(-1);
       case Item.Deposit deposit ->
           deposited(c, deposit) >= deposit.total() ? deposit.channel() : -1;
       case Item.Transfer transfer ->
-          c.self.balance.transfers() > transfer.sequence() ? c.height : -1;
+          c.self.balance().transfers() > transfer.sequence() ? c.height() : -1;
       case Item.Register registration ->
           Objects.requireNonNullElse(c.directory.accountWithKey(registration.key()), -1);
       case Item.Publish publish ->
           requireNonNull(c.directory.listing(c.account)).revision() >= publish.revision()
-              ? c.height
+              ? c.height()
               : -1;
       case Item.PostFixing fixing ->
           c.directory
               .fixings()
               .heightOf(c.account, fixing.index(), fixing.date(), fixing.revision());
-      default -> throw new IllegalStateException("not an errand: " + item);
+      default -> throw new IllegalStateException("not a request: " + item);
     };
   }
 
-  private static long deposited(Context c, Item.Deposit deposit) {
-    ChannelState channel = requireNonNull(c.channels.get(deposit.channel()));
-    return channel.status.deposited().of(channel.side);
+  private static long deposited(AccountContext c, Item.Deposit deposit) {
+    ChannelFacts channel = requireNonNull(c.port.channel(deposit.channel()));
+    return channel.status().deposited().of(channel.side());
   }
 
-  private static long revisionOf(Context c, String index, int date) {
+  private static long revisionOf(AccountContext c, String index, int date) {
     return c.directory.fixings().revision(c.account, index, date);
   }
 
-  private static boolean any(Context c, Predicate<Item> test) {
-    return c.self.errands.stream().anyMatch(errand -> test.test(errand.items().getFirst()));
+  private static boolean any(AccountContext c, Predicate<Item> test) {
+    return c.self.ledgerRequests().stream()
+        .anyMatch(request -> test.test(request.items().getFirst()));
   }
 }

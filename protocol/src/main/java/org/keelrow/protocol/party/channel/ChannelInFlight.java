@@ -1,0 +1,31 @@
+package org.keelrow.protocol.party.channel;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.Proposal;
+
+/** What is kept of a channel only in memory. */
+final class ChannelInFlight {
+  final ProxySlots slots = new ProxySlots();
+
+  /** Leases that may want a change in the next version. */
+  final Set<Hash> waiting = new LinkedHashSet<>();
+
+  /** A proposal that came while the version before it did not count yet. */
+  @Nullable Proposal<ChannelVersion, Change> parked;
+
+  /** The sum of its proxies' totals. */
+  long carried;
+
+  /** The last block that had its status. */
+  long heardAt;
+
+  long pingedAt;
+
+  /** No claim or answer is repeated before this height. */
+  long repeatAt;
+}

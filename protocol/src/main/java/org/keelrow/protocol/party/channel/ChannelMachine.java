@@ -1,0 +1,304 @@
+package org.keelrow.protocol.party.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntIntPair;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.core.Stored;
+import org.keelrow.protocol.party.core.Table;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.ChannelPort;
+import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * A party's channels. Every command, message, status and event for one comes in here. A channel
+ * proposes only at the end of a flush, so that one version carries all that the flush brought.
+ */
+public final class ChannelMachine {
+  /** Anybody can open a channel with a party, and each takes about a kilobyte of its heap. */
+  private static final int MOST_UNCHOSEN = 10_000;
+
+  private final ChannelContext c;
+  private final SilentHubs silentHubs = new SilentHubs();
+
+  /** While any wait, the party's view is not whole, and it does nothing else. */
+  private final SequencedMap<Integer, Status.Channel> unseen = new LinkedHashMap<>();
+
+  /** Channels that others opened, and that this party has put nothing into. */
+  private final Set<Integer> unchosen = new HashSet<>();
+
+  /** Those that this flush has advanced, and that have yet to propose. */
+  private final Set<ChannelState> advanced = new LinkedHashSet<>();
+
+  /** Those that wait for the next flush, because this one has written enough. */
+  private final Set<ChannelState> postponed = new LinkedHashSet<>();
+
+  /** During a start, the channels and slots of the removals that leases still need. */
+  private Set<IntIntPair> removalsNeeded = new HashSet<>();
+
+  public ChannelMachine(MachineContext shared, ChannelPort port) {
+    c = new ChannelContext(shared, port);
+  }
+
+  /** Takes in a stored channel at a start, before any lease. */
+  public void restore(byte[] value) {
+    ChannelState channel = ChannelRecord.decode(c.account, value);
+    c.channels.hold(channel);
+    if (!c.isChosen(channel.status())) {
+      unchosen.add(channel.id());
+    }
+    c.busy.add(channel);
+    channel.markReady();
+  }
+
+  /** Every stored lease has told its channels of its proxies. */
+  public void onLeasesRestored() {
+    for (ChannelState channel : c.channels.inMemory()) {
+      channel.inFlight.slots.tree.rehash();
+      channel.unwritten.dropUnless(
+          slot -> removalsNeeded.contains(IntIntPair.of(channel.id(), slot)));
+    }
+    removalsNeeded = Set.of();
+  }
+
+  public void onStatus(Status.Channel status) {
+    unseen.put(status.id(), status);
+  }
+
+  public boolean hasStatusesWaiting() {
+    return !unseen.isEmpty();
+  }
+
+  /** Takes in as many statuses as the batch has room for, and says if that was all. */
+  public boolean takeStatuses() {
+    while (!unseen.isEmpty() && c.batches.hasRoomForInput()) {
+      Status.Channel status = unseen.pollFirstEntry().getValue();
+      if (c.isChosen(status)
+          || c.channels.get(status.id()) != null
+          || (status.isUsable() && unchosen.size() < MOST_UNCHOSEN)) {
+        take(status);
+      }
+    }
+    return unseen.isEmpty();
+  }
+
+  /**
+   * Starts to keep a channel that a client names, if it came when the party had no room for
+   * strangers. Refuses one that is not this party's.
+   */
+  public ChannelFacts admit(int id) {
+    return admitted(id);
+  }
+
+  public void onWithdraw(long id, int channel, long amount) {
+    ChannelFunds.withdraw(c, admitted(channel), id, amount);
+  }
+
+  /** Gives the reply, or null if that is still to come. */
+  public @Nullable Reply onClose(long id, Command.CloseChannel close) {
+    c.requests.begin(id, close);
+    Refusal.INVALID.unless(
+        close.reason().getBytes(UTF_8).length <= Command.CloseChannel.MAX_REASON,
+        "the reason is too long");
+    ChannelState channel = admitted(close.channel());
+    ChannelClaims.claim(
+        c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
+    if (!channel.status().isUsable()) {
+      return Reply.Done.with(channel.id());
+    }
+    c.requests.follow(ChannelClaims.waitId(channel.id()), id);
+    return null;
+  }
+
+  /** The policy has changed, so every channel may need rebalancing. */
+  public void onPolicy(boolean startsDraining) {
+    for (ChannelState channel : c.channels.inMemory()) {
+      c.busy.add(channel);
+      if (startsDraining) {
+        c.port.send(new ChannelToLease.LeasesDue(channel));
+      }
+    }
+  }
+
+  public void onMessage(int from, ChannelMessage message) {
+    ChannelState channel = c.channels.get(message.channel());
+    if (channel == null || channel.peer() != from) {
+      return;
+    }
+    c.lastHeard.put(from, c.height());
+    switch (message) {
+      case ChannelMessage.Propose m -> ChannelVersions.onProposal(c, channel, m.proposal());
+      case ChannelMessage.Accept m -> ChannelVersions.onAccept(c, channel, m);
+      case ChannelMessage.Refuse m -> ChannelVersions.onRefuse(c, channel, m);
+      case ChannelMessage.Withdraw m ->
+          ChannelFunds.onSignature(c, channel, m.withdrawal(), m.signature());
+      case ChannelMessage.Ping m -> {
+        if (m.wantsReply()) {
+          c.outbox.send(from, new ChannelMessage.Ping(channel.id(), false));
+        }
+      }
+    }
+  }
+
+  public void on(LeaseToChannel event) {
+    ChannelState channel = requireNonNull(c.channels.get(event.channel()));
+    switch (event) {
+      case LeaseToChannel.ProxyWanted e -> {
+        channel.inFlight.waiting.add(e.lease());
+        channel.markReady();
+      }
+      case LeaseToChannel.ClaimWanted e -> ChannelClaims.claim(c, channel, e.reason());
+      case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
+      case LeaseToChannel.HandOffSent e -> channel.handOffSent(e.until());
+      case LeaseToChannel.ProxyEnded e -> {
+        channel.proxyEnded(e.total());
+        channel.writeOff(e.writtenOff());
+      }
+      case LeaseToChannel.RemovalUnwritten e -> channel.unwritten.add(e.slot(), e.removal());
+      case LeaseToChannel.RemovalWritten e -> channel.unwritten.onWritten(e.slot());
+      case LeaseToChannel.ProxyRestored e -> {
+        channel.inFlight.slots.take(e.slot(), e.proxy().lease());
+        channel.inFlight.slots.tree.load(e.slot(), e.proxy().leaf());
+        channel.inFlight.carried += e.carried();
+      }
+      case LeaseToChannel.RemovalRestored e ->
+          removalsNeeded.add(IntIntPair.of(e.channel(), e.slot()));
+    }
+  }
+
+  /** A complete version that is now saved may count, so its channel is advanced. */
+  public void onSaved(long batch) {
+    c.channels.saved(batch, Stored::markReady);
+  }
+
+  public boolean needsBlocks() {
+    return !c.busy.isEmpty() || silentHubs.isDue(c);
+  }
+
+  /**
+   * Visits only the channels that have something under way. Any that a full batch leaves go first
+   * next time.
+   */
+  public void atBlock() {
+    silentHubs.atBlock(c);
+    for (ChannelState channel : List.copyOf(c.busy)) {
+      if (c.batches.isFull()) {
+        return;
+      }
+      c.busy.remove(channel);
+      ChannelVersions.resend(c, channel);
+      ChannelClaims.repeat(c, channel);
+      ChannelFunds.atBlock(c, channel);
+      ChannelClaims.writeOffTheRest(c, channel);
+      boolean quiet =
+          channel.isUsable() && !channel.versions.isAwaiting() && channel.withdrawals.isEmpty();
+      if (quiet || (channel.status().closed() && channel.owed() == 0)) {
+        c.busy.remove(channel);
+      } else {
+        c.busy.add(channel);
+      }
+    }
+  }
+
+  public boolean hasReady() {
+    return c.channels.readyCount() > 0;
+  }
+
+  public boolean hasChanges() {
+    return !postponed.isEmpty() || c.channels.hasChanges();
+  }
+
+  /** Lets what was just saved count before any new message is read, since messages build on it. */
+  public void beginFlush() {
+    Table.drain(postponed).forEach(Stored::markReady);
+    advanceReady();
+    Table.drain(advanced).forEach(Stored::markReady);
+  }
+
+  /** Advances the channels that something has just happened to. */
+  public void advanceReady() {
+    for (int id : c.channels.takeReady()) {
+      ChannelState channel = requireNonNull(c.channels.peek(id));
+      if (!postpone(channel)) {
+        ChannelVersions.advance(c, channel);
+        advanced.add(channel);
+      }
+    }
+  }
+
+  /** Has those channels propose, once nothing else is left to do. */
+  public void propose() {
+    for (ChannelState channel : Table.drain(advanced)) {
+      if (!postpone(channel)) {
+        ChannelVersions.propose(c, channel);
+      }
+      if (c.policy().rebalancing().high() > 0) {
+        c.busy.add(channel);
+      }
+    }
+  }
+
+  public void flush(long batch, List<Write> writes) {
+    c.channels.flush(c.account, batch, writes, _ -> {});
+  }
+
+  public @Nullable ChannelFacts facts(int id) {
+    return c.channels.get(id);
+  }
+
+  public Collection<? extends ChannelFacts> all() {
+    return c.channels.inMemory();
+  }
+
+  /** Whether a neighbour has been heard from at this height or later. A start counts as that. */
+  public boolean hasHeardFrom(int neighbour, long since) {
+    return c.lastHeard.getOrDefault(neighbour, c.startedAt()) >= since;
+  }
+
+  private ChannelState admitted(int id) {
+    Status.Channel status = c.directory.channel(id);
+    if (c.channels.get(id) == null
+        && status != null
+        && status.isUsable()
+        && status.second() == c.account) {
+      take(status);
+    }
+    ChannelState channel = c.channels.get(id);
+    if (channel == null) {
+      throw Refusal.NOT_FOUND.because("no such channel");
+    }
+    return channel;
+  }
+
+  private void take(Status.Channel status) {
+    ChannelClaims.onStatus(c, status);
+    if (c.isChosen(status)) {
+      unchosen.remove(status.id());
+    } else {
+      unchosen.add(status.id());
+    }
+  }
+
+  private boolean postpone(ChannelState channel) {
+    if (c.batches.isFull()) {
+      postponed.add(channel);
+    }
+    return c.batches.isFull();
+  }
+}

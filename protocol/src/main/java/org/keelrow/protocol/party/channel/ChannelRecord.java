@@ -1,0 +1,128 @@
+package org.keelrow.protocol.party.channel;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.ChannelVersion;
+import org.keelrow.protocol.doc.Withdrawal;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.core.Heights;
+import org.keelrow.protocol.party.core.Versions;
+import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.store.Records;
+
+/**
+ * A channel's stored form. Later releases added fields at the end, and only this class knows what a
+ * record without them means; docs/formats.md has the list.
+ */
+public final class ChannelRecord {
+  private static final int MAX_REASON = 400;
+
+  private ChannelRecord() {}
+
+  /** What its owner sees of a stored channel. */
+  public static ChannelView view(int account, byte[] value) {
+    ChannelState channel = decode(account, value);
+    ChannelVersion counted = channel.counted.version();
+    Amounts free = channel.status().closed() ? Amounts.NONE : channel.free(counted);
+    return new ChannelView(
+        channel.status(),
+        channel.side,
+        channel.peer(),
+        counted,
+        channel.versions.complete(),
+        free.of(channel.side),
+        free.of(channel.side.other()),
+        channel.owed(),
+        channel.proxies(),
+        channel.versions.pending().size(),
+        channel.reason());
+  }
+
+  /** What a stored channel adds to its leases' records. */
+  public static Removals removals(int account, byte @Nullable [] value) {
+    return value == null ? UnwrittenRemovals.none() : decode(account, value).unwritten;
+  }
+
+  static ChannelState decode(int account, byte[] value) {
+    In in = new In(value);
+    Answer.OnChannel answer = Records.answer(in, Answer.OnChannel.class);
+    Status.Channel status = Status.read(in, Status.Channel.class);
+    Versions<ChannelVersion, Change> versions =
+        Versions.read(
+            in,
+            status.sideOf(account),
+            answer == null ? null : answer.version(),
+            ChannelVersion::read,
+            Change::read);
+    boolean behind = in.flag();
+    ChannelVersion counted = behind ? ChannelVersion.read(in) : versions.held();
+    List<Change> unapplied = behind ? in.list(Proposal.MAX_CHANGES, Change::read) : List.of();
+    List<Proposal<ChannelVersion, Change>> overtaken =
+        behind
+            ? in.list(Integer.MAX_VALUE, i -> Proposal.read(i, ChannelVersion::read, Change::read))
+            : List.of();
+    List<Signature> removalsGiven = in.list(Proposal.MAX_CHANGES, Signature::read);
+    Withdrawals withdrawals =
+        new Withdrawals(in.maybe(Withdrawal::read), in.maybe(Withdrawal::read), in.signed());
+    boolean claimedHere = in.flag();
+    long claimedAt = in.count();
+    String reason = in.text(MAX_REASON);
+    int proxies = in.id();
+
+    boolean more = !in.isDone();
+    long lastOvertaken = more ? in.count() : 0;
+    long writtenOff = more ? in.cents() : 0;
+    OptionalLong handOffUntil = in.isDone() ? OptionalLong.empty() : Heights.read(in);
+    UnwrittenRemovals unwritten =
+        in.isDone() ? UnwrittenRemovals.none() : UnwrittenRemovals.read(in);
+
+    boolean open = claimedAt == 0 && !claimedHere && status.isUsable();
+    return new ChannelState(
+        status,
+        open ? ChannelPhase.Open.NOW : ChannelPhase.claimed(status, claimedAt, claimedHere),
+        versions,
+        new Counted(counted, unapplied, overtaken, lastOvertaken, removalsGiven),
+        withdrawals,
+        unwritten,
+        reason,
+        proxies,
+        writtenOff,
+        handOffUntil);
+  }
+
+  static byte[] encode(ChannelState channel) {
+    Counted counted = channel.counted;
+    Out out = Records.begin(channel.answer()).put(channel.status());
+    channel.versions.write(out);
+    out.flag(!channel.isCurrent());
+    if (!channel.isCurrent()) {
+      out.put(counted.version()).list(counted.unapplied()).list(counted.overtaken());
+    }
+    out.list(counted.removalsGiven());
+    Withdrawals withdrawals = channel.withdrawals;
+    out.maybe(withdrawals.own()).maybe(withdrawals.neighbours()).signed(withdrawals.request());
+    switch (channel.phase()) {
+      case ChannelPhase.Open _ -> out.flag(false).count(0);
+      case ChannelPhase.Claimed claimed -> out.flag(claimed.claimedHere()).count(claimed.since());
+    }
+    out.text(channel.reason()).count(channel.proxies());
+
+    boolean inAnExit = channel.handOffUntil().isPresent() || channel.unwritten.hadAnyAfter(0);
+    if (counted.lastOvertaken() > 0 || channel.writtenOff() > 0 || inAnExit) {
+      out.count(counted.lastOvertaken()).count(channel.writtenOff());
+    }
+    if (inAnExit) {
+      out.count(Heights.stored(channel.handOffUntil())).put(channel.unwritten);
+    }
+    return out.toBytes();
+  }
+}

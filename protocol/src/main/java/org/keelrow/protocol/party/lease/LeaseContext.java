@@ -1,0 +1,77 @@
+package org.keelrow.protocol.party.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Agenda;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.core.Table;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.ContractFacts;
+import org.keelrow.protocol.party.seam.LeasePort;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
+import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.store.Store;
+
+/** All that the lease machine's rules can reach. They are functions of it and a lease. */
+final class LeaseContext extends MachineContext {
+  final Table<Hash, LeaseState> leases;
+  final Agenda agenda = new Agenda();
+  final UnseenStatuses unseen;
+  final LeaseTotals totals;
+  final FastHandOffs fastHandOffs = new FastHandOffs();
+  final PotClaims potClaims;
+  final LeasePort port;
+  final BooleanSupplier overQuota;
+
+  /** By channel, the status whose money was last counted against the proxies. */
+  final Map<Integer, Status.Channel> audited = new HashMap<>();
+
+  private final Store store;
+
+  LeaseContext(MachineContext shared, Setup setup, LeasePort port) {
+    super(shared);
+    this.port = port;
+    store = setup.store();
+    overQuota = setup.overQuota();
+    unseen = new UnseenStatuses(account);
+    totals = new LeaseTotals(params);
+    potClaims = new PotClaims(account);
+    leases = new Table<>(batches, this::load, lease -> lease.address);
+  }
+
+  /** The channel of one of this party's hops. */
+  ChannelFacts channelOf(LeaseState lease, int hop) {
+    return requireNonNull(port.channel(lease.terms.channels().get(hop)));
+  }
+
+  /** The contract of a lease at whose end this party is, until the lease has paid it. */
+  ContractFacts contractOf(LeaseState lease) {
+    port.catchUpContract(lease.terms.contract());
+    return requireNonNull(port.contract(lease.terms.contract()));
+  }
+
+  Removals removalsIn(int channel) {
+    return requireNonNull(port.channel(channel)).removals();
+  }
+
+  void claim(ChannelFacts channel, String reason) {
+    port.send(new LeaseToChannel.ClaimWanted(channel.id(), reason));
+  }
+
+  /** Its channels' records save a part of a lease that is being handed off. */
+  private @Nullable LeaseState load(Hash address) {
+    LeaseState lease = LeaseRecord.load(store, account, address, params);
+    if (lease != null) {
+      Repayments.onLoad(lease, this::removalsIn, params);
+      HandOffsUnderWay.onLoad(this, lease);
+    }
+    return lease;
+  }
+}

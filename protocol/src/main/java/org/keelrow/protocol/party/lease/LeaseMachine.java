@@ -1,0 +1,316 @@
+package org.keelrow.protocol.party.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Machine;
+import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.ContractToLease;
+import org.keelrow.protocol.party.seam.LeaseFacts;
+import org.keelrow.protocol.party.seam.LeasePort;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
+import org.keelrow.protocol.party.seam.PotCredited;
+import org.keelrow.protocol.party.seam.ProxyFacts;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.Write;
+
+/**
+ * A party's leases. Every command, message, status and event for one comes in here, and only adds
+ * to its facts. {@link Leases#advance} then does what those allow.
+ */
+public final class LeaseMachine extends Machine<LeaseState> {
+  /** More leases than this that are ready may not fit in one batch. */
+  private static final int MOST_READY = 8192;
+
+  private final LeaseContext c;
+
+  public LeaseMachine(MachineContext shared, Setup setup, LeasePort port) {
+    this(new LeaseContext(shared, setup, port));
+  }
+
+  private LeaseMachine(LeaseContext c) {
+    super(c, c.leases, c.agenda);
+    this.c = c;
+  }
+
+  /** Counts a stored lease at a start, tells its channels of it, and puts it on the agenda. */
+  public void restore(Hash address, byte[] value) {
+    LeaseState lease = LeaseRecord.decode(c.account, address, value, c.params);
+    Repayments.onLoad(lease, c::removalsIn, c.params);
+    c.totals.add(lease, 1);
+    c.potClaims.queueIfOwn(c, lease.status());
+    boolean atRest =
+        !c.policy().lending().draining()
+            && lease.inFlight.counted.stage() == LeaseView.Stage.ACTIVE
+            && lease.status() == null;
+    for (int hop : lease.hops()) {
+      ChannelFacts channel = c.channelOf(lease, hop);
+      atRest &= channel.isUsable();
+      Placed placed = lease.proxies.on(hop);
+      OptionalInt unwritten = lease.proxies.unwrittenSlot(hop);
+      if (placed != null) {
+        long carried = placed.paid() ? 0 : lease.terms.total();
+        c.port.send(
+            new LeaseToChannel.ProxyRestored(channel.id(), placed.slot(), placed.proxy(), carried));
+      } else if (unwritten.isPresent()) {
+        c.port.send(new LeaseToChannel.RemovalRestored(channel.id(), unwritten.getAsInt()));
+      }
+    }
+    c.agenda.add(lease.firstVisit(), address);
+    if (!atRest && lease.firstVisit() > 0) {
+      c.agenda.add(0, address);
+    }
+  }
+
+  /** Keeps a status for later, but no later than the next use of its lease. */
+  public void onStatus(Status.Lease status) {
+    c.unseen.add(status);
+  }
+
+  @Override
+  public int statusesWaiting() {
+    return c.unseen.size();
+  }
+
+  /** It goes on to the end of a channel's statuses, so that they share a version. */
+  @Override
+  public void takeStatuses(int most) {
+    int taken = 0;
+    while (!c.unseen.isEmpty() && taken++ < (c.unseen.isMidTurn() ? 8 * most : most)) {
+      catchUp(c.unseen.next());
+    }
+  }
+
+  @Override
+  public void catchUp(Hash address) {
+    LeaseClaims.catchUp(c, address);
+  }
+
+  /** The request is answered once the lease is handed off, or has ended some other way. */
+  public void onHandOff(long id, Command.HandOff command, Hash address) {
+    catchUp(address);
+    LeaseState lease = find(address);
+    Refusal.OVERLOADED.unless(
+        lease.ending.requests().size() < Ending.MOST_REQUESTS,
+        "too many requests wait for this hand-off");
+    c.requests.begin(id, command);
+    if (Grounds.likelyVerdict(lease, c.params) == null) {
+      Refusal.WRONG_STATE.unless(lease.round.hasSigned(), "the lease is not armed");
+      LeaseExit.now(c, lease, "this party chose to hand it off");
+    }
+    lease.ending.await(id);
+  }
+
+  public Reply.Done onDeclineRenewal(Hash address) {
+    catchUp(address);
+    LeaseState lease = find(address);
+    Refusal.WRONG_STATE.unless(lease.isHub(), "only a hub declines a renewal");
+    lease.leave();
+    return new Reply.Done(address, c.height(), null);
+  }
+
+  public void onMessage(int from, LeaseMessage message) {
+    Hash address =
+        switch (message) {
+          case LeaseMessage.Offer m -> m.terms().address();
+          case LeaseMessage.Signatures m -> m.terms().address();
+          case LeaseMessage.Complete m -> m.terms().address();
+          case LeaseMessage.Decline m -> m.lease();
+          case LeaseMessage.Releasing m -> m.release().lease();
+        };
+    catchUp(address);
+    if (message instanceof LeaseMessage.Offer offer) {
+      LeaseRounds.onOffer(c, from, address, offer);
+      return;
+    }
+    LeaseState lease = c.leases.get(address);
+    if (lease == null) {
+      return;
+    }
+    switch (message) {
+      case LeaseMessage.Signatures m -> LeaseRounds.onSignatures(c, from, lease, m.signed());
+      case LeaseMessage.Complete m -> LeaseRounds.onComplete(c, lease, m.signed());
+      case LeaseMessage.Decline m -> LeaseRounds.onDecline(c, from, lease, m);
+      case LeaseMessage.Releasing m -> Pots.onRelease(c, from, lease, m);
+      case LeaseMessage.Offer _ -> throw new AssertionError();
+    }
+  }
+
+  public void on(ContractToLease event) {
+    switch (event) {
+      case ContractToLease.LeaseWanted e -> Refused.ifMalformed(() -> LeaseDrafts.open(c, e));
+      case ContractToLease.ForLease e -> {
+        catchUp(e.lease());
+        on(requireNonNull(c.leases.get(e.lease())), e);
+      }
+    }
+  }
+
+  public void on(ChannelToLease event) {
+    switch (event) {
+      case ChannelToLease.LeasesDue e -> e.channel().forEachLease(this::wakeNow);
+      case ChannelToLease.ForLease e -> {
+        catchUp(e.lease());
+        LeaseState lease = c.leases.get(e.lease());
+        // A refusal may come after the lease has been forgotten.
+        if (lease != null || !(e instanceof ChannelToLease.NoCapacity)) {
+          on(requireNonNull(lease), e);
+        }
+      }
+    }
+  }
+
+  public void on(PotCredited event) {
+    LeaseState lease = requireNonNull(c.leases.get(event.lease()));
+    Bookings.money(
+        c,
+        Event.Kind.LEDGER_BALANCE,
+        lease,
+        Event.LEDGER,
+        event.share(),
+        0,
+        event.free(),
+        Event.FROM_POT);
+  }
+
+  /** Puts the leases whose rounds have not ended on the agenda. */
+  public void scheduleHeld() {
+    c.leases.forEachHolding(
+        lease -> {
+          if (!lease.inFlight.repaying || lease.holdsAWakeBy(c.height())) {
+            lease.scheduleHeld(c.agenda, lease.address, c.height());
+          }
+        });
+  }
+
+  /**
+   * Statuses make leases ready even while the view is stale. If there are many, they take turns.
+   */
+  public void limitReady() {
+    if (c.leases.readyCount() > MOST_READY) {
+      c.leases.takeReady().forEach(this::wakeNow);
+    }
+  }
+
+  public boolean needsBlocks() {
+    return hasRecordsInMemory() || !c.potClaims.isIdle();
+  }
+
+  public void atBlock() {
+    c.potClaims.atBlock(c);
+  }
+
+  public boolean hasPotsToClaim() {
+    return c.potClaims.isDue(c);
+  }
+
+  /** Sends one transaction of claims. */
+  public void claimPots() {
+    c.potClaims.send(c);
+  }
+
+  /** After the channels, whose records must not drop a removal before its lease is written. */
+  public void flush(long batch, List<Write> writes) {
+    c.leases.flush(c.account, batch, writes, this::beforeWrite);
+  }
+
+  public @Nullable LeaseFacts facts(Hash address) {
+    LeaseState lease = c.leases.get(address);
+    return lease == null ? null : new LeaseReading(lease, c.params);
+  }
+
+  public @Nullable ProxyFacts proxyFacts(Hash address) {
+    LeaseState lease = c.leases.get(address);
+    return lease == null ? null : new ProxyReading(c, lease);
+  }
+
+  /** Whether this party is an end of the lease, and that party is on its path. */
+  public boolean endsWith(Hash address, int party) {
+    LeaseState lease = c.leases.get(address);
+    return lease != null && !lease.isHub() && lease.terms.parties().contains(party);
+  }
+
+  /** Whether this end has the lease, and has not yet seen its pot pay. */
+  public boolean awaitsPot(Hash address) {
+    LeaseState lease = c.leases.get(address);
+    Status.Lease status = lease == null ? null : lease.status();
+    return lease != null
+        && !lease.isHub()
+        && !lease.isCollected()
+        && (status == null || status.potPaid() == null);
+  }
+
+  public long feeReserve() {
+    return c.totals.reserve.total(c);
+  }
+
+  /** How many renewals it has completed as a first end since it started. */
+  public long renewals() {
+    return c.totals.renewals;
+  }
+
+  public LeaseFigures figures() {
+    return c.totals.figures();
+  }
+
+  @Override
+  protected void advance(LeaseState lease, boolean repeat) {
+    Leases.advance(c, lease, repeat);
+  }
+
+  private void on(LeaseState lease, ContractToLease.ForLease event) {
+    switch (event) {
+      case ContractToLease.Named _ -> lease.ending.stopClosing();
+      case ContractToLease.Replaced _ -> lease.ending.startClosing(c.height());
+      case ContractToLease.NeverNamed _ -> SpareLeases.onNeverNamed(c, lease);
+      case ContractToLease.RateAccepted _ -> lease.markReady();
+      case ContractToLease.PayoutDue _ -> {
+        lease.markReady();
+        PotClaims.want(c, lease);
+      }
+      case ContractToLease.ContractClaimed _ -> {
+        LeaseExit.now(c, lease, "its contract is claimed on the ledger");
+        PotClaims.want(c, lease);
+      }
+    }
+  }
+
+  private void on(LeaseState lease, ChannelToLease.ForLease event) {
+    switch (event) {
+      case ChannelToLease.NoCapacity e ->
+          LeaseRounds.declineDraft(
+              c, lease, lease.position + (e.atNeighbour() ? 1 : 0), Refusal.NO_CAPACITY);
+      case ChannelToLease.ProxySigned _ -> LeaseRounds.onProxySigned(c, lease);
+      case ChannelToLease.RemovalSigned _ -> lease.abandonIfUnsigned("refunded", c.height());
+      case ChannelToLease.ProxyCounts e -> ProxyMoney.onCounts(c, lease, e);
+    }
+  }
+
+  private LeaseState find(Hash address) {
+    LeaseState lease = c.leases.get(address);
+    if (lease == null) {
+      throw Refusal.NOT_FOUND.because("no such lease");
+    }
+    return lease;
+  }
+
+  private void beforeWrite(LeaseState lease) {
+    c.totals.update(lease, c.params);
+    if (lease.isDirty()) {
+      Repayments.onWrite(c, lease);
+    }
+  }
+}

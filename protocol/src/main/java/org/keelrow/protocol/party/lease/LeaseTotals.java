@@ -1,0 +1,105 @@
+package org.keelrow.protocol.party.lease;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.party.core.Counts;
+
+/** Running totals over a party's leases, so that nothing has to scan them. */
+final class LeaseTotals {
+  private final int window;
+
+  private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
+  final FeeReserve reserve;
+  final UnarmedLeases unarmed = new UnarmedLeases();
+  final UnpaidWork unpaid;
+
+  private long installing;
+  private long lent;
+  private long recovering;
+  private long reserved;
+  private long inPots;
+  private int installingLeases;
+  private int leases;
+  private int recoveringLeases;
+  private int atRisk;
+  private int unjudgedPots;
+
+  long renewals;
+
+  LeaseTotals(Params params) {
+    window = params.window();
+    reserve = new FeeReserve(params);
+    unpaid = new UnpaidWork(params);
+  }
+
+  /** Replaces what the lease added to the totals by what it adds now. */
+  void update(LeaseState lease, Params params) {
+    add(lease, -1);
+    lease.inFlight.counted = lease.isDeleted() ? Exposure.NONE : Exposure.of(lease, params);
+    add(lease, 1);
+  }
+
+  void add(LeaseState lease, int sign) {
+    Exposure exposure = lease.inFlight.counted;
+    reserved += sign * exposure.reserve();
+    inPots += sign * exposure.inPot();
+    unjudgedPots += sign * exposure.unjudgedPots();
+    reserve.add(lease, sign);
+    if (lease.isHub()) {
+      unarmed.add(lease, sign);
+      unpaid.add(lease, sign);
+    }
+    switch (exposure.stage()) {
+      case INSTALLING -> {
+        installing += sign * exposure.principal();
+        installingLeases += sign;
+      }
+      case ACTIVE, LEAVING -> {
+        lent += sign * exposure.principal();
+        leases += sign;
+        atRisk += exposure.atRisk() ? sign : 0;
+        Counts.add(calendar, span(exposure.deadline()), sign);
+      }
+      case RECOVERING -> {
+        recovering += sign * exposure.principal();
+        recoveringLeases += sign;
+      }
+      case ENDED -> {}
+    }
+  }
+
+  /** The principal in leases that have not ended. */
+  long committed() {
+    return installing + lent;
+  }
+
+  int openLeases() {
+    return leases + installingLeases;
+  }
+
+  /** How many leases end in the same span of one window as this height. */
+  int endingAround(long deadline) {
+    return calendar.getOrDefault(span(deadline), 0);
+  }
+
+  LeaseFigures figures() {
+    return new LeaseFigures(
+        installing,
+        lent,
+        recovering,
+        reserved,
+        leases,
+        installingLeases,
+        recoveringLeases,
+        atRisk,
+        new TreeMap<>(calendar),
+        inPots,
+        unjudgedPots,
+        reserve.potBonds());
+  }
+
+  private long span(long height) {
+    return height - height % window;
+  }
+}

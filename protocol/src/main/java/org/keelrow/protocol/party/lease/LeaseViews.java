@@ -1,0 +1,145 @@
+package org.keelrow.protocol.party.lease;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.seam.LeaseFacts;
+import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.store.Store;
+
+/**
+ * Shows saved leases, with what their channels' records say of them, for one view or listing. The
+ * party may be saving meanwhile.
+ */
+public final class LeaseViews {
+  private final int account;
+  private final Params params;
+  private final Store store;
+  private final Margins margins;
+  private final IntFunction<Removals> removals;
+  private final Int2ObjectMap<Removals> byChannel = new Int2ObjectOpenHashMap<>();
+
+  /**
+   * Reads from the store.
+   *
+   * @param removals of the stored channel with an id
+   */
+  public LeaseViews(int account, Params params, Store store, IntFunction<Removals> removals) {
+    this.removals = removals;
+    margins = new Margins(params);
+    this.account = account;
+    this.params = params;
+    this.store = store;
+  }
+
+  /** Null if the lease has been deleted since its record was read. */
+  public @Nullable LeaseView view(Hash address, byte[] record) {
+    LeaseState lease = read(address, record);
+    return lease == null ? null : view(lease);
+  }
+
+  /** Of the record as it is, which is enough for its terms and its rate. */
+  public @Nullable LeaseFacts facts(Hash address) {
+    LeaseState lease = LeaseRecord.load(store, account, address, params);
+    return lease == null ? null : new LeaseReading(lease, params);
+  }
+
+  private @Nullable LeaseState read(Hash address, byte[] record) {
+    LeaseState lease = LeaseRecord.decode(account, address, record, params);
+    if (mayHaveBeenRewritten(lease)) {
+      lease = LeaseRecord.load(store, account, address, params);
+    }
+    if (lease != null) {
+      Repayments.onLoad(lease, this::removalsOf, params);
+    }
+    return lease;
+  }
+
+  /**
+   * A channel drops a removal after its lease is written, so the lease must be read after the
+   * channel. Most channels have never had one, and need no second read.
+   */
+  private boolean mayHaveBeenRewritten(LeaseState lease) {
+    boolean may = false;
+    for (int hop : lease.hops()) {
+      Placed placed = lease.proxies.on(hop);
+      may |=
+          placed != null
+              && removalsOf(lease.terms.channels().get(hop)).hadAnyAfter(placed.addedIn());
+    }
+    return may;
+  }
+
+  private Removals removalsOf(int channel) {
+    return byChannel.computeIfAbsent(channel, _ -> removals.apply(channel));
+  }
+
+  private LeaseView view(LeaseState lease) {
+    Verdict verdict = Grounds.likelyVerdict(lease, params);
+    long locked = 0;
+    for (int hop : lease.hops()) {
+      Proxy proxy = lease.proxy(hop);
+      if (proxy != null) {
+        locked +=
+            (verdict == null ? proxy.locks(lease.terms) : proxy.pays(lease.terms, hop, verdict))
+                .of(lease.sideOn(hop));
+      }
+    }
+    LeaseView.Stage stage = lease.inFlight.counted.stage();
+    return new LeaseView(
+        lease.address,
+        lease.terms,
+        lease.position,
+        stage,
+        lease.agreement().term(),
+        lease.agreement().closed(),
+        lease.incomplete(),
+        !lease.isFirst() ? lease.proxy(lease.position - 1) : null,
+        lease.isLast() ? null : lease.proxy(lease.position),
+        lease.status(),
+        verdict,
+        locked,
+        waitingFor(lease),
+        stage == LeaseView.Stage.ENDED ? 0 : backBy(lease),
+        lease.reason());
+  }
+
+  private static String waitingFor(LeaseState lease) {
+    if (lease.unjudged() != null && lease.inFlight.counted.stage() != LeaseView.Stage.ENDED) {
+      return "the unjudged pot to be judged, unless the neighbour pays out the proxy first";
+    }
+    return switch (lease.inFlight.counted.stage()) {
+      case INSTALLING -> "everyone's signature, or else a refund after arm-by";
+      case ACTIVE -> "the contract to end, or else a hand-off by the deadline";
+      case LEAVING ->
+          lease.ending.isClosing() ? "everyone's signature on the close" : "its hand-off";
+      case RECOVERING ->
+          lease.window() != null
+              ? "the neighbour to pay out the proxy, or else the end of the dispute window"
+              : "the neighbour to pay out the proxy, or else its channel to close";
+      case ENDED -> "";
+    };
+  }
+
+  /** At worst: the lease's verdict, then a silent neighbour, then a claim on its channel. */
+  private long backBy(LeaseState lease) {
+    Status.Window window = lease.window();
+    long decided =
+        switch (lease.inFlight.counted.stage()) {
+          case INSTALLING ->
+              Math.max(lease.terms.armBy(), lease.round.greatestDeadline()) + 2L * params.window();
+          case ACTIVE, LEAVING -> lease.round.greatestDeadline() + 3L * params.window();
+          case RECOVERING, ENDED ->
+              Math.max(window == null ? lease.since() : window.end(), lease.terms.armBy());
+        };
+    return decided + margins.patience() + 3L * params.window();
+  }
+}

@@ -1,0 +1,96 @@
+package org.keelrow.protocol.party.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.crypto.Signature;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.party.core.Stored;
+
+/** A party's one or two proxies of a lease, by hop. */
+final class Proxies extends Stored.Part {
+  private final int position;
+  private @Nullable Placed left;
+  private @Nullable Placed right;
+  private List<Signature> removals;
+
+  /** The slots of the removed proxies that the lease's saved record still shows. */
+  private transient OptionalInt unwrittenLeft = OptionalInt.empty();
+
+  private transient OptionalInt unwrittenRight = OptionalInt.empty();
+
+  Proxies(int position, @Nullable Placed left, @Nullable Placed right, List<Signature> removals) {
+    this.position = position;
+    this.left = left;
+    this.right = right;
+    this.removals = List.copyOf(removals);
+  }
+
+  @Nullable Placed on(int hop) {
+    return hop == position ? right : left;
+  }
+
+  /** Neighbours' signatures on the removal of their proxies. */
+  List<Signature> removals() {
+    return removals;
+  }
+
+  OptionalInt unwrittenSlot(int hop) {
+    return hop == position ? unwrittenRight : unwrittenLeft;
+  }
+
+  /** Adds or tops up a proxy, by a version of its channel that counts. */
+  void place(int hop, Change change, long version) {
+    Placed before = on(hop);
+    set(
+        hop,
+        new Placed(
+            change.slot(), change.proxy(), false, before == null ? version : before.addedIn()));
+    changed();
+  }
+
+  void remove(int hop, @Nullable Signature removal) {
+    set(hop, null);
+    if (removal != null) {
+      removals = Stream.concat(removals.stream(), Stream.of(removal)).toList();
+    }
+    changed();
+  }
+
+  /** The same, if its channel's record saves that; see {@link Repayments}. */
+  void removalSavedByChannel(int hop) {
+    setUnwritten(hop, OptionalInt.of(requireNonNull(on(hop)).slot()));
+    set(hop, null);
+    saveWithTheNextChange();
+  }
+
+  void removalWritten(int hop) {
+    setUnwritten(hop, OptionalInt.empty());
+  }
+
+  /** The proxy keeps its leaf in the closed channel, for the proofs of others. */
+  void paid(int hop) {
+    Placed was = requireNonNull(on(hop));
+    set(hop, new Placed(was.slot(), was.proxy(), true, was.addedIn()));
+    changed();
+  }
+
+  private void set(int hop, @Nullable Placed placed) {
+    if (hop == position) {
+      right = placed;
+    } else {
+      left = placed;
+    }
+  }
+
+  private void setUnwritten(int hop, OptionalInt slot) {
+    if (hop == position) {
+      unwrittenRight = slot;
+    } else {
+      unwrittenLeft = slot;
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package org.keelrow.protocol.party.lease;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.Movement;
+import org.keelrow.protocol.party.seam.ProxyFacts;
+
+/** What a channel may read of a lease. */
+record ProxyReading(LeaseContext c, LeaseState lease) implements ProxyFacts {
+  @Override
+  public long total() {
+    return lease.terms.total();
+  }
+
+  @Override
+  public @Nullable Change wanted(ChannelFacts channel, int freeSlot) {
+    return LeaseProxies.changeWanted(c, lease, channel, freeSlot);
+  }
+
+  @Override
+  public void check(ChannelFacts channel, Change change) {
+    LeaseProxies.check(c, lease, channel, change);
+  }
+
+  @Override
+  public Movement movement(ChannelFacts channel, Change change) {
+    return ProxyMoney.movement(lease, channel, change);
+  }
+}

@@ -1,0 +1,56 @@
+package org.keelrow.protocol.party.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+
+/**
+ * Squares the records with what a closed channel really paid, after a dispute that nobody answered.
+ * The ledger tells only the number of the version that stood.
+ */
+final class WriteOffs {
+  private WriteOffs() {}
+
+  /** Ends a proxy of a channel that closed stale, once it is certain what that brings. */
+  static void endProxy(
+      LeaseContext c, LeaseState lease, int hop, Verdict verdict, boolean ledgerPaid) {
+    ChannelFacts channel = c.channelOf(lease, hop);
+    Placed placed = requireNonNull(lease.proxies.on(hop));
+    Side side = lease.sideOn(hop);
+    Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
+    boolean over = channel.isSpent(c.height(), c.margins.window());
+    if (ledgerPaid) {
+      if (over || channel.owed() == 0) {
+        long missed = Math.min(channel.owed(), verdict.principalOn(lease.terms, hop).of(side));
+
+        ProxyMoney.paid(c, lease, hop, verdict, missed);
+      }
+    } else if (placed.addedIn() == Placed.UNKNOWN || placed.addedIn() > channel.status().shown()) {
+      if (over || !mayHaveStood(channel, placed, side)) {
+        // The stake came back in the free balance, and the interest never moved.
+        long moved = placed.proxy().paid();
+        long stake = lease.terms.stakes().of(side);
+        ProxyMoney.writeOff(c, lease, hop, stake, side.pick(moved, -moved), Event.STALE);
+      }
+    } else if (pays.total() == 0) {
+      ProxyMoney.paid(c, lease, hop, verdict, 0);
+    } else if (over) {
+      ProxyMoney.writeOff(c, lease, hop, 0, 0, Event.UNPAID);
+    }
+  }
+
+  /**
+   * Whether the version that stood could have a proxy that was not seen to be added by then. The
+   * left party may have added it in an earlier proposal, which was refused or crossed.
+   */
+  private static boolean mayHaveStood(ChannelFacts channel, Placed placed, Side side) {
+    long stood = channel.status().shown();
+    return stood > 0
+        && (placed.addedIn() == Placed.UNKNOWN
+            || (side == Side.FIRST && channel.mayHaveClosedAtOwnProposal()));
+  }
+}

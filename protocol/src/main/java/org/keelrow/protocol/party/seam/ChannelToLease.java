@@ -1,0 +1,27 @@
+package org.keelrow.protocol.party.seam;
+
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.message.Change;
+
+/** What a channel tells the leases that use it. */
+public sealed interface ChannelToLease {
+  /** The channel is claimed or closed, or its party has begun to drain. All its leases are due. */
+  record LeasesDue(ChannelFacts channel) implements ChannelToLease {}
+
+  sealed interface ForLease extends ChannelToLease {
+    Hash lease();
+  }
+
+  /** This party, or else its neighbour, has too little free for the proxy. */
+  record NoCapacity(Hash lease, boolean atNeighbour) implements ForLease {}
+
+  /** This party has accepted a version in which the neighbour adds or tops up the proxy. */
+  record ProxySigned(Hash lease) implements ForLease {}
+
+  /** This party has accepted a version in which the neighbour removes the proxy. */
+  record RemovalSigned(Hash lease) implements ForLease {}
+
+  /** Rule 3: a version with this change counts. Only this event changes a lease's proxy. */
+  record ProxyCounts(Hash lease, ChannelFacts channel, Change change, long version)
+      implements ForLease {}
+}

@@ -1,0 +1,38 @@
+package org.keelrow.protocol.party.seam;
+
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Proxy;
+
+/** What a lease tells one of its channels. */
+public sealed interface LeaseToChannel {
+  int channel();
+
+  /** The lease may want a change in the next version; see {@link ProxyFacts#wanted}. */
+  record ProxyWanted(int channel, Hash lease) implements LeaseToChannel {}
+
+  /** Only the channel's close can free the lease's money, or the neighbour has cheated. */
+  record ClaimWanted(int channel, String reason) implements LeaseToChannel {}
+
+  /** The lease needs to know whether the neighbour is there. */
+  record PingWanted(int channel) implements LeaseToChannel {}
+
+  /** A hand-off has left that can land until this height, and the lease does not save that. */
+  record HandOffSent(int channel, long until) implements LeaseToChannel {}
+
+  /** The closed channel has paid a proxy of this total, or never will. So much of it is lost. */
+  record ProxyEnded(int channel, long total, long writtenOff) implements LeaseToChannel {}
+
+  /** The lease is not written for its proxy's removal, so the channel must keep that. */
+  record RemovalUnwritten(int channel, int slot, Removals.Removal removal)
+      implements LeaseToChannel {}
+
+  /** The lease is now written after all. */
+  record RemovalWritten(int channel, int slot) implements LeaseToChannel {}
+
+  /** At a start, a stored lease has this slot. It carries nothing once its proxy is paid. */
+  record ProxyRestored(int channel, int slot, Proxy proxy, long carried)
+      implements LeaseToChannel {}
+
+  /** At a start, a stored lease still needs the removal that the channel keeps for this slot. */
+  record RemovalRestored(int channel, int slot) implements LeaseToChannel {}
+}

@@ -1,0 +1,18 @@
+package org.keelrow.protocol.party.seam;
+
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.message.Change;
+
+/** A read-only view of what a lease wants of its proxy in a channel, and what it allows. */
+public interface ProxyFacts {
+  /** The total of its stakes. */
+  long total();
+
+  /** The change to propose now, if any. A new proxy takes the given slot. */
+  @Nullable Change wanted(ChannelFacts channel, int freeSlot);
+
+  /** Rules 2 and 4: refuses a neighbour's change unless this party is content with it. */
+  void check(ChannelFacts channel, Change change);
+
+  Movement movement(ChannelFacts channel, Change change);
+}
