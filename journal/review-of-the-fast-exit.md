@@ -1,7 +1,7 @@
 # A review of the fast exit
 
 A model that had written none of it read the ledger's rules, the party and the watchtower against [the design](fast-hand-offs.md).
-It found no way to lose principal or a bond. It found five ways to keep an honest party waiting for its money, and each test below failed before its fix.
+It found no way to lose principal or a bond. It found five ways to keep an honest party waiting for its money and one wrong answer, and each test below failed before its fix.
 
 ## Findings
 
@@ -28,6 +28,8 @@ These four are in `HinderedExitTest`.
 Holding releases in the party until the next block would delay each, and pack only one block's worth. So the ledger packs a sender's waiting payouts, as it does hand-offs (`PayoutsTest`).
 With that, and with the drill closing channels from the hubs' side, a whole run took 0.45 transactions for each pot, where it had taken 1.03. The runs had 39,000 and 15,600 pots.
 
+**A handed-off contract still asked for consent.** The same saving of reads left a hub's higher price on show until the verdict. A lease whose renewal is due or declined now tells its contract (`HubPriceTest`).
+
 ## What held
 
 - A status that is not saved is safe across a restart, because a node fences its old self before it follows the ledger, and a view is fresh only by a quorum's word.
@@ -35,8 +37,6 @@ With that, and with the drill closing channels from the hubs' side, a whole run 
 - `StrainedExitTest` mixes an exit of 70 leases with crashes, renewals, settlements, small blocks, parking and challenges. 300 seeds passed. All 24 that the suite runs fail if a lease that is read again lacks its unwritten pot.
 - Each of the model's 23 mutations was run and caught: 16 by a script, and 7 by a random seed below 7,400.
 - The suite's test of old hand-offs made them with today's code, and `UpgradeCheck` is run only by hand. `HandOffsInFlightTest` now reads a log and an image that 0.4.0 wrote, and gets the same blocks.
-
-One wrong answer is left. A contract whose hubs asked for a higher price goes on showing that price until its pot is judged, although it has no hubs any more.
 
 ## Two drills for eight
 

@@ -15,6 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -78,6 +79,15 @@ class HubPriceTest {
     scene.done(scene.pay(ALICE, contract, 1));
     scene.assertEveryChannelIsOpen();
     assertPaidAtMost(BAIT);
+  }
+
+  @Test
+  void noConsentIsAwaitedOnceThereIsAnUnjudgedPot() {
+    publish(HUB, DEAR);
+    assertThat(world.runUntil(LEASE, () -> !pricesAsked().isEmpty())).isTrue();
+    assertThat(world.chain.submitNow(HUB, new Item.FastHandOff(backing().terms(), 0))).isNull();
+    world.run(3);
+    assertThat(price()).isEqualTo(new HubPrice(BAIT, 0));
   }
 
   @Test

@@ -7,6 +7,7 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Release;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.LeaseMessage;
@@ -20,7 +21,8 @@ final class Pots {
   static void advance(LeaseContext c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
     if (verdict instanceof Verdict.HandedOff
         && lease.verdict() == null
-        && c.height() > lease.terms.armBy() + c.margins.window()) {
+        && c.height() > lease.terms.armBy() + c.margins.window()
+        && !mayAwaitConsent(c, lease)) {
       // A mass exit comes by here several times a lease, and the contract has nothing to do yet.
       return;
     }
@@ -44,6 +46,14 @@ final class Pots {
       long share = verdict.principalOn(lease.terms, 0).of(lease.endSide());
       collected(c, lease, share, lease.inFlight.recovered.orElse(share));
     }
+  }
+
+  /** Whether its owner may have been asked to accept a higher price, which a pot makes needless. */
+  private static boolean mayAwaitConsent(LeaseContext c, LeaseState lease) {
+    LeaseVersion.Active term = lease.active();
+    return lease.isFirst()
+        && (lease.round.isDeclined()
+            || (term != null && c.height() >= LeaseDrafts.renewAt(lease, term)));
   }
 
   static void onRelease(
