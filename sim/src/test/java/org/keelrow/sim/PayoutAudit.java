@@ -2,9 +2,10 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashSet;
+import java.util.Collection;
 import java.util.List;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
@@ -13,6 +14,7 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
@@ -71,22 +73,35 @@ final class PayoutAudit {
         due);
   }
 
-  /** An unwind that no owner asked for is of a strip's ended month, at the publisher's price. */
+  /** Steps are not signed, so it is enough that one of a version's proposals is in order. */
   private void checkEndedMonth(StripModel model, ContractVersion version) {
-    for (List<Step> steps : world.archive.steps.getOrDefault(version, new LinkedHashSet<>())) {
-      for (Step step : steps) {
-        if (model.terms().isStrip() && step.kind() == Step.Kind.APPLY && !isAnOwners(step)) {
-          StripOperation asked = StripOperation.of(step.operation());
-          if (asked.operation() instanceof ForwardOperation.Unwind unwind) {
-            ForwardTerms month =
-                model.terms().month(requireNonNull(asked.month()).getMonthValue() - 1);
-            long price = new ForwardModel(world, month).price().orElse(month.price());
-            Check.PAYOUT_SET.that(
-                unwind.price() == price, "%s was unasked, and the fixings give %d", asked, price);
-          }
-        }
-      }
+    Collection<List<Step>> proposals = world.archive.steps.get(version);
+    if (model.terms().isStrip() && proposals != null) {
+      Check.PAYOUT_SET.that(
+          proposals.stream()
+              .anyMatch(steps -> steps.stream().allMatch(step -> isInOrder(model, step))),
+          "%s unwound a month unasked, and not at its fixings' price",
+          proposals);
     }
+  }
+
+  /** An unwind that no owner asked for must be of an ended month, at the publisher's price. */
+  private boolean isInOrder(StripModel model, Step step) {
+    if (step.kind() != Step.Kind.APPLY || isAnOwners(step)) {
+      return true;
+    }
+    StripOperation asked;
+    try {
+      asked = StripOperation.of(step.operation());
+    } catch (Malformed | Refused _) {
+      return false;
+    }
+    return !(asked.operation() instanceof ForwardOperation.Unwind unwind)
+        || model.terms().months().stream()
+            .filter(month -> month.dates().month().equals(asked.month()))
+            .anyMatch(
+                month ->
+                    unwind.price() == new ForwardModel(world, month).price().orElse(month.price()));
   }
 
   private boolean isAnOwners(Step step) {
