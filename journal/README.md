@@ -109,6 +109,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [month-end](month-end.md): Settling 600,000 contracts that mature together.
 - [renewals-at-once](renewals-at-once.md): Renewing a whole book that falls due together.
 - [one-core](one-core.md): The slowest updates on machines with one core.
+- [cold-processes](cold-processes.md): Restarts on one core, the ahead-of-time cache, and what the compilers cost.
 
 ## Measurements
 
@@ -125,6 +126,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [auditing-unjudged-pots](auditing-unjudged-pots.md): Auditing an exit whose pots are not judged yet.
 - [drill-load](drill-load.md): How the drill offers load.
 - [drill-proxy](drill-proxy.md): How the drill cuts and delays traffic.
+- [rig](rig.md): One way for the drill and the check to start and break a network.
 - [review](review.md): A model's review before the first release.
 - [review-of-deals](review-of-deals.md): A model's review of promises 8 to 10.
 - [review-of-storage](review-of-storage.md): A model's review of the ledger's log, the keepers and the transport.

@@ -2,12 +2,14 @@ package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The release archive, unpacked away from the checkout. */
@@ -54,6 +56,38 @@ class ReleaseIT {
     assertThat(elsewhere).isEmptyDirectory();
     assertThat(ProcessHandle.allProcesses().flatMap(other -> other.info().commandLine().stream()))
         .noneMatch(line -> line.contains(unpacked.toString()));
+  }
+
+  /** It takes minutes on two cores. */
+  @Test
+  @EnabledIfSystemProperty(named = "train", matches = "true")
+  void aCopyStartsFromItsCacheAndADamagedCacheIsIgnored() throws Exception {
+    Path unpacked = Files.createDirectory(folder.resolve("unpacked"));
+    run(unpacked, "tar", "xzf", System.getProperty("archive"), "--strip-components=1");
+    String said = run(folder, "unpacked/keelrow", "train").strip();
+    Path cache =
+        folder.resolve("copy/lib").resolve(said.substring(said.lastIndexOf(File.separator) + 1));
+    run(folder, "cp", "-R", "unpacked", "copy");
+
+    assertThat(startAndStop("first")).contains("-XX:AOTCache=" + cache).doesNotContain("[aot");
+
+    Files.delete(cache);
+    byte[] bytes = Files.readAllBytes(unpacked.resolve("lib").resolve(cache.getFileName()));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(cache, bytes);
+    assertThat(startAndStop("second")).contains("[aot");
+  }
+
+  /** Returns the command line and the log of a keeper, from a network that has served. */
+  private String startAndStop(String network) throws Exception {
+    try {
+      run(folder, "copy/keelrow", "up", "--fast", "--dir", network);
+      Path keeper = folder.resolve(network).resolve("keeper-0");
+      return run(folder, "ps", "-ww", "-p", Files.readString(keeper.resolve("pid")).strip(), "-f")
+          + Files.readString(keeper.resolve("output.log"));
+    } finally {
+      run(folder, "copy/keelrow", "down", "--dir", network);
+    }
   }
 
   private static String run(Path directory, String... command) throws Exception {
