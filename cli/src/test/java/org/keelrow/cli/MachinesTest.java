@@ -15,7 +15,10 @@ import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -32,6 +35,8 @@ class MachinesTest {
 
   private static final Set<String> SAVES =
       Set.of("save", "changed", "completed", "saveWithTheNextChange");
+
+  private static final Set<String> EFFECTS = Set.of("Outbox", "Journal", "Requests");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -84,6 +89,46 @@ class MachinesTest {
                     .flatMap(part -> part.getMethodCallsFromSelf().stream())
                     .noneMatch(call -> SAVES.contains(call.getName())))
         .isEmpty();
+  }
+
+  @Test
+  void readingAnotherMachinesFactsChangesNothing() {
+    Deque<JavaMethod> toVisit = new ArrayDeque<>();
+    for (JavaClass type : CLASSES) {
+      if (packageOf(type).equals("seam") && type.isInterface()) {
+        type.getMethods().stream()
+            .filter(method -> !method.getName().matches("send|catchUp.*"))
+            .forEach(toVisit::add);
+      }
+    }
+    Set<JavaMethod> reached = new HashSet<>();
+    while (!toVisit.isEmpty()) {
+      JavaMethod method = toVisit.remove();
+      if (method.getOwner().getPackageName().startsWith(PARTY) && reached.add(method)) {
+        calledBy(method).forEach(toVisit::add);
+      }
+    }
+    assertThat(reached).extracting(JavaMethod::getName).contains("toRemove", "isDoneWith");
+    assertThat(reached)
+        .filteredOn(
+            method ->
+                SAVES.contains(method.getName())
+                    || method.getName().matches("send|catchUp.*|markReady|wakeBy")
+                    || EFFECTS.contains(method.getOwner().getSimpleName()))
+        .isEmpty();
+  }
+
+  /** What it calls or refers to, and what overrides it. */
+  private static Stream<JavaMethod> calledBy(JavaMethod method) {
+    return Stream.of(
+            method.getMethodCallsFromSelf().stream()
+                .flatMap(call -> call.getTarget().resolveMember().stream()),
+            method.getMethodReferencesFromSelf().stream()
+                .flatMap(reference -> reference.getTarget().resolveMember().stream()),
+            method.getOwner().getAllSubclasses().stream()
+                .flatMap(type -> type.getMethods().stream())
+                .filter(other -> other.getName().equals(method.getName())))
+        .flatMap(methods -> methods);
   }
 
   private static boolean maySee(String from, JavaClass target) {

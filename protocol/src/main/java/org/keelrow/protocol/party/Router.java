@@ -116,7 +116,17 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public void catchUpContract(Hash address) {
-    contracts.catchUp(address);
+    contracts.takeStatus(address);
+  }
+
+  @Override
+  public boolean hasLeaseStatusesWaiting() {
+    return leases.statusesWaiting() > 0;
+  }
+
+  @Override
+  public boolean hasContractStatusesWaiting() {
+    return contracts.statusesWaiting() > 0;
   }
 
   // Facts.
@@ -128,7 +138,6 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
 
   @Override
   public @Nullable LeaseFacts lease(Hash address) {
-    leases.catchUp(address);
     return leases.facts(address);
   }
 

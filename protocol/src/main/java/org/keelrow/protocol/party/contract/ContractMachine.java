@@ -68,12 +68,30 @@ public final class ContractMachine extends Machine<ContractState> {
   @Override
   public void takeStatuses(int most) {
     for (int i = 0; i < most && !unseen.isEmpty(); i++) {
-      catchUp(unseen.keySet().iterator().next());
+      takeStatus(unseen.keySet().iterator().next());
     }
   }
 
+  /**
+   * A version may come to name any of its leases, so those catch up too. The one that is named
+   * already can wait its turn: nothing is signed on the strength of its status, and in an exit that
+   * keeps its work out of an update's way.
+   */
   @Override
   public void catchUp(Hash address) {
+    ContractState contract = c.port.hasLeaseStatusesWaiting() ? c.contracts.get(address) : null;
+    if (contract != null) {
+      for (Hash lease : contract.funding.leases()) {
+        if (!lease.equals(contract.versions.held().lease())) {
+          c.port.catchUpLease(lease);
+        }
+      }
+    }
+    takeStatus(address);
+  }
+
+  /** Takes in the contract's own status, if one waits. */
+  public void takeStatus(Hash address) {
     Status.Contract status = unseen.isEmpty() ? null : unseen.remove(address);
     if (status != null) {
       ContractClaims.onStatus(c, status);
@@ -172,7 +190,7 @@ public final class ContractMachine extends Machine<ContractState> {
 
   public @Nullable ContractFacts facts(Hash address) {
     ContractState contract = c.contracts.get(address);
-    return contract == null ? null : new ContractReading(c, contract);
+    return contract == null ? null : new ContractReading(c, contract, !unseen.containsKey(address));
   }
 
   /** The lease that the contract stands on, if there is such a contract. */

@@ -6,8 +6,13 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.party.seam.ContractFacts;
 
-/** What a lease may read of its contract. */
-record ContractReading(ContractContext c, ContractState contract) implements ContractFacts {
+/**
+ * What a lease may read of its contract.
+ *
+ * @param upToDate whether it has taken in all that the blocks say. If not, nothing of it counts.
+ */
+record ContractReading(ContractContext c, ContractState contract, boolean upToDate)
+    implements ContractFacts {
   @Override
   public String reference() {
     return contract.reference;
@@ -75,11 +80,11 @@ record ContractReading(ContractContext c, ContractState contract) implements Con
 
   @Override
   public @Nullable Long leftShare(Hash lease, LeaseTerms terms) {
-    return Endings.leftShare(contract, lease, terms);
+    return upToDate ? Endings.leftShare(contract, lease, terms) : null;
   }
 
   @Override
   public List<Long> releaseShares(Hash lease, LeaseTerms terms) {
-    return Endings.releaseShares(contract, lease, terms, c.height());
+    return upToDate ? Endings.releaseShares(contract, lease, terms, c.height()) : List.of();
   }
 }

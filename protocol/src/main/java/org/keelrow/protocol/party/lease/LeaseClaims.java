@@ -23,7 +23,7 @@ import org.keelrow.protocol.party.seam.ChannelFacts;
 final class LeaseClaims {
   private LeaseClaims() {}
 
-  static void catchUp(LeaseContext c, Hash address) {
+  static void takeStatus(LeaseContext c, Hash address) {
     Status.Lease status = c.unseen.take(address);
     if (status != null) {
       LeaseState lease = c.leases.get(address);
@@ -194,7 +194,7 @@ final class LeaseClaims {
     channel.forEachLease(leases::add);
     long needed = channel.totalFree();
     for (Hash address : leases) {
-      catchUp(c, address);
+      takeStatus(c, address);
       LeaseState lease = requireNonNull(c.leases.get(address));
       int hop = lease.hopIn(channel.id());
       Status.Pot pot = lease.pot();

@@ -53,7 +53,7 @@ final class LeaseContext extends MachineContext {
 
   /** The contract of a lease at whose end this party is, until the lease has paid it. */
   ContractFacts contractOf(LeaseState lease) {
-    port.catchUpContract(lease.terms.contract());
+
     return requireNonNull(port.contract(lease.terms.contract()));
   }
 

@@ -90,13 +90,18 @@ public final class LeaseMachine extends Machine<LeaseState> {
   public void takeStatuses(int most) {
     int taken = 0;
     while (!c.unseen.isEmpty() && taken++ < (c.unseen.isMidTurn() ? 8 * most : most)) {
-      catchUp(c.unseen.next());
+      LeaseClaims.takeStatus(c, c.unseen.next());
     }
   }
 
+  /** An end signs a close or a release by its contract, so that catches up too. */
   @Override
   public void catchUp(Hash address) {
-    LeaseClaims.catchUp(c, address);
+    LeaseClaims.takeStatus(c, address);
+    LeaseState lease = c.port.hasContractStatusesWaiting() ? c.leases.get(address) : null;
+    if (lease != null && !lease.isHub()) {
+      c.port.catchUpContract(lease.terms.contract());
+    }
   }
 
   /** The request is answered once the lease is handed off, or has ended some other way. */
@@ -229,7 +234,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   public @Nullable LeaseFacts facts(Hash address) {
     LeaseState lease = c.leases.get(address);
-    return lease == null ? null : new LeaseReading(lease, c.params);
+    return lease == null ? null : new LeaseReading(lease, c.params, !c.unseen.has(address));
   }
 
   public @Nullable ProxyFacts proxyFacts(Hash address) {

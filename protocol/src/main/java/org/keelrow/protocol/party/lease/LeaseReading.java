@@ -10,8 +10,12 @@ import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 
-/** What another machine may read of a lease. */
-record LeaseReading(LeaseState lease, Params params) implements LeaseFacts {
+/**
+ * What another machine may read of a lease.
+ *
+ * @param upToDate whether it has taken in all that the blocks say. If not, nothing of it counts.
+ */
+record LeaseReading(LeaseState lease, Params params, boolean upToDate) implements LeaseFacts {
   @Override
   public Hash address() {
     return lease.address;
@@ -24,7 +28,7 @@ record LeaseReading(LeaseState lease, Params params) implements LeaseFacts {
 
   @Override
   public boolean mayBack() {
-    return Grounds.mayBack(lease);
+    return upToDate && Grounds.mayBack(lease);
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class LeaseViews {
   /** Of the record as it is, which is enough for its terms and its rate. */
   public @Nullable LeaseFacts facts(Hash address) {
     LeaseState lease = LeaseRecord.load(store, account, address, params);
-    return lease == null ? null : new LeaseReading(lease, params);
+    return lease == null ? null : new LeaseReading(lease, params, false);
   }
 
   private @Nullable LeaseState read(Hash address, byte[] record) {

@@ -172,7 +172,7 @@ final class PotClaims {
   }
 
   private Item.@Nullable ClaimPot claimOf(LeaseContext c, Hash address) {
-    LeaseClaims.catchUp(c, address);
+    LeaseClaims.takeStatus(c, address);
     LeaseState lease = c.leases.get(address);
     if (sent.containsKey(address)) {
       return null;

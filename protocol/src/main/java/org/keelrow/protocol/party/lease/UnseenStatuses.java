@@ -44,6 +44,10 @@ final class UnseenStatuses {
     return byAddress.size();
   }
 
+  boolean has(Hash lease) {
+    return !byAddress.isEmpty() && byAddress.containsKey(lease);
+  }
+
   boolean isEmpty() {
     return byAddress.isEmpty();
   }

@@ -13,6 +13,8 @@ public interface LeasePort {
   /** Whether a neighbour has been heard from at this height or later. A start counts as that. */
   boolean hasHeardFrom(int neighbour, long since);
 
+  boolean hasContractStatusesWaiting();
+
   /** Has a contract take in what the blocks so far say of it, before this machine reads it. */
   void catchUpContract(Hash address);
 
