@@ -116,7 +116,7 @@ public final class Monitor implements AutoCloseable {
           send(exchange, 200, "application/json", JSON.writeValueAsString(report));
         }
         case "/usage" -> {
-          var used = Consumption.now(problems.whyNotReady().isEmpty());
+          var used = Consumption.now(problems.whyNotReady().isEmpty(), config.data());
           send(exchange, 200, "application/json", JSON.writeValueAsString(used));
         }
         case "/metrics" -> {

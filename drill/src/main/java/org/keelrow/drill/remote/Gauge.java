@@ -11,7 +11,7 @@ import org.keelrow.net.Consumption;
 /** What one process and its machine have used over time, across the process's restarts. */
 final class Gauge {
   /** Since the first reading. */
-  record Total(double cpuMs, double writtenBytes, double busyTicks, double allTicks) {
+  record Total(double cpuMs, double diskBytes, double busyTicks, double allTicks) {
     static final Total NONE = new Total(0, 0, 0, 0);
   }
 
@@ -27,7 +27,7 @@ final class Gauge {
         nanos,
         new Total(
             sum.cpuMs + now.cpuMs() - (restarted ? 0 : before.cpuMs()),
-            sum.writtenBytes + now.writtenBytes() - (restarted ? 0 : before.writtenBytes()),
+            sum.diskBytes + now.diskBytes() - (rebooted ? 0 : before.diskBytes()),
             sum.busyTicks + now.busyTicks() - (rebooted ? 0 : before.busyTicks()),
             sum.allTicks + now.allTicks() - (rebooted ? 0 : before.allTicks())));
     last = now;

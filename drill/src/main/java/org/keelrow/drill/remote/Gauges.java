@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +38,7 @@ final class Gauges implements Hooks, AutoCloseable {
   private static final double BEFORE_EXIT_S = 15;
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private record Watched(String name, boolean isNode, URI usage, Gauge gauge) {
+  private record Watched(String name, boolean isNode, String host, URI usage, Gauge gauge) {
     /** Ledger, keeper, hub or trader. */
     String kind() {
       return name.replaceFirst("s?-.*", "");
@@ -61,7 +62,7 @@ final class Gauges implements Hooks, AutoCloseable {
       Address monitor = home.config().monitor();
       if (monitor != null && monitor.host().equals(home.config().listen().host())) {
         URI usage = URI.create("http://" + monitor + "/usage");
-        processes.add(new Watched(home.name(), home.isNode(), usage, new Gauge()));
+        processes.add(new Watched(home.name(), home.isNode(), monitor.host(), usage, new Gauge()));
       }
     }
     Duration gap =
@@ -91,14 +92,18 @@ final class Gauges implements Hooks, AutoCloseable {
       long from = run.nanosAt(fromS);
       fromS += phase.path("seconds").asDouble();
       long until = run.nanosAt(fromS);
-      ((ObjectNode) phase).put("system_cpu_s", Math.round(sum(from, until, Total::cpuMs)) / 1000.0);
+      ((ObjectNode) phase)
+          .put("system_cpu_s", Math.round(sum(processes, from, until, Total::cpuMs)) / 1000.0);
       busy((ObjectNode) phase, from, until);
     }
     ObjectNode entry = report.withObjectProperty("exit");
     if (entry.path("repaid_s").asDouble() > 0) {
       double atS = Exit.of(run.scenario()).orElseThrow().atS();
-      perLease(entry, atS, "cpu_ms_per_lease", Total::cpuMs);
-      perLease(entry, atS, "disk_bytes_per_lease", Total::writtenBytes);
+      perLease(entry, atS, "cpu_ms_per_lease", processes, Total::cpuMs);
+      // A machine's processes all report its disk.
+      Map<String, Watched> byHost = new TreeMap<>();
+      processes.forEach(each -> byHost.put(each.host, each));
+      perLease(entry, atS, "disk_bytes_per_lease", byHost.values(), Total::diskBytes);
     }
   }
 
@@ -140,19 +145,25 @@ final class Gauges implements Hooks, AutoCloseable {
     }
   }
 
-  private void perLease(ObjectNode exit, double atS, String name, ToDoubleFunction<Total> figure) {
+  private void perLease(
+      ObjectNode exit,
+      double atS,
+      String name,
+      Collection<Watched> of,
+      ToDoubleFunction<Total> figure) {
     double seconds = exit.path("repaid_s").asDouble();
     double leases = exit.path("contracts").asDouble();
     double calmS = Math.min(BEFORE_EXIT_S, atS);
-    double all = sum(run.nanosAt(atS), run.nanosAt(atS + seconds), figure);
-    double calm = sum(run.nanosAt(atS - calmS), run.nanosAt(atS), figure);
+    double all = sum(of, run.nanosAt(atS), run.nanosAt(atS + seconds), figure);
+    double calm = sum(of, run.nanosAt(atS - calmS), run.nanosAt(atS), figure);
     double usual = calmS == 0 ? 0 : calm * seconds / calmS;
     exit.put(name, Math.round(all / leases * 100) / 100.0)
         .put("extra_" + name, Math.round((all - usual) / leases * 100) / 100.0);
   }
 
-  private double sum(long from, long until, ToDoubleFunction<Total> figure) {
-    return processes.stream().mapToDouble(each -> each.gauge.between(from, until, figure)).sum();
+  private static double sum(
+      Collection<Watched> of, long from, long until, ToDoubleFunction<Total> figure) {
+    return of.stream().mapToDouble(each -> each.gauge.between(from, until, figure)).sum();
   }
 
   private void busy(ObjectNode entry, long from, long until) {
