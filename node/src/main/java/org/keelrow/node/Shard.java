@@ -38,6 +38,9 @@ final class Shard {
 
   private final Queue<Runnable> fromClients = new ConcurrentLinkedQueue<>();
 
+  /** Apart, so that single commands do not wait behind them. */
+  private final Queue<Runnable> bulkFromClients = new ConcurrentLinkedQueue<>();
+
   /** Apart, so that no crowd of commands can keep a block from its parties. */
   private final Queue<Runnable> fromLedger = new ConcurrentLinkedQueue<>();
 
@@ -63,18 +66,19 @@ final class Shard {
   void submit(
       int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
     if (callers.admit(callback)) {
-      fromClients.add(
-          () ->
-              callers.begin(
-                  account,
-                  callback,
-                  ticket -> {
-                    if (bulk && command instanceof Command.Update update) {
-                      engine.onBulkUpdate(account, ticket, requestId, update);
-                    } else {
-                      engine.onCommand(account, ticket, requestId, command);
-                    }
-                  }));
+      (bulk ? bulkFromClients : fromClients)
+          .add(
+              () ->
+                  callers.begin(
+                      account,
+                      callback,
+                      ticket -> {
+                        if (bulk && command instanceof Command.Update update) {
+                          engine.onBulkUpdate(account, ticket, requestId, update);
+                        } else {
+                          engine.onCommand(account, ticket, requestId, command);
+                        }
+                      }));
       seat.ready();
     }
   }
@@ -156,6 +160,7 @@ final class Shard {
     engine.release();
     boolean cutShort = run(fromLedger);
     cutShort |= run(fromClients);
+    cutShort |= run(bulkFromClients);
     boolean full = outlets.saver.isFull();
     heldBack = full;
     Engine.Next next = Engine.Next.NEVER;

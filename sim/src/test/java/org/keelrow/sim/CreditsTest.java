@@ -107,7 +107,7 @@ class CreditsTest {
           }
           return true;
         });
-    List<Clients.Request> opens = opens(400, PATH);
+    List<Clients.Request> opens = opens(1200, PATH);
     world.run(1);
 
     assertThat(ticksFor(scene.pay(ALICE, contract, 100))).isLessThan(Clock.BLOCK / 4);

@@ -14,7 +14,7 @@ final class CreditLine {
   static final int UNASKED = 64;
 
   /** No grant counts as less, so a peer can slow the rounds through it but not stop them. */
-  static final int FEWEST = 8;
+  static final int FEWEST = 32;
 
   /** For so many blocks a grant is good, counted from its ask. */
   private static final int GRANT_BLOCKS = 3;

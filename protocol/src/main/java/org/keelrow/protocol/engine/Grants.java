@@ -18,6 +18,7 @@ final class Grants {
 
   private static final double MOST_GROWTH = 2;
   private static final double MOST_SHRINKING = 0.5;
+  private static final int ADDED = 4;
 
   /** Waits are averaged over so many times what they should be. */
   private static final int MEMORY = 12;
@@ -49,8 +50,7 @@ final class Grants {
    * must only be answered well before it is repeated. Bulk updates must leave room for single ones.
    */
   static long longestWaitNanos(Params params, boolean bulk) {
-    long millis =
-        bulk ? Math.max(15, params.blockMs() / 128) : Math.max(150, params.blockMs() / 12);
+    long millis = bulk ? Math.max(25, params.blockMs() / 80) : Math.max(150, params.blockMs() / 12);
     return Duration.ofMillis(millis).toNanos();
   }
 
@@ -102,6 +102,6 @@ final class Grants {
     double ease = longestWaitNanos(params, ask.bulk()) / Math.max(1, waited);
     int rounds = (int) (ask.underWay() * Math.clamp(ease, MOST_SHRINKING, MOST_GROWTH));
     int least = ease >= MOST_GROWTH ? CreditLine.UNASKED : CreditLine.FEWEST;
-    return Math.clamp(rounds + CreditLine.FEWEST / 2, least, CreditMessage.MOST);
+    return Math.clamp(rounds + ADDED, least, CreditMessage.MOST);
   }
 }
