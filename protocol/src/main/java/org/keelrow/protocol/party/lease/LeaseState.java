@@ -367,8 +367,10 @@ final class LeaseState extends Stored {
     assert !isAbandoned() || !round.hasSigned() : "rule 4: it abandons only what it never signed";
     assert round.signedTerm() == null || round.signedTerm().version().rank() == round.signedNumber()
         : "the term that waits is the last that it signed";
-    assert round.draft() == null || round.draft().rank() > heldRank() : "a draft is above the held";
+    assert round.draft() == null || round.draft().rank() > heldRank() || holdsWhatItNeverSigned()
+        : "a draft is above the held version";
     assert round.unfinished().stream().allMatch(term -> term.rank() > heldRank())
+            || holdsWhatItNeverSigned()
         : "an unfinished renewal is above the held term";
     assert pot() == null || ending.hasSeenAPot() : "rule 5: it remembers every pot";
   }
@@ -386,6 +388,12 @@ final class LeaseState extends Stored {
   @Override
   public String toString() {
     return "lease " + address;
+  }
+
+  /** Its key has signed a term that this record knows nothing of, as a cheat's can. */
+  private boolean holdsWhatItNeverSigned() {
+    LeaseVersion.Active term = active();
+    return term != null && term.number() > round.signedNumber();
   }
 
   private void explainPot(Status.Pot pot) {
