@@ -116,6 +116,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [baseline](baseline.md): The build that later ones are timed against.
 - [full-size-runs](full-size-runs.md): Runs of the full market on one machine, with their builds.
 - [many-machines](many-machines.md): What broke at each size of network.
+- [a-thousand-machines](a-thousand-machines.md): What grows with the network, in the ledger, the placement and the drill.
+- [resting-connections](resting-connections.md): Quiet connections send no keep-alives, and a dead peer is still noticed.
 - [many-machines-runs](many-machines-runs.md): Earlier and repeated runs on many machines.
 
 ## Testing and reviews
