@@ -35,7 +35,7 @@ With that, and with the drill closing channels from the hubs' side, a whole run 
 - A status that is not saved is safe across a restart, because a node fences its old self before it follows the ledger, and a view is fresh only by a quorum's word.
 - A fast hand-off from half a window after the open is safe. Nobody joins later, and a claim's window still ends after arm-by.
 - `StrainedExitTest` mixes an exit of 70 leases with crashes, renewals, settlements, small blocks, parking and challenges. 300 seeds passed. All 24 that the suite runs fail if a lease that is read again lacks its unwritten pot.
-- Each of the model's 23 mutations was run and caught: 16 by a script, and 7 by a random seed below 7,400.
+- Each of the model's 23 mutations was run and caught: 16 by a script, and 7 by a random seed below 3,000. `fast-end-drops` had come to survive, since a repaid lease is no longer written and its broken record never reached the keepers. It now forces that write.
 - The suite's test of old hand-offs made them with today's code, and `UpgradeCheck` is run only by hand. `HandOffsInFlightTest` now reads a log and an image that 0.4.0 wrote, and gets the same blocks.
 
 ## Two drills for eight
