@@ -47,6 +47,17 @@ class BurstsTest {
   }
 
   @Test
+  void maturedContractsSettleAtASlowHubsPace() {
+    scene = new Scene(1, 40, false, 400);
+    open(CONTRACTS, 18);
+    scene.world.host(PATH.getLast()).workTicks = 3;
+    int[] offered = countFromAlice(LeaseMessage.Offer.class);
+    scene.world.runUntil(3 * Scene.LEASE, () -> count(ContractView.Phase.ENDED) == CONTRACTS);
+    assertThat(count(ContractView.Phase.ENDED)).isEqualTo(CONTRACTS);
+    assertThat(offered[0]).isLessThan(CONTRACTS * 3 / 2);
+  }
+
+  @Test
   void renewalsThatFellDueInAnOutageBeginAtASlowHubsPaceAndNoneGoesToTheLedger() {
     int lease = 400;
     scene = new Scene(1, 40, false, lease);

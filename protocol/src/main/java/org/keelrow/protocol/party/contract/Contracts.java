@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.keelrow.protocol.codec.In;
@@ -10,6 +11,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.seam.ContractToLease;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 
 /** Takes a contract as far as its stored facts allow, and settles it at maturity. */
@@ -101,8 +103,18 @@ final class Contracts {
         || c.waitForCredit(
             contract,
             Credit.Subject.contract(contract.address),
-            List.of(c.account, contract.peer()),
+            pathToClose(c, contract),
             maturity + c.margins.patience() / 2);
+  }
+
+  /** A settlement is followed by its lease's close, which is work for the hubs too. */
+  private static List<Integer> pathToClose(ContractContext c, ContractState contract) {
+    LeaseFacts lease = c.port.lease(contract.versions.held().lease());
+    List<Integer> path =
+        new ArrayList<>(lease == null || lease.isHandedOff() ? List.of() : lease.hubs());
+    path.addFirst(c.account);
+    path.add(contract.peer());
+    return path;
   }
 
   /**
