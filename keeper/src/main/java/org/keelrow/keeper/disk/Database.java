@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.seal.Seal;
-import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -31,8 +29,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * RocksDB, which is given records only as whole sorted files. Any thread may use it.
@@ -42,8 +38,7 @@ import org.slf4j.LoggerFactory;
  * node's {@link Checkpoint}.
  */
 final class Database implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-  private static final int CHECKPOINTS = 0;
+  static final int CHECKPOINTS = 0;
   private static final byte[] EMPTY = new byte[0];
   private static final String NEW_FILE = ".new";
 
@@ -81,7 +76,8 @@ final class Database implements AutoCloseable {
     all.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small));
     db = Rocks.call(() -> RocksDB.open(tuning.database, folder.toString(), all, handles));
     families = handles.subList(0, Family.COUNT);
-    merges = new Merges(db, families, handles.get(Family.COUNT + 1), tuning, limits);
+    ColumnFamilyHandle counts = handles.get(Family.COUNT + 1);
+    merges = new Merges(db, families, counts, tuning, limits);
     accountKeys = handles.get(Family.COUNT);
     try (RocksIterator each = db.newIterator(accountKeys)) {
       each.seekToFirst();
@@ -89,7 +85,7 @@ final class Database implements AutoCloseable {
         noteAccount(ByteBuffer.wrap(key).getLong());
       }
     }
-    moveRecordsOfLayout1();
+    new OldLayouts(this, db, tuning, limits).convert(families, handles.getLast(), counts);
   }
 
   /**
@@ -246,34 +242,12 @@ final class Database implements AutoCloseable {
     return accounts.size() < Accounts.MOST_PER_NODE && accounts.add((int) both);
   }
 
-  /** Layout 1 had all records in the default family. After a crash this starts again. */
-  private void moveRecordsOfLayout1() {
-    try (RocksIterator old = db.newIterator(tuning.uncached)) {
-      old.seek(prefix(CHECKPOINTS + 1));
-      if (Cursor.keyAt(old) == null) {
-        return;
-      }
-      LOG.info("Moving the records in {} to the present layout, which is done once", folder);
-      Stage stage = new Stage();
-      for (byte[] key; (key = Cursor.keyAt(old)) != null; old.next()) {
-        Write record = new Write(Arrays.copyOfRange(key, Integer.BYTES, key.length), old.value());
-        stage.add(ByteBuffer.wrap(key).getInt(), Writes.encode(List.of(record)));
-        if (stage.bytes() >= limits.stageBytes()) {
-          add(stage, _ -> {});
-          stage.clear();
-        }
-      }
-      add(stage, _ -> {});
-    }
-    write(batch -> batch.deleteRange(prefix(CHECKPOINTS + 1), prefix(Integer.MIN_VALUE)));
-    Rocks.run(db::compactRange);
-  }
-
-  private interface Changes {
+  interface Changes {
     void addTo(WriteBatch batch) throws RocksDBException;
   }
 
-  private void write(Changes changes) {
+  /** Makes them in one step and on disk. */
+  void write(Changes changes) {
     try (WriteBatch batch = new WriteBatch()) {
       Rocks.run(() -> changes.addTo(batch));
       if (batch.count() > 0) {

@@ -109,7 +109,7 @@ final class Stage {
   void visitSorted(int family, Visitor visitor) {
     int[] addresses =
         Arrays.stream(slots)
-            .filter(slot -> slot != 0 && ((slot >>> 60) & (Family.COUNT - 1)) == family)
+            .filter(slot -> slot != 0 && ((slot >>> 59) & 0xF) == family)
             .mapToInt(slot -> (int) slot)
             .toArray();
     long[] order = LongStream.range(0, addresses.length).toArray();
@@ -186,7 +186,7 @@ final class Stage {
     }
   }
 
-  /** A set bit, three bits of family, and a hash. */
+  /** A set bit, four bits of family, and a hash. */
   private int tag(int space, byte[] from, int keyAt, int keyLength) {
     long hash = mix(seed + space, keyLength);
     int at = keyAt;
@@ -197,7 +197,7 @@ final class Stage {
     for (; at < keyAt + keyLength; at++) {
       rest = rest << 8 | (from[at] & 0xFF);
     }
-    return 1 << 31 | Family.of(from, keyAt, keyLength) << 28 | (int) mix(hash, rest) >>> 4;
+    return 1 << 31 | Family.of(from, keyAt, keyLength) << 27 | (int) mix(hash, rest) >>> 5;
   }
 
   private long mix(long hash, long word) {

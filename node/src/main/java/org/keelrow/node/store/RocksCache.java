@@ -66,6 +66,7 @@ public final class RocksCache implements Cache, AutoCloseable {
         stoppingAtAGap()
             .setCreateIfMissing(true)
             .setCompressionType(CompressionType.NO_COMPRESSION) // Mostly hashes and signatures.
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION) // It spares 15%.
             .setWriteBufferSize(32 << 20)
             .setMaxWriteBufferNumber(3)
             .setMemtablePrefixBloomSizeRatio(0.02)
