@@ -11,6 +11,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## The party's protocol
 
 - [facts-then-advance](facts-then-advance.md): A party stores facts, and one function for each kind of record acts on them.
+- [machines](machines.md): Cutting the party into machines that share no state, with the same bytes as before.
 - [one-sequencer](one-sequencer.md): Who numbers versions when both parties propose.
 - [reserved-numbers](reserved-numbers.md): Whether to save a proposal first, or only reserve its number.
 - [open-as-a-move](open-as-a-move.md): An open is a re-route from nothing.
