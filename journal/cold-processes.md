@@ -33,7 +33,7 @@ must still get compiled.
 
 | not kept | result |
 |---|---|
-| C1 alone | 10.6 s for the 14.2, but a warm process would be much slower. |
+| C1 alone | 10.6 s for the 14.2, but a warm process would never get optimised code. |
 | No profiles, later C2, both compilers at 0 | The same 11.5 s, but C2 then competes with requests. |
 | No relocation and no checksum of the cache | About 0.15 s. Without the checksum a flipped bit could crash every start. |
 
@@ -44,7 +44,7 @@ and the schema's docs (0.2).
 
 | option | why not, or why |
 |---|---|
-| The build | It takes 12 s, and training takes 45 more on several cores. The cache also fits only one JDK, so an archive cannot hold it. |
+| The build | It takes 12 s, and training took 57 more on that host. The cache also fits only one JDK, so an archive cannot hold it. |
 | A live process records its own | JDK 25 writes the record only at an orderly exit, and a real process may never have seen an exit. |
 | A cache for each kind of process | A keeper would load fewer classes, but training needs nine cold JVMs and three assemblies. Argued, not built. |
 | **One JVM runs a whole small network under a drill, on first use** | 160 s of CPU on many cores, and 214 s by the clock on one. The result can be copied. |
@@ -71,7 +71,7 @@ Six cores, 3,500 updates a second, 14,000 contracts, and the exit of a hub with 
 | Half way to less inlining, and the cache | 101 | 17 | 27 | 300 |
 | The bold row with no speculation (`PerMethodTrapLimit=0`) | 66 | 8 | 21 | 232 |
 
-**Choice.** The inlining limits [that one core had](one-core.md#on-real-machines) now apply everywhere. The last column follows the host's load more than the flags, so the price for a
+**Choice.** The inlining limits [that one core had](one-core.md#on-real-machines) now apply everywhere. The last column differs as much between equal runs as between rows, so the price for a
 warm process is known only from that earlier trial: about 6%. Doing without speculation saved little of C2's time, and we could not measure what it costs a warm process.
 No method of ours has over 2,000 bytes of code, so none is too large to compile.
 
