@@ -2,11 +2,13 @@ package org.keelrow.sim;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.protocol.store.Write;
@@ -18,6 +20,13 @@ import org.keelrow.protocol.store.Write;
 final class KeeperLies {
   private final Dice dice;
   private final Supplier<List<Entry>> log;
+
+  private final RecordCipher cipher = new RecordCipher(Quorum.NODE);
+
+  /** The order of hidden keys depends on the node's identity, which no seed decides. */
+  private final Comparator<Write> byRealKey =
+      Comparator.comparing(
+          write -> cipher.open(new Write(write.key(), null)).key(), Arrays::compareUnsigned);
 
   KeeperLies(Dice dice, Supplier<List<Entry>> log) {
     this.dice = dice;
@@ -58,7 +67,7 @@ final class KeeperLies {
 
   private byte[] tampered(byte[] run) {
     List<Write> writes = new ArrayList<>(Writes.decode(run));
-    List<Write> records = writes.stream().filter(write -> !Seal.isKey(write.key())).toList();
+    List<Write> records = writes.stream().filter(write -> !Seal.isKey(write.key())).sorted(byRealKey).toList();
     if (records.isEmpty()) {
       return run;
     }
