@@ -67,7 +67,8 @@ final class KeeperLies {
 
   private byte[] tampered(byte[] run) {
     List<Write> writes = new ArrayList<>(Writes.decode(run));
-    List<Write> records = writes.stream().filter(write -> !Seal.isKey(write.key())).sorted(byRealKey).toList();
+    List<Write> records =
+        writes.stream().filter(write -> !Seal.isKey(write.key())).sorted(byRealKey).toList();
     if (records.isEmpty()) {
       return run;
     }
