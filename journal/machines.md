@@ -4,7 +4,7 @@
 
 The party was one state machine in 77 files. Every rule was a static function of one `Context` and a record whose fields any file could set.
 
-- Moving the files into packages showed the size of it: the compiler then listed each member that crossed, and the contract, lease and channel code each used the other two.
+- Moving the files into packages showed the size of it: the contract, lease and channel code each used the other two.
 - A caller had to remember `changed` after setting a field.
 - `Context.lease()` looked like a getter, but took in a waiting status, which could claim a channel.
 - A height of 0 meant "none", and a lease's role was an integer.
@@ -20,7 +20,7 @@ A schedule's fingerprint mixes every byte that is written, sent or put in a bloc
 |---|---|---|
 | Packages (300 seeds) | 0 | |
 | Contract | 0 | |
-| Lease, channel and account | 7 | In six, two writes of one batch changed places. The seventh does not replay exactly on the parent either; see the end. |
+| Lease, channel and account | 7 | In six, writes changed places within a batch. The seventh does not replay exactly on the parent either; see the end. |
 | Statuses taken at the entry | 31 | That changes the order of work on purpose. No check failed. |
 
 For the third row the parent was given one edit: a close that begins at height 0 is dated 1, as every other height already was. Before, it counted as not begun.
@@ -86,4 +86,4 @@ The price is length. The package grew from 11,400 lines to 16,000. Most of that 
 
 - A new channel was counted against a batch in two places. Its table now counts it, once.
 - The first try of a mark was saved as a refusal whose words were a height. It is now a request of its own, `Command.FirstTry`, and the old form is converted as it is read.
-- Seeds with a lying keeper do not always replay: seeds 721 and 987 each gave a second fingerprint in about one JVM in six, 721 before this work too. The stories of 987 part where the node restores from its keepers.
+- Seeds with a lying keeper do not always replay: seeds 721 and 987 each gave a second fingerprint in some JVMs, 721 before this work too. The stories of 987 part where the node restores from its keepers.
