@@ -88,6 +88,10 @@ final class BareParties {
     return members.get(account);
   }
 
+  long height() {
+    return ledger.height();
+  }
+
   Status.Lease status(Hash lease) {
     return requireNonNull(ledger.lease(lease));
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.ChannelView;
@@ -23,8 +24,10 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -182,6 +185,26 @@ class ExitWorkTest {
             .toList();
     assertThat(sizes).hasSize(LEASES).isSorted();
     assertThat(sizes.getFirst()).isLessThan(sizes.getLast());
+  }
+
+  @Test
+  void aHubSendsAllItsHandOffsBeforeItTakesInStatuses() {
+    closeChannel(LEFT_HUB);
+    parties.flush(LEFT_HUB);
+    Party hub = parties.get(LEFT_HUB).party();
+    List<Integer> path = List.of(0, LEFT_HUB, 1);
+    List<Status> others = new ArrayList<>();
+    for (int i = 0; i < 10_000; i++) {
+      Hash address = new Hash(1, 0, 0, i);
+      others.add(new Status.Lease(address, path, null, null, null, new Verdict.Voided(), null, 0));
+    }
+    hub.onBlock(parties.height() + 1, others);
+
+    while (parties.flush(LEFT_HUB).submissions().isEmpty()) {
+      assertThat(hub.isHandingOff()).isTrue();
+    }
+    assertThat(hub.statusesWaiting()).isEqualTo(others.size());
+    assertThat(hub.isHandingOff()).isFalse();
   }
 
   @Test

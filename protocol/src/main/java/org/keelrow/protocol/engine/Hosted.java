@@ -44,4 +44,9 @@ final class Hosted extends RunQueue.Member {
   boolean hasLedgerWork() {
     return party.hasLedgerWork();
   }
+
+  @Override
+  boolean isHandingOff() {
+    return party.isHandingOff();
+  }
 }

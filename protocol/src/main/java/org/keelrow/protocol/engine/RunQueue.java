@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Input, which somebody waits for, is due when it arrives. The backlog, which blocks and bulk
  * requests bring, is due no sooner than twice as long after its last run as that took. So it has a
  * third of the time against endless input, and all of the time that is to spare. Within the backlog
- * the work on the ledger's statuses and leases goes first.
+ * a mass exit's hand-offs go first, and then the other work on the ledger's statuses and leases.
  */
 final class RunQueue<M extends RunQueue.Member> {
   /** A turn is kept short, because what is saved meanwhile waits for its end. */
   static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** How long the rest of the backlog gives way to the work on leases. */
+  /** How long each kind of backlog gives way to the kind before it. */
   static final long SLACK_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A run that was held up for longer, as by a pause, does not keep the backlog out for longer. */
@@ -36,6 +36,9 @@ final class RunQueue<M extends RunQueue.Member> {
 
     /** Whether its backlog may hold a hand-off, or an answer to the ledger. */
     abstract boolean hasLedgerWork();
+
+    /** Whether it has many hand-offs to send, without which the next blocks would go empty. */
+    abstract boolean isHandingOff();
   }
 
   /** Has a party do some of one kind of work, and offers it again if it is to go on. */
@@ -69,7 +72,8 @@ final class RunQueue<M extends RunQueue.Member> {
       member.backlogQueued = true;
       long now = now();
       backlogDue = backlog.isEmpty() ? Math.max(backlogDue, now) : backlogDue;
-      backlog.add(new Entry<>(now + (member.hasLedgerWork() ? 0 : SLACK_NANOS), entries++, party));
+      long slack = member.isHandingOff() ? -SLACK_NANOS : member.hasLedgerWork() ? 0 : SLACK_NANOS;
+      backlog.add(new Entry<>(now + slack, entries++, party));
     }
   }
 

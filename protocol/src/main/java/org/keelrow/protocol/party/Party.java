@@ -162,6 +162,11 @@ public final class Party {
     return hasLedgerWork() || hasBacklog() || sweep.isDue(c);
   }
 
+  /** Whether it is in the middle of sending fast hand-offs, which then go before its statuses. */
+  public boolean isHandingOff() {
+    return c.outbox.holdsFastHandOffs() && machines.leases.hasDue(c.height());
+  }
+
   /** Whether that work may hold a hand-off, a repayment, a claim or an answer to one. */
   public boolean hasLedgerWork() {
     return blockIsNew
@@ -199,7 +204,7 @@ public final class Party {
       return effects();
     }
     machines.contracts.takeStatuses(mostDue);
-    machines.leases.takeStatuses(mostDue);
+    machines.leases.takeStatuses(isHandingOff() ? 0 : mostDue);
     if (fresh) {
       work(mostInputs, mostDue);
       // In an exit statuses keep coming, and hand-offs must not wait for the last of them.

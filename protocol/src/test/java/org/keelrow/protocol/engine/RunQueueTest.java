@@ -15,6 +15,7 @@ class RunQueueTest {
     int inputs;
     int backlog;
     boolean onLedger;
+    boolean handingOff;
 
     @Override
     boolean hasInput() {
@@ -29,6 +30,11 @@ class RunQueueTest {
     @Override
     boolean hasLedgerWork() {
       return onLedger;
+    }
+
+    @Override
+    boolean isHandingOff() {
+      return handingOff;
     }
   }
 
@@ -79,6 +85,22 @@ class RunQueueTest {
       queue.turn(true);
     }
     assertThat(now).isBetween(RunQueue.SLACK_NANOS, RunQueue.SLACK_NANOS + RunQueue.TURN_NANOS);
+  }
+
+  @Test
+  void aPartyThatIsHandingOffDoesNotTakeTurnsWithThoseThatHaveStatuses() {
+    for (int i = 0; i < 20; i++) {
+      withBacklog(1_000_000, true);
+    }
+    Fake sender = new Fake();
+    sender.backlog = 100;
+    sender.onLedger = true;
+    sender.handingOff = true;
+    queue.offer(sender);
+    while (sender.backlog > 0) {
+      queue.turn(true);
+    }
+    assertThat(now).isLessThanOrEqualTo(100 * RUN_NANOS + RunQueue.TURN_NANOS);
   }
 
   @Test
