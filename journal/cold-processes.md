@@ -25,6 +25,9 @@ The book was small, so a keeper's log and a hub's records were too.
 Before, the node's 9.5 s were: the compilers 2.6, the API server 1.4, the ledger's snapshot 1.0, TLS 0.6, the config 0.5, the signature library 0.5, the collector 0.4, loading its
 parties 0.5, RocksDB's library 0.2 and the genesis 0.2. The core was never idle, so no timer or block was waited for.
 
+**On real one-core machines the goal was missed.** After a loss of power a node with 300 parties served in 14 to 16 s with no load, and in 16 to 30 s under 400 updates a second.
+Its keeper then started after at most 8 s, in the middle of the node's loading, and was ready after 26 to 34 s. It now waits until the node serves, for at most 15 s. That has not been timed there.
+
 **The cache gained less than we expected.** It halves the main thread's work, but loading its 12,800 classes takes about 0.5 s, and its profiles set C2 going at once.
 
 **Priorities.** Both compilers ran at niceness 5, by the JVM's one flag. On a full core that starved C1, and the snapshot's 90,000 statuses were read in the interpreter: that thread
@@ -54,6 +57,7 @@ Traps that we met:
 - The JVM compares the jars' order and times. So the class path is sorted, and the times are kept beside the cache and put back.
 - It finds jars in a folder that has moved by their common prefix. The entry for `rules/`, which seldom exists, spoiled that. We first blamed symbolic links.
 - The cache held machine code for adapters, and the JVM warned that it could not link one. That code is left out, which also keeps it from depending on the processor.
+- For heaps up to 256 MB the old generation started empty, and the JVM then *refuses to start* with a cache. It now starts with 32 MB, and a process that stops in this way is next started without the cache.
 - The first training had leases of 40 s. On one core it renewed them for ever, and had not ended after eight minutes.
 
 `mvn verify -Dtrain=true` trains from the archive, starts a copy with new file times at another path, and then damages the cache.
@@ -76,3 +80,6 @@ warm process is known only from that earlier trial: about 6%. Doing without spec
 No method of ours has over 2,000 bytes of code, so none is too large to compile.
 
 A traders' node that was killed under that load served again after 6.7 s without the cache, and 3.8 s with it.
+
+`cold-start.toml` did not pass on that host, before or after. In two runs with the cache its node served again in 3.0 and 3.7 s, against 10.3 before. But the network
+fell behind 9,000 updates a second long before the restart, on about 3 cores and with C2 nearly idle. So that limit is not cold code. We did not find what it is; each traders' node has one thread there.

@@ -48,6 +48,11 @@ public final class AotCache {
     return !"off".equals(System.getenv("KEELROW_CACHE"));
   }
 
+  /** Some flags make a JVM refuse to start with a cache, so the next try goes without. */
+  static boolean hasJustStopped(Home home) {
+    return TextFiles.tail(home.log()).contains("Unable to use AOT cache");
+  }
+
   public Optional<Path> file() {
     return Stream.of(installation.lib(), spare)
         .map(folder -> folder.resolve(name + ".aot"))

@@ -1,6 +1,7 @@
 package org.keelrow.deploy;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets a node that shares its one core with a keeper start first. Its parties wait for it, while
@@ -8,11 +9,11 @@ import java.time.Duration;
  * each other's keepers lose nothing.
  */
 final class HeadStart {
-  static final Duration LONGEST = Duration.ofSeconds(8);
+  static final Duration LONGEST = Duration.ofSeconds(15);
 
   private static final Duration SAMPLE = Duration.ofMillis(500);
 
-  /** A node that uses less of a sample than this is waiting, or has started. */
+  /** A node that uses less of a sample than this is waiting. */
   private static final Duration BUSY = Duration.ofMillis(100);
 
   private Duration sampledAt = Duration.ZERO;
@@ -22,10 +23,14 @@ final class HeadStart {
   /**
    * @param elapsed since the node was started
    * @param cpu what it has used since
+   * @param serves asked only now and then
    */
-  boolean isOver(Duration elapsed, Duration cpu) {
+  boolean isOver(Duration elapsed, Duration cpu, BooleanSupplier serves) {
     if (elapsed.minus(sampledAt).compareTo(SAMPLE) >= 0) {
-      over |= elapsed.compareTo(LONGEST) >= 0 || cpu.minus(sampledCpu).compareTo(BUSY) < 0;
+      over |=
+          elapsed.compareTo(LONGEST) >= 0
+              || cpu.minus(sampledCpu).compareTo(BUSY) < 0
+              || serves.getAsBoolean();
       sampledAt = elapsed;
       sampledCpu = cpu;
     }

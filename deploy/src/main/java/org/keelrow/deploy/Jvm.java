@@ -29,7 +29,9 @@ public final class Jvm {
       program = jarsIn(home.pinnedJars());
     } else {
       program = installed.map(Jvm::classPath).orElseGet(Jvm::ownClassPath);
-      installed.filter(_ -> AotCache.isWanted()).ifPresent(own -> flags.addAll(own.cache().use()));
+      installed
+          .filter(_ -> AotCache.isWanted() && !AotCache.hasJustStopped(home))
+          .ifPresent(own -> flags.addAll(own.cache().use()));
     }
     flags.addAll(home.resources().jvmFlags());
     // A JVM finds a cache's jars in a folder that has moved only if it is given no others.

@@ -32,6 +32,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   private static final List<String> SHORT_PAUSES =
       List.of("-XX:MaxTenuringThreshold=1", "-XX:MetaspaceSize=128m");
 
+  private static final int FIRST_OLD_MB = 32;
   private static final int YOUNG_MB = 500;
   private static final int SPARING_YOUNG_MB = 192;
   private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
@@ -70,7 +71,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
   List<String> jvmFlags() {
     List<String> all = new ArrayList<>();
     all.add("-Xmx" + heapMb + "m");
-    all.add("-Xms" + (flags.contains(WHOLE_HEAP) ? heapMb : Math.max(32, heapMb / 4)) + "m");
+    all.add("-Xms" + (flags.contains(WHOLE_HEAP) ? heapMb : firstHeapMb()) + "m");
     // Else each of many JVMs on one machine sizes its thread pools for all of the cores.
     int cores = Math.min(Math.max(2, threads), Runtime.getRuntime().availableProcessors());
     all.add("-XX:ActiveProcessorCount=" + cores);
@@ -97,6 +98,15 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     return all;
   }
 
+  /** The cache's objects go into the old generation, which must have room from the start. */
+  private int firstHeapMb() {
+    return Math.min(heapMb, Math.max(heapMb / 4, smallYoungMb() + FIRST_OLD_MB));
+  }
+
+  private int smallYoungMb() {
+    return Math.min(64, heapMb / 4);
+  }
+
   private Resources with(String flag) {
     return new Resources(threads, heapMb, Stream.concat(flags.stream(), Stream.of(flag)).toList());
   }
@@ -107,7 +117,7 @@ public record Resources(int threads, int heapMb, List<String> flags) {
     }
     // Only a small young generation keeps pauses short. With cores to spare, old objects are
     // collected beside the work, in regions that are large enough for a keeper's entries.
-    String young = "-Xmn" + Math.min(64, heapMb / 4) + "m";
+    String young = "-Xmn" + smallYoungMb() + "m";
     return cores > 2
         ? List.of("-XX:+UseG1GC", "-XX:G1HeapRegionSize=4m", young)
         : List.of("-XX:+UseSerialGC", young);

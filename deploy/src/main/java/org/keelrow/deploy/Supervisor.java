@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.ProcessConfig.Role;
 import org.slf4j.Logger;
@@ -101,7 +103,7 @@ public final class Supervisor {
     return slots.values().stream()
         .filter(slot -> slot.home.isNode())
         .findFirst()
-        .filter(node -> headStart.isOver(node.age(), node.cpu()))
+        .filter(node -> headStart.isOver(node.age(), node.cpu(), node::listens))
         .isPresent();
   }
 
@@ -144,6 +146,22 @@ public final class Supervisor {
       child.start();
       LOG.info("Started {} as process {}", home.name(), child.pid());
       TextFiles.write(home.pidFile(), Long.toString(child.pid()));
+    }
+
+    /** A node opens its ports last. Asking its monitor would take much more of the core. */
+    boolean listens() {
+      return child != null
+          && accepts(child.config().listen())
+          && accepts(child.config().nodeSettings().api());
+    }
+
+    private static boolean accepts(Address address) {
+      try (Socket socket = new Socket()) {
+        socket.connect(address.resolve(), (int) TICK.toMillis());
+        return true;
+      } catch (IOException notYet) {
+        return false;
+      }
     }
 
     boolean isKeeper() {

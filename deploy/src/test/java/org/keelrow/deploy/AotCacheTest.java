@@ -71,6 +71,28 @@ class AotCacheTest {
         .noneMatch(word -> word.contains(lib.toString()));
   }
 
+  @Test
+  void aProcessThatItStoppedStartsWithoutIt() throws IOException {
+    Home home = home();
+    Files.writeString(home.log(), "Unable to use AOT cache\n");
+
+    assertThat(Jvm.command(home, Optional.of(new Installation(lib)), "Main"))
+        .noneMatch(word -> word.contains("AOTCache"));
+  }
+
+  @Test
+  void everyHeapStartsWithRoomForItsObjects() {
+    for (int heapMb = 32; heapMb <= 768; heapMb++) {
+      List<String> flags = Resources.of(1, heapMb).jvmFlags();
+      assertThat(megabytes(flags, "-Xms") - megabytes(flags, "-Xmn")).isGreaterThanOrEqualTo(24);
+    }
+  }
+
+  private static int megabytes(List<String> flags, String name) {
+    String flag = flags.stream().filter(any -> any.startsWith(name)).findAny().orElseThrow();
+    return Integer.parseInt(flag.replaceAll("\\D", ""));
+  }
+
   private Home home() {
     Home home = new Home(folder.resolve("site/node"));
     TomlFiles.write(home.resourcesFile(), Resources.LIGHT);

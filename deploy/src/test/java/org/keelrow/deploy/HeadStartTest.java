@@ -10,17 +10,23 @@ class HeadStartTest {
 
   @Test
   void itEndsForGoodOnceTheNodeWaits() {
-    assertThat(headStart.isOver(ofMillis(250), ofMillis(0))).isFalse();
-    assertThat(headStart.isOver(ofMillis(500), ofMillis(240))).isFalse();
-    assertThat(headStart.isOver(ofMillis(1000), ofMillis(260))).isTrue();
-    assertThat(headStart.isOver(ofMillis(1500), ofMillis(760))).isTrue();
+    assertThat(headStart.isOver(ofMillis(250), ofMillis(0), () -> false)).isFalse();
+    assertThat(headStart.isOver(ofMillis(500), ofMillis(240), () -> false)).isFalse();
+    assertThat(headStart.isOver(ofMillis(1000), ofMillis(260), () -> false)).isTrue();
+    assertThat(headStart.isOver(ofMillis(1500), ofMillis(760), () -> false)).isTrue();
+  }
+
+  @Test
+  void itEndsOnceABusyNodeServes() {
+    assertThat(headStart.isOver(ofMillis(500), ofMillis(500), () -> false)).isFalse();
+    assertThat(headStart.isOver(ofMillis(1000), ofMillis(1000), () -> true)).isTrue();
   }
 
   @Test
   void aNodeThatStaysBusyDoesNotKeepTheKeeperDown() {
     for (long ms = 0; ms < HeadStart.LONGEST.toMillis(); ms += 250) {
-      assertThat(headStart.isOver(ofMillis(ms), ofMillis(ms))).isFalse();
+      assertThat(headStart.isOver(ofMillis(ms), ofMillis(ms), () -> false)).isFalse();
     }
-    assertThat(headStart.isOver(HeadStart.LONGEST, HeadStart.LONGEST)).isTrue();
+    assertThat(headStart.isOver(HeadStart.LONGEST, HeadStart.LONGEST, () -> false)).isTrue();
   }
 }
