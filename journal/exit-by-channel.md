@@ -77,3 +77,5 @@ A lease under a window old went in the complete form, so 12,000 of them took two
 What the wait really prevented is that a party joins a lease after its pot, since it keeps no status of a lease that it does not have. Hubs already took no offer after a third of a window.
 The last end now takes none after half, and the ledger takes a fast hand-off from then on. The exhaustive model does not have this rule. The simulator's cheats hand off at the first height allowed,
 and the mutation `fast-join-late` fails a scripted test.
+
+With 12,000 leases in a book of 40,000, all hand-offs now fitted one block, and 8,761 were fast. That run had processes sized for 6 cores on an overloaded machine, and took 9.3 s. `batched-exit.toml` itself has not been timed since.
