@@ -107,6 +107,10 @@ final class BareParties {
     stopped.add(account);
   }
 
+  boolean isRunning(int account) {
+    return !stopped.contains(account);
+  }
+
   void resume(int account) {
     stopped.remove(account);
   }
@@ -129,7 +133,7 @@ final class BareParties {
   }
 
   private IntStream running() {
-    return IntStream.range(0, members.size()).filter(account -> !stopped.contains(account));
+    return IntStream.range(0, members.size()).filter(this::isRunning);
   }
 
   private static void show(Party party, int account, Block block) {

@@ -36,7 +36,7 @@ public final class Views {
 
   public @Nullable ChannelView channel(int id) {
     byte[] value = store.get(Records.key(account, Records.Kind.CHANNEL, id));
-    return value == null ? null : ChannelRecord.view(account, value);
+    return value == null ? null : ChannelRecord.view(account, value, store, leaseViews());
   }
 
   public @Nullable LeaseView lease(Hash address) {
@@ -60,7 +60,7 @@ public final class Views {
     store.scan(
         Records.prefix(account, Records.Kind.CHANNEL),
         Records.key(account, Records.Kind.CHANNEL, from),
-        (_, value) -> visitor.test(ChannelRecord.view(account, value)));
+        (_, value) -> visitor.test(ChannelRecord.view(account, value, store, leaseViews())));
   }
 
   public void leases(Hash from, Predicate<LeaseView> visitor) {

@@ -21,6 +21,12 @@ final class ChannelInFlight {
   /** The sum of its proxies' totals. */
   long carried;
 
+  /** The same for those of a saved version that waits to be applied. */
+  long arriving;
+
+  /** The height at which the held version became complete, or -1 if that was before the start. */
+  long completedAt = -1;
+
   /** The last block that had its status. */
   long heardAt;
 

@@ -71,6 +71,7 @@ public final class ChannelMachine {
   public void onLeasesRestored() {
     for (ChannelState channel : c.channels.inMemory()) {
       channel.inFlight.slots.tree.rehash();
+      ChannelProxies.restore(channel);
       channel.unwritten.dropUnless(
           slot -> removalsNeeded.contains(IntIntPair.of(channel.id(), slot)));
     }
@@ -142,6 +143,7 @@ public final class ChannelMachine {
       return;
     }
     c.lastHeard.put(from, c.height());
+    ChannelProxies.applyNow(c, channel);
     switch (message) {
       case ChannelMessage.Propose m -> ChannelVersions.onProposal(c, channel, m.proposal());
       case ChannelMessage.Accept m -> ChannelVersions.onAccept(c, channel, m);
@@ -163,6 +165,7 @@ public final class ChannelMachine {
         channel.inFlight.waiting.add(e.lease());
         channel.markReady();
       }
+      case LeaseToChannel.CountWanted _ -> channel.markReady();
       case LeaseToChannel.ClaimWanted e -> ChannelClaims.claim(c, channel, e.reason());
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
       case LeaseToChannel.HandOffSent e -> channel.handOffSent(e.until());
@@ -202,6 +205,9 @@ public final class ChannelMachine {
         return;
       }
       c.busy.remove(channel);
+      if (channel.isReadyToCount()) {
+        channel.markReady();
+      }
       ChannelVersions.resend(c, channel);
       ChannelClaims.repeat(c, channel);
       ChannelFunds.atBlock(c, channel);

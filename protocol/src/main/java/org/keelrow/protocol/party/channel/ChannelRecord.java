@@ -1,5 +1,10 @@
 package org.keelrow.protocol.party.channel;
 
+import org.keelrow.protocol.party.seam.SavedProxies;
+import org.keelrow.protocol.store.Store;
+import static java.util.Objects.requireNonNull;
+
+import java.util.OptionalInt;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +34,16 @@ public final class ChannelRecord {
   private ChannelRecord() {}
 
   /** What its owner sees of a stored channel. */
-  public static ChannelView view(int account, byte[] value) {
+  public static ChannelView view(int account, byte[] value, Store store, SavedProxies leases) {
     ChannelState channel = decode(account, value);
-    ChannelVersion counted = channel.counted.version();
+    OptionalInt applied = proxiesIfApplied(channel, leases);
+    if (applied.isEmpty() && channel.mayCountUnwritten()) {
+      // A listing's record may be so old that the leases have since moved on.
+      channel = decode(account, requireNonNull(store.get(channel.key(account))));
+      applied = proxiesIfApplied(channel, leases);
+    }
+    ChannelVersion counted =
+        applied.isPresent() ? channel.versions.held() : channel.counted.version();
     Amounts free = channel.status().closed() ? Amounts.NONE : channel.free(counted);
     return new ChannelView(
         channel.status(),
@@ -42,7 +54,7 @@ public final class ChannelRecord {
         free.of(channel.side),
         free.of(channel.side.other()),
         channel.owed(),
-        channel.proxies(),
+ applied.orElse(channel.proxies()),
         channel.versions.pending().size(),
         channel.reason());
   }
@@ -50,6 +62,25 @@ public final class ChannelRecord {
   /** What a stored channel adds to its leases' records. */
   public static Removals removals(int account, byte @Nullable [] value) {
     return value == null ? UnwrittenRemovals.none() : decode(account, value).unwritten;
+  }
+
+  /** How many proxies the held version has, if the leases' records show that it counts. */
+  private static OptionalInt proxiesIfApplied(ChannelState channel, SavedProxies leases) {
+    if (!channel.mayCountUnwritten()) {
+      return OptionalInt.empty();
+    }
+    int proxies = channel.proxies();
+    for (Change change : channel.counted.unapplied()) {
+      SavedProxies.Saved saved = leases.of(change.lease(), channel.id());
+      if (change.pays() != null && saved == null) {
+        proxies--;
+      } else if (change.pays() == null && saved != null && saved.proxy().equals(change.proxy())) {
+        proxies += saved.addedIn() == channel.versions.held().number() ? 1 : 0;
+      } else {
+        return OptionalInt.empty();
+      }
+    }
+    return OptionalInt.of(proxies);
   }
 
   static ChannelState decode(int account, byte[] value) {

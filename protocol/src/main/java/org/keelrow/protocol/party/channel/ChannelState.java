@@ -150,6 +150,23 @@ final class ChannelState extends Stored implements ChannelFacts {
     return counted.version().number() == versions.held().number();
   }
 
+  @Override
+  public boolean isReadyToCount() {
+    return isUsable() && !isCurrent() && isSaved();
+  }
+
+  /**
+   * Whether its leases' records alone can tell that the held version has been applied. They can if
+   * that writes each of them, and gives the tree another root.
+   */
+  boolean mayCountUnwritten() {
+    List<Change> changes = counted.unapplied();
+    return isUsable()
+        && !versions.held().root().equals(counted.version().root())
+        && changes.size() <= ChannelProxies.FEW
+        && changes.stream().allMatch(change -> change.pays() == null || change.removal() != null);
+  }
+
   /** What this party has proposed on top of the last version that counts. */
   List<Proposal<ChannelVersion, Change>> proposalsThatCouldStand() {
     return isCurrent() ? versions.pending() : counted.overtaken();
@@ -233,7 +250,7 @@ final class ChannelState extends Stored implements ChannelFacts {
 
   @Override
   public long carried() {
-    return inFlight.carried;
+    return inFlight.carried + inFlight.arriving;
   }
 
   @Override
@@ -278,7 +295,10 @@ final class ChannelState extends Stored implements ChannelFacts {
       Signature others,
       List<Change> changes,
       List<Signature> given) {
-    counted.await(changes, versions.pending(), given);
+    counted.await(
+        changes,
+        versions.pending().stream().filter(mine -> !mine.version().equals(version)).toList(),
+        given);
     versions.complete(version, own, others);
     completed();
   }
@@ -307,13 +327,19 @@ final class ChannelState extends Stored implements ChannelFacts {
     save();
   }
 
-  void proxyAdded(long total) {
-    proxies++;
-    inFlight.carried += total;
-    save();
+  /** The held version counts, and the leases and slots have its changes. */
+  void letCount(boolean leasesShowIt) {
+    counted.advanceTo(versions.held());
+    proxies = inFlight.slots.count();
+    if (leasesShowIt) {
+      saveWithTheNextChange();
+      markReady();
+    } else {
+      changed();
+    }
   }
 
-  /** A proxy has been removed, or in a closed channel paid or written off. */
+  /** A proxy of the closed channel has been paid or written off. */
   void proxyEnded(long total) {
     proxies--;
     inFlight.carried -= total;

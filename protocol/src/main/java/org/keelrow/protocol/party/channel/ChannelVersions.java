@@ -31,9 +31,7 @@ final class ChannelVersions {
       channel.inFlight.waiting.clear();
       return;
     }
-    if (!channel.isCurrent() && channel.isSaved()) {
-      ChannelProxies.apply(c, channel);
-    }
+    ChannelProxies.applyWhenNeeded(c, channel);
     Proposal<ChannelVersion, Change> parked = channel.inFlight.parked;
     if (parked != null && channel.isCurrent()) {
       channel.inFlight.parked = null;
@@ -225,6 +223,7 @@ final class ChannelVersions {
 
   private static void onComplete(ChannelContext c, ChannelState channel) {
     c.batches.count(channel.counted.unapplied().size());
+    channel.inFlight.completedAt = c.height();
     ChannelClaims.answer(c, channel);
   }
 

@@ -70,7 +70,7 @@ final class Counted extends Stored.Part {
     save();
   }
 
-  /** The held version counts, and its changes have been applied. */
+  /** The held version counts, and its changes have been applied. The caller decides on a save. */
   void advanceTo(ChannelVersion held) {
     version = held;
     for (Proposal<ChannelVersion, Change> own : overtaken) {
@@ -78,8 +78,9 @@ final class Counted extends Stored.Part {
         lastOvertaken = own.version().number();
       }
     }
-    dropTheRest();
-    changed();
+    unapplied = List.of();
+    overtaken = List.of();
+    saveWithTheNextChange();
   }
 
   /** No other version can stand any more. */

@@ -24,6 +24,9 @@ final class LeaseProxies {
   static void advance(LeaseContext c, LeaseState lease, @Nullable Verdict verdict, boolean repeat) {
     for (int hop : lease.hops()) {
       ChannelFacts channel = c.channelOf(lease, hop);
+      if (channel.isReadyToCount() && !LeaseRounds.awaitsSignatures(c, lease)) {
+        c.port.send(new LeaseToChannel.CountWanted(channel.id()));
+      }
       Proxy proxy = lease.proxy(hop);
       if (verdict != null
           && proxy == null

@@ -127,6 +127,14 @@ final class LeaseRounds {
     }
   }
 
+  /** Whether a term is on its way right, or its signatures on their way back. */
+  static boolean awaitsSignatures(LeaseContext c, LeaseState lease) {
+    return lease.round.draft() instanceof LeaseVersion.Active draft
+        && draft.number() > lease.round.signedNumber()
+        && lease.round.offered() == null
+        && LeaseChecks.isOpenToSigning(c, lease);
+  }
+
   /** Makes a draft the one under way and passes it on. At the right end it turns round. */
   static void pass(LeaseContext c, LeaseState lease, LeaseVersion draft) {
     if (!draft.equals(lease.round.draft())) {

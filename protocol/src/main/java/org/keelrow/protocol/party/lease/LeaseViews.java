@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.party.seam.SavedProxies;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntFunction;
@@ -19,7 +20,7 @@ import org.keelrow.protocol.store.Store;
  * Shows saved leases, with what their channels' records say of them, for one view or listing. The
  * party may be saving meanwhile.
  */
-public final class LeaseViews {
+public final class LeaseViews implements SavedProxies {
   private final int account;
   private final Params params;
   private final Store store;
@@ -50,6 +51,13 @@ public final class LeaseViews {
   public @Nullable LeaseFacts facts(Hash address) {
     LeaseState lease = LeaseRecord.load(store, account, address, params);
     return lease == null ? null : new LeaseReading(lease, params, false);
+  }
+
+  @Override
+  public @Nullable Saved of(Hash address, int channel) {
+    LeaseState lease = LeaseRecord.load(store, account, address, params);
+    Placed placed = lease == null ? null : lease.proxies.on(lease.hopIn(channel));
+    return placed == null ? null : new Saved(placed.proxy(), placed.addedIn());
   }
 
   private @Nullable LeaseState read(Hash address, byte[] record) {

@@ -14,6 +14,11 @@ record ProxyReading(LeaseContext c, LeaseState lease) implements ProxyFacts {
   }
 
   @Override
+  public boolean awaitsSignatures() {
+    return LeaseRounds.awaitsSignatures(c, lease);
+  }
+
+  @Override
   public @Nullable Change wanted(ChannelFacts channel, int freeSlot) {
     return LeaseProxies.changeWanted(c, lease, channel, freeSlot);
   }

@@ -38,8 +38,11 @@ public interface ChannelFacts {
   /** How many proxies have been neither removed nor paid. */
   int proxies();
 
-  /** The sum of those proxies' totals. */
+  /** The sum of those proxies' totals, and of those in a version that is ready to count. */
   long carried();
+
+  /** Whether it has a saved version whose changes the leases have not been given yet. */
+  boolean isReadyToCount();
 
   /** Visits the leases that have a slot in it. */
   void forEachLease(Consumer<Hash> visitor);

@@ -10,6 +10,9 @@ public sealed interface LeaseToChannel {
   /** The lease may want a change in the next version; see {@link ProxyFacts#wanted}. */
   record ProxyWanted(int channel, Hash lease) implements LeaseToChannel {}
 
+  /** The lease has stopped waiting for signatures, and may need what a saved version brings. */
+  record CountWanted(int channel) implements LeaseToChannel {}
+
   /** Only the channel's close can free the lease's money, or the neighbour has cheated. */
   record ClaimWanted(int channel, String reason) implements LeaseToChannel {}
 

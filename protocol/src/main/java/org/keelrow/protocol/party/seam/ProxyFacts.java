@@ -8,6 +8,9 @@ public interface ProxyFacts {
   /** The total of its stakes. */
   long total();
 
+  /** Whether it can do nothing with a proxy until signatures come from the right. */
+  boolean awaitsSignatures();
+
   /** The change to propose now, if any. A new proxy takes the given slot. */
   @Nullable Change wanted(ChannelFacts channel, int freeSlot);
 

@@ -1,0 +1,168 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.ChannelView;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
+
+/** What five parties save and send for one lease through three hubs, and how long they wait. */
+class LeaseWorkTest {
+  private static final List<Integer> HUBS = List.of(2, 3, 4);
+  private static final int PARTIES = 5;
+ private static final long RENEW_AT = 1000;
+
+  private final BareParties parties = new BareParties(3, Stamps::keyOf, _ -> Stamps.SCHEME);
+  private final FarApart network = new FarApart(parties, PARTIES);
+  private final Map<String, Integer> work = new TreeMap<>();
+
+  @BeforeEach
+  void earnTheHubsCredit() {
+    open("earlier", 300_00, Route.via(HUBS));
+    network.run();
+    parties.watcher = this::count;
+  }
+
+  @Test
+  void anOpen() {
+    open("open", 100_00, Route.via(HUBS));
+    network.run();
+
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 14, "writes", 41));
+    assertThat(work.get("bytes")).isLessThan(11_800);
+    assertThat(network.confirmedAfter()).isEqualTo(21);
+  }
+
+  @Test
+  void aRenewal() {
+    open("open", 100_00, new Route(HUBS, 2 * RENEW_AT, RENEW_AT, false));
+    network.run();
+    blocks(RENEW_AT - 10);
+    work.clear();
+    blocks(30);
+
+    assertThat(parties.get(0).party().renewals()).isOne();
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 18, "LEASE", 19, "versions", 6));
+    assertThat(work.get("bytes")).isLessThan(18_200);
+  }
+
+  @Test
+  void aClose() {
+    Hash contract = open("open", 100_00, Route.via(HUBS));
+    network.run();
+    work.clear();
+    parties.get(0).party().onCommand(0, "close", new Command.Settle(contract, 5L));
+    network.run();
+
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 19, "versions", 4));
+    assertThat(work.get("bytes")).isLessThan(20_200);
+  }
+
+  @Test
+  void channelsThatWereNotWrittenShowTheirProxiesAndGoOnAfterARestart() {
+    Hash contract = open("open", 100_00, Route.via(HUBS));
+    network.run();
+    List<ChannelView> opened = channelsInUse();
+    assertThat(opened).hasSize(8).allMatch(channel -> channel.proxies() == 2);
+
+    restartAll();
+    assertThat(channelsInUse()).isEqualTo(opened);
+    assertThat(lockedEvents()).as("one for each proxy").isEqualTo(2 * 8);
+
+    parties.get(0).party().onCommand(0, "close", new Command.Settle(contract, 5L));
+    network.run();
+    List<ChannelView> closed = channelsInUse();
+    assertThat(closed).hasSize(8).allMatch(channel -> channel.proxies() == 1);
+    restartAll();
+    open("later", 100_00, Route.via(HUBS));
+    network.run();
+    assertThat(channelsInUse()).hasSize(8).allMatch(channel -> channel.proxies() == 2);
+  }
+
+  @Test
+  void aVersionThatWaitsForSignaturesCountsAtTheNextBlock() {
+    open("open", 100_00, Route.via(HUBS));
+    while (work.getOrDefault("versions", 0) < 3) {
+      network.step();
+    }
+    parties.stop(1);
+    network.run();
+    assertThat(lockedEvents()).as("only the earlier lease's").isEqualTo(8);
+
+    blocks(1);
+    assertThat(lockedEvents()).isEqualTo(8 + 6);
+  }
+
+  private void restartAll() {
+    IntStream.range(0, PARTIES).forEach(parties::restart);
+    blocks(1);
+  }
+
+  private List<ChannelView> channelsInUse() {
+    List<ChannelView> channels = new ArrayList<>();
+    IntStream.range(0, PARTIES).forEach(party -> views(party).channels(0, channels::add));
+    return channels.stream().filter(channel -> channel.proxies() > 0).toList();
+  }
+
+  private long lockedEvents() {
+    List<Event> events = new ArrayList<>();
+    IntStream.range(0, PARTIES).forEach(party -> views(party).events(0, events::add));
+    return events.stream().filter(event -> event.kind() == Event.Kind.LOCKED).count();
+  }
+
+  private Views views(int party) {
+    return new Views(party, parties.network, parties.get(party).disk());
+  }
+
+  private void blocks(long count) {
+    for (int i = 0; i < count; i++) {
+      parties.nextBlock();
+      network.run();
+    }
+  }
+
+  private Hash open(String id, long dollars, Route route) {
+    Blob terms = new BalanceTerms(new Amounts(dollars * 100, dollars * 100), 1_000_000).toBlob();
+    Command.Open open = new Command.Open(1, BalanceRules.NAME, terms, "", route);
+    parties.get(0).party().onCommand(0, id, open);
+    return open.terms(0, id).address();
+  }
+
+  private void count(Effects effects) {
+    add("saves", effects.writes().isEmpty() ? 0 : 1);
+    for (Write write : effects.writes()) {
+      Records.Kind kind = Records.Kind.values()[write.key()[Integer.BYTES]];
+      int bytes = write.key().length + (write.value() == null ? 0 : write.value().length);
+      add(kind.name(), 1);
+      add(kind + " bytes", bytes);
+      add("writes", 1);
+      add("bytes", bytes);
+    }
+    for (Effects.Send send : effects.sends()) {
+      add("messages", 1);
+      add("versions", send.message() instanceof ChannelMessage.Propose ? 1 : 0);
+    }
+  }
+
+  private void add(String what, int count) {
+    work.merge(what, count, Integer::sum);
+  }
+}
