@@ -110,8 +110,13 @@ final class LeaseChecks {
 
   /** Moves a hub's deadline earlier, a window at a time, out of spans too full to exit in time. */
   static LeaseVersion.Active flatten(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
-    long earliest =
-        Math.max(
+    // A restart may have lost a renewal that it passed on, and others may have signed it as it was.
+    if (draft.number() > 1
+        && draft.from() <= c.startedAt()
+        && c.height() <= c.startedAt() + 2L * c.margins.window()) {
+      return draft;
+    }
+    long earliest = Math.max(
             Math.max(lease.round.greatestDeadline(), c.margins.earliestDeadline(lease.terms)),
             Math.max(
                 c.height() + c.params.lease() / 2,

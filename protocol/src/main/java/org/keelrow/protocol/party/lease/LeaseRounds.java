@@ -38,9 +38,15 @@ final class LeaseRounds {
     } else if (lease.agreement().signedClose() != null) {
       sendSignatures(c, lease, lease.agreement().signedClose());
     } else if (LeaseChecks.isOpenToSigning(c, lease) && offer.draft().rank() > lease.heldRank()) {
+      boolean atRest = !lease.isDirty();
+      boolean wasDeclined = lease.round.isDeclined();
       switch (offer.draft()) {
         case LeaseVersion.Active draft -> onTermOffer(c, lease, draft);
         case LeaseVersion.Closed draft -> onCloseOffer(c, lease, draft);
+      }
+      // A hub has promised nothing by passing a draft on, and the first end repeats it.
+      if (atRest && lease.isHub() && lease.isDirty() && wasDeclined == lease.round.isDeclined()) {
+        c.leases.defer(lease);
       }
     }
   }
