@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.protocol.crypto.CheckedOnce;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,7 +58,7 @@ public final class Node implements Host, AutoCloseable {
   private final Network network;
   private final Duration staleAfter;
   private final Set<Integer> followed = ConcurrentHashMap.newKeySet();
-  private final Directory directory = new Directory(Ed25519.SCHEME, followed::contains);
+  private final Directory directory = new Directory(new CheckedOnce(Ed25519.SCHEME), followed::contains);
   private final Tally tally = new Tally();
   private final List<Shard> shards = new ArrayList<>();
 
