@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.protocol.crypto.CheckedOnce;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +31,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.CheckedOnce;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.engine.Credits;
@@ -58,7 +58,8 @@ public final class Node implements Host, AutoCloseable {
   private final Network network;
   private final Duration staleAfter;
   private final Set<Integer> followed = ConcurrentHashMap.newKeySet();
-  private final Directory directory = new Directory(new CheckedOnce(Ed25519.SCHEME), followed::contains);
+  private final Directory directory =
+      new Directory(new CheckedOnce(Ed25519.SCHEME), followed::contains);
   private final Tally tally = new Tally();
   private final List<Shard> shards = new ArrayList<>();
 

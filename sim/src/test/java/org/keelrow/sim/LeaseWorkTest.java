@@ -2,23 +2,22 @@ package org.keelrow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.keelrow.protocol.party.Views;
-import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.command.ChannelView;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.Effects;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.BalanceRules;
@@ -28,14 +27,14 @@ import org.keelrow.rules.BalanceTerms;
 class LeaseWorkTest {
   private static final List<Integer> HUBS = List.of(2, 3, 4);
   private static final int PARTIES = 5;
- private static final long RENEW_AT = 1000;
+  private static final long RENEW_AT = 1000;
 
   private final BareParties parties = new BareParties(3, Stamps::keyOf, _ -> Stamps.SCHEME);
   private final FarApart network = new FarApart(parties, PARTIES);
   private final Map<String, Integer> work = new TreeMap<>();
 
-  @BeforeEach
-  void earnTheHubsCredit() {
+  /** An earlier lease earns the credit that lets hubs pass an offer on at once. */
+  LeaseWorkTest() {
     open("earlier", 300_00, Route.via(HUBS));
     network.run();
     parties.watcher = this::count;
@@ -60,8 +59,8 @@ class LeaseWorkTest {
     blocks(30);
 
     assertThat(parties.get(0).party().renewals()).isOne();
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 18, "LEASE", 19, "versions", 6));
-    assertThat(work.get("bytes")).isLessThan(18_200);
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 18, "LEASE", 16, "versions", 6));
+    assertThat(work.get("bytes")).isLessThan(16_500);
   }
 
   @Test
@@ -72,8 +71,8 @@ class LeaseWorkTest {
     parties.get(0).party().onCommand(0, "close", new Command.Settle(contract, 5L));
     network.run();
 
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 19, "versions", 4));
-    assertThat(work.get("bytes")).isLessThan(20_200);
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 16, "versions", 4));
+    assertThat(work.get("bytes")).isLessThan(18_600);
   }
 
   @Test

@@ -12,14 +12,13 @@ import org.keelrow.protocol.party.seam.ProxyFacts;
  * Carries a channel version that counts into its leases' records (rule 3). A lease therefore never
  * sees a proxy that is only signed, or complete but not yet safe to rely on.
  *
- * <p>A small version is spared two writes. It waits until its leases are written anyway, to sign, or until the next block.
- * And its channel is not written for it, since those leases' records show that it has counted.
+ * <p>A small version is spared two writes. It waits until its leases are written anyway, to sign,
+ * or until the next block. And its channel is not written for it, since those leases' records show
+ * that it has counted.
  */
 final class ChannelProxies {
   /** A version with more changes shares its writes among enough leases. */
   static final int FEW = 16;
-
-  
 
   private ChannelProxies() {}
 

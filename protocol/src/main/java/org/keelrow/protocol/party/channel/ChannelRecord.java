@@ -1,11 +1,9 @@
 package org.keelrow.protocol.party.channel;
 
-import org.keelrow.protocol.party.seam.SavedProxies;
-import org.keelrow.protocol.store.Store;
 import static java.util.Objects.requireNonNull;
 
-import java.util.OptionalInt;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
@@ -22,7 +20,9 @@ import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.party.seam.SavedProxies;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
 
 /**
  * A channel's stored form. Later releases added fields at the end, and only this class knows what a
@@ -54,7 +54,7 @@ public final class ChannelRecord {
         free.of(channel.side),
         free.of(channel.side.other()),
         channel.owed(),
- applied.orElse(channel.proxies()),
+        applied.orElse(channel.proxies()),
         channel.versions.pending().size(),
         channel.reason());
   }

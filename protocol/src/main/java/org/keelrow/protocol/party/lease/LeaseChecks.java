@@ -116,7 +116,8 @@ final class LeaseChecks {
         && c.height() <= c.startedAt() + 2L * c.margins.window()) {
       return draft;
     }
-    long earliest = Math.max(
+    long earliest =
+        Math.max(
             Math.max(lease.round.greatestDeadline(), c.margins.earliestDeadline(lease.terms)),
             Math.max(
                 c.height() + c.params.lease() / 2,

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.party.seam.SavedProxies;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntFunction;
@@ -14,6 +13,7 @@ import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.party.seam.SavedProxies;
 import org.keelrow.protocol.store.Store;
 
 /**
