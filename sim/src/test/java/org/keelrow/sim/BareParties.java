@@ -61,13 +61,16 @@ final class BareParties {
 
   /** The traders have the first accounts. */
   BareParties(int traders, int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {
+    this(Params.DEFAULT, traders, hubs, signers, schemes);
+  }
+
+  BareParties(Params params, int traders, int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {
     this.signers = signers;
     this.schemes = schemes;
     Genesis genesis =
         new Plan(
                 1,
-                Plan.Weather.CALM,
-                Params.DEFAULT,
+                Plan.Weather.CALM, params,
                 traders,
                 hubs,
                 false,
