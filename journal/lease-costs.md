@@ -29,4 +29,4 @@ are summed over all parties; record writes were counted in the same run.
 | One aggregate signature for a lease | about 15 of 20 checks | A new scheme on the ledger, and a second round or a pairing. |
 
 **Choice.** No change. The counts before and after are the same, and the test now holds them there.
-Leases that are under way together on a channel already share its versions.
+Leases that are under way together on a channel already share its versions. The writes were [cut later](lease-rounds.md).

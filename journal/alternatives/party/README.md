@@ -9,6 +9,7 @@ on it. The script's head has examples.
 | `reserved-numbers.patch` | A proposal of marks leaves unsaved | [reserved-numbers.md](../../reserved-numbers.md) |
 | `BatchedSignature`, `Batching` | Merkle-batched signatures, and what they would save | [batched-signatures.md](../../batched-signatures.md) |
 | `Growth` | One open on channels of three sizes | [install-cost.md](../../install-cost.md) |
+| `RenewalRoots` | Merkle roots in a whole book's renewal. Compile and run it on the class path of today's `sim` tests, not with `run`. | [lease-rounds.md](../../lease-rounds.md) |
 | `Traffic` | Latency and counts of opens and updates | the first two |
 
 ## The harness

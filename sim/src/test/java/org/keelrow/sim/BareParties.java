@@ -64,20 +64,16 @@ final class BareParties {
     this(Params.DEFAULT, traders, hubs, signers, schemes);
   }
 
-  BareParties(Params params, int traders, int hubs, IntFunction<Signer> signers, IntFunction<Scheme> schemes) {
+  BareParties(
+      Params params,
+      int traders,
+      int hubs,
+      IntFunction<Signer> signers,
+      IntFunction<Scheme> schemes) {
     this.signers = signers;
     this.schemes = schemes;
     Genesis genesis =
-        new Plan(
-                1,
-                Plan.Weather.CALM, params,
-                traders,
-                hubs,
-                false,
-                0,
-                0,
-                List.of(),
-                List.of())
+        new Plan(1, Plan.Weather.CALM, params, traders, hubs, false, 0, 0, List.of(), List.of())
             .genesis(StandardRules.BOOK.latest());
     network = genesis.network();
     ledger = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK);

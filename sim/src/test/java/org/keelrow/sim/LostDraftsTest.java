@@ -67,7 +67,10 @@ class LostDraftsTest {
 
   private void open(String id, Route route) {
     Blob terms = new BalanceTerms(new Amounts(1_000_00, 1_000_00), 1_000_000).toBlob();
-    parties.get(0).party().onCommand(0, id, new Command.Open(1, BalanceRules.NAME, terms, "", route));
+    parties
+        .get(0)
+        .party()
+        .onCommand(0, id, new Command.Open(1, BalanceRules.NAME, terms, "", route));
     parties.settle();
   }
 }
