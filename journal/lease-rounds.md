@@ -57,8 +57,8 @@ Each of the first three has a mutation that is caught, and 2,000 seeds hold.
 | | before | now |
 |---|---|---|
 | Opening the book, s | 47.0 | 39.6 |
-| CPU for an open, ms | 6.1 | 5.5 |
-| Disk writes for an open, KB | 82 | 75 |
+| CPU for an open, ms | 6.1 | 5.4 |
+| Disk writes for an open, KB | 82 | 73 |
 | Renewals in the first 25 s | 24,073 | 26,770 |
 | CPU for a renewal, ms | 5.7 | 5.2 |
 | Disk writes for a renewal, KB | 105 | 80 |
