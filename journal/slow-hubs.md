@@ -1,5 +1,7 @@
 # Opens through a slow hub
 
+The window described here was replaced by [credits](credits.md).
+
 **Problem.** Nothing slowed the senders. With one hub offered more than it could do, 15% of the opens took over 30 s. Each waiting open was
 repeated, the repeats lengthened the hub's queue, and [declining late offers](safe-defaults.md#hubs-that-are-too-busy) came too late to help.
 
