@@ -57,6 +57,13 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
   }
 
+  /** A lease catches up in the middle of a proposal, and has its channel claimed. */
+  @ParameterizedTest
+  @ValueSource(longs = {50100979, 50124879})
+  void aPartyAcceptsNoVersionAfterItsClaim(long seed) {
+    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

@@ -127,7 +127,8 @@ final class ChannelVersions {
       slot = change.slot() == free ? free : slot;
       changes.add(change);
     }
-    if (!changes.isEmpty() || !versions.pending().isEmpty()) {
+    // A lease that caught up may have had the channel claimed.
+    if (channel.isUsable() && (!changes.isEmpty() || !versions.pending().isEmpty())) {
       send(
           c,
           channel,
@@ -173,6 +174,9 @@ final class ChannelVersions {
       } catch (Refused refused) {
         objections.add(new Objection(i, refused.code()));
       }
+    }
+    if (!channel.isUsable()) {
+      return; // A lease that caught up had it claimed, and accepting would make that claim stale.
     }
     ChannelVersion version = proposal.version();
     if (mayAccept
