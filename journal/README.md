@@ -52,6 +52,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Keepers
 
+- [keeper-protocol](keeper-protocol.md): The keeper's log, disk, heap and watchtower in detail, with its benchmarks.
 - [keeper-log](keeper-log.md): A log with one writer, on two keepers of three.
 - [keeper-pledges](keeper-pledges.md): Restarting a keeper without taking its node's word.
 - [idle-pledges](idle-pledges.md): Restarting a keeper while its node and one peer are down.

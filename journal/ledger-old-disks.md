@@ -51,3 +51,30 @@ two that are up cannot tell whether the third holds an entry that the restarted 
 - From its source: a candidate ignores votes from empty logs, which on top of our rule would charge
   two votes for one bad disk, and a leader that loses its quorum sits out for 10 s.
 - With the limit on pauses lifted, a leader frozen for 70 s rejoined.
+
+## Recovery times and followers
+
+Three replica processes of release 0.4.0 or earlier and their clients, on one 32-core AMD EPYC machine, over loopback.
+[The digests](replica-digests.md) came later.
+
+```
+mvn -pl ledger -am test -Dtest=LedgerBench \
+  '-Dflags=-Xmx3g -Xms750m -XX:ActiveProcessorCount=8 -XX:+UseCompactObjectHeaders'
+```
+
+| recovery (five rounds) | time |
+|---|---|
+| Leader killed, until a follower's view is current | 0.8 to 1.4 s |
+| Empty replica started, until it has caught up | 3.3 to 3.8 s |
+| All three started, until a follower's view is current | 3.8 to 4.9 s |
+
+The next figures are from one run while other work held the machine's load average near 100.
+
+| 100 followers, 2 s blocks | |
+|---|---|
+| All have their first snapshot, of 3,201 accounts | 1.5 s |
+| 400,000 of 0.4.0's brief hand-offs through three hubs, checked and replicated | 16.7 s |
+| The same, until all are seen in blocks | 56.2 s |
+| CPU of the three replicas for that | 148 s |
+| Oldest that any follower's view got meanwhile | 2.0 s |
+| Empty replica started afterwards, until it has caught up | 11.1 s |

@@ -79,3 +79,15 @@ waits 2 s, and [the manual](../docs/keepers.md#what-one-lying-keeper-can-do) say
 
 The upgrade was also run by hand. A network of 0.4.0 with an open contract was stopped, one node's disk was deleted, and it was started on this code. Then all three keepers were emptied, and then all nodes. The contract was there
 each time, and its reference, which all three keepers had held in clear, was in none of their files.
+
+## The cost with SIV and remembered hashes
+
+| | CPU | bytes added |
+|---|---|---|
+| A contract's record of 640 bytes, rewritten | 8 µs, and more if it was not rewritten lately | 19 |
+| A new request or batch of events | 5 µs | up to 40 |
+| An entry, whatever it holds | 30 µs | about 180 |
+| Checking an entry, which is done only to catch up | 90 µs | |
+
+These are from one run of `SealBench`, in the tests of `keeper-client`, on a busy machine. An update writes 3 records, so it costs about 25 µs and 60 bytes more. A node remembers the hashes of up to 32,768 rewritten records, in about 6 MB.
+Any other write reads the record that it replaces, and seals it again. Each shard seals its own writes.
