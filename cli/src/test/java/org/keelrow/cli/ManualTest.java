@@ -1,0 +1,81 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Keeps the manual's and the journal's links alive, and every page within reach. */
+class ManualTest {
+  private static final Path ROOT = Path.of("..");
+  private static final Path README = ROOT.resolve("README.md");
+  private static final Pattern MENTION =
+      Pattern.compile("\\b(docs|journal)/[\\w-]+\\.md(#[\\w-]+)?");
+
+  @Test
+  void everyLinkLeadsToAFileAndAHeading() throws IOException {
+    assertThat(Links.deadInTheManual(ROOT)).isEmpty();
+    assertThat(Links.deadIn(ROOT.resolve("journal"))).isEmpty();
+  }
+
+  @Test
+  void everyPageIsInItsIndex() throws IOException {
+    for (Path page : Links.pages(ROOT.resolve("docs"))) {
+      assertThat(README).content().contains("(docs/" + page.getFileName() + ")");
+    }
+    Path index = ROOT.resolve("journal/README.md");
+    for (Path entry : Links.pages(ROOT.resolve("journal"))) {
+      if (!entry.equals(index)) {
+        assertThat(index).content().contains("(" + entry.getFileName() + ")");
+      }
+    }
+  }
+
+  @Test
+  void everyPageThatTheCodeNamesExists() throws IOException {
+    var mentions = new ArrayList<String>();
+    for (Path source : sources()) {
+      String text = Files.readString(source, StandardCharsets.ISO_8859_1);
+      MENTION.matcher(text).results().forEach(mention -> mentions.add(mention.group()));
+    }
+    assertThat(mentions)
+        .isNotEmpty()
+        .allSatisfy(page -> assertThat(Links.leadsSomewhere(README, page)).as(page).isTrue());
+  }
+
+  @Test
+  void aMissingFileOrHeadingIsFound(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("a.md"),
+        """
+        # A hub's day
+        # A hub's day
+        ```sh
+        # a comment
+        ```
+        [a](#a-hubs-day) [b](a.md#a-hubs-day-1) [c](https://example.org) [d](b.md) [e](#a-comment)
+        """);
+
+    assertThat(Links.deadIn(folder)).containsExactly("a.md: b.md", "a.md: #a-comment");
+  }
+
+  private static List<Path> sources() throws IOException {
+    var sources = new ArrayList<Path>();
+    try (Stream<Path> modules = Files.list(ROOT)) {
+      for (Path src : modules.map(it -> it.resolve("src")).filter(Files::isDirectory).toList()) {
+        try (Stream<Path> files = Files.walk(src)) {
+          files.filter(Files::isRegularFile).forEach(sources::add);
+        }
+      }
+    }
+    return sources;
+  }
+}
