@@ -35,6 +35,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [packed-hand-offs](packed-hand-offs.md): Why deadlines were missed on a ledger that had room.
 - [silent-hubs](silent-hubs.md): Leaving a silent hub when nobody gives the word.
 - [exit-costs](exit-costs.md): What nodes do for each lease of a dead hub.
+- [claim-in-mid-step](claim-in-mid-step.md): A lost bond, and what else 200,000 seeds found in the rebuilt party.
 - [exit-by-channel](exit-by-channel.md): Repaying with no write of a lease, and with fewer versions.
 - [exit-tail](exit-tail.md): What an update waits for during an exit.
 
@@ -124,6 +125,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [many-machines](many-machines.md): What broke at each size of network.
 - [a-thousand-machines](a-thousand-machines.md): What grows with the network, in the ledger, the placement and the drill.
 - [resting-connections](resting-connections.md): Quiet connections send no keep-alives, and a dead peer is still noticed.
+- [three-hundred-machines](three-hundred-machines.md): The whole market's faults on 300 machines, and its exit on 100.
 - [many-machines-runs](many-machines-runs.md): Earlier and repeated runs on many machines.
 
 ## Testing and reviews

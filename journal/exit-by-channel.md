@@ -79,3 +79,8 @@ The last end now takes none after half, and the ledger takes a fast hand-off fro
 and the mutation `fast-join-late` fails a scripted test.
 
 With 12,000 leases in a book of 40,000, all hand-offs now fitted one block, and 8,761 were fast. That run had processes sized for 6 cores on an overloaded machine, and took 9.3 s. `batched-exit.toml` itself has not been timed since.
+
+## With senders first, at full size
+
+`peak.toml` at `e6851010` repaid 391,514 leases in 15.5 s. The last hand-off was in a block at 12.7 s, with no trickle. In [three alternating runs](../docs/performance.md#the-full-size-scenarios) the last came at 11.5, 13.1 and 12.5 s.
+The slow run of the three, 21.5 s, used 1.39 ms of CPU a lease against 1.0 and 1.09. That build also had the engine's run queue and the servers' cache, so the gain is not that of this change alone.

@@ -39,3 +39,8 @@ With all six, the patch passes those 5,000 seeds.
 4 ms, a third of the saves and 41% of their bytes. It does nothing for payments, opens or the p99 of
 skewed traffic, it doubles each contract's first update after a restart, and it puts an exception
 into rule 1. Take the patch if writes limit the rate of marks, or if keepers are far away.
+
+## On the engine
+
+The design was built again on the real engine, with a simulated end that forgets its mark. [That patch](alternatives/unsaved-marks.patch) applies to `9468945a`.
+It has not lost: it was neither measured nor run over enough seeds to ship.
