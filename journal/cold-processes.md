@@ -82,4 +82,5 @@ No method of ours has over 2,000 bytes of code, so none is too large to compile.
 A traders' node that was killed under that load served again after 6.7 s without the cache, and 3.8 s with it.
 
 `cold-start.toml` did not pass on that host, before or after. In two runs with the cache its node served again in 3.0 and 3.7 s, against 10.3 before. But the network
-fell behind 9,000 updates a second long before the restart, on about 3 cores and with C2 nearly idle. So that limit is not cold code. We did not find what it is; each traders' node has one thread there.
+fell behind 9,000 updates a second long before the restart, on about 3 cores and with C2 nearly idle. So that limit is not the compiler. The drill gives each traders' node one thread for this scenario, and that thread was 85% busy while a hubs' or keeper's whole process was under 20%.
+More threads were not tried.

@@ -12,14 +12,14 @@ class HeadStartTest {
   void itEndsForGoodOnceTheNodeWaits() {
     assertThat(headStart.isOver(ofMillis(250), ofMillis(0), () -> false)).isFalse();
     assertThat(headStart.isOver(ofMillis(500), ofMillis(240), () -> false)).isFalse();
-    assertThat(headStart.isOver(ofMillis(1000), ofMillis(260), () -> false)).isTrue();
-    assertThat(headStart.isOver(ofMillis(1500), ofMillis(760), () -> false)).isTrue();
+    assertThat(headStart.isOver(ofMillis(1100), ofMillis(260), () -> false)).isTrue();
+    assertThat(headStart.isOver(ofMillis(1600), ofMillis(760), () -> false)).isTrue();
   }
 
   @Test
   void itEndsOnceABusyNodeServes() {
     assertThat(headStart.isOver(ofMillis(500), ofMillis(500), () -> false)).isFalse();
-    assertThat(headStart.isOver(ofMillis(1000), ofMillis(1000), () -> true)).isTrue();
+    assertThat(headStart.isOver(ofMillis(1100), ofMillis(1100), () -> true)).isTrue();
   }
 
   @Test
