@@ -64,6 +64,14 @@ Only what is cheap, and holds whatever others send, stops a running party: an in
 
 One assertion was wrong. "A draft is above the held version" failed in seeds 1437 and 2167, where a cheat had signed a term outside its own record. It now holds only for a party that knows all that it signed.
 
+## Mutations
+
+The 67 mutations of the party, other than those of fast hand-offs, were each sought in seeds 0 to 1,499 after the rebuild. That caught 52. The other 15 were not sought further:
+`r3-overtaken`, `r4-highest`, `r5-after`, `r6-highest`, `r7-stale`, `r8-window`, `torn-renewal`, `p8-future-basis`, `p8-restart-forgets`, `p9-stale-outcome`, `p10-overtaken`, `p10-orphan`, `p11-old-close`, `p11-late-hand-off` and `p11-black-hole`.
+
+All of those but `r7-stale`, whose edit is unchanged, were run on 300 seeds before and after the step that rebuilt their machine. Ten changed the same seeds in the same way.
+`r3-overtaken` did so but for seed 133, which I did not look into. `r6-highest`, `torn-renewal` and `p9-stale-outcome` changed no seed on either side, so that says nothing of them.
+
 ## Cost
 
 `alternatives/party/PartyCost.java` opens 2,000 contracts through three hubs, pays once on each, and lets the middle hub die. Signatures are stand-ins, so it shows the parties' own work. The figures are for all parties together, and the exit's include the ledger.
@@ -86,4 +94,4 @@ The price is length. The package grew from 11,400 lines to 16,000. Most of that 
 
 - A new channel was counted against a batch in two places. Its table now counts it, once.
 - The first try of a mark was saved as a refusal whose words were a height. It is now a request of its own, `Command.FirstTry`, and the old form is converted as it is read.
-- Seeds with a lying keeper do not always replay: seeds 721 and 987 each gave a second fingerprint in some JVMs, 721 before this work too. The stories of 987 part where the node restores from its keepers.
+- Seeds with a lying keeper did not always replay: seeds 721 and 987 each gave a second fingerprint in some JVMs, 721 before this work too. The stories of 987 parted where the node restored from its keepers. That has been mended since.
