@@ -6,7 +6,7 @@
 |---|---|---|
 | 50100979, 50124879 | An honest party lost its bond. | Fixed. |
 | 50120534, 50129218, 50177416 | The new invariant against debt failed. | The invariant was wrong for a fenced copy. |
-| 50020575 | A hub claimed a channel to an honest neighbour, which was removing void leases a few in each block. | Open. |
+| 50020575 | A hub claimed a channel to an honest neighbour, whose claims on torn opens waited behind a ration of a few a block. | Open. The check excuses that wait only once the claim has a window, and this one was still queued. |
 | 50030226 | A statement lacked the last block's fees one second after that block. It has them after three. | Open. |
 
 **The lost bond.** A lease takes in its waiting statuses when a proposal names it. If one shows a pot under invented terms, it has the channel claimed there and then.
