@@ -23,6 +23,8 @@
         <include>LICENSE</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/*.md</include>
+        <include>api/src/main/proto/**</include>
         <include>examples/**</include>
         <include>scenarios/**</include>
       </includes>

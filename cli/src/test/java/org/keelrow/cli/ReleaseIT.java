@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,9 +23,7 @@ class ReleaseIT {
     assertThat(unpacked.resolve("LICENSE")).content().contains("Apache License");
     String readme = Files.readString(unpacked.resolve("README.md"));
     assertThat(readme).contains("./keelrow demo").doesNotContain("mvn", "Maven", "journal");
-    assertThat(Pattern.compile("\\]\\(([^)#]+)").matcher(readme).results())
-        .isNotEmpty()
-        .allSatisfy(link -> assertThat(unpacked.resolve(link.group(1))).exists());
+    assertThat(Links.deadInTheManual(unpacked)).isEmpty();
     assertThat(unpacked.resolve("lib"))
         .isDirectoryContaining("glob:**/*keelrow-node*")
         .isDirectoryNotContaining("glob:**/*keelrow-{rig,drill,check,cli}*");
