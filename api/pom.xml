@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.keelrow</groupId>
     <artifactId>keelrow</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>keelrow-api</artifactId>
