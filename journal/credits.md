@@ -23,6 +23,18 @@ Figures from real processes are from a 32-core virtual machine that other work k
 | Mail may wait an eighth of a block, not a twelfth | 3,478 offers for 3,030 opens. |
 | A settlement asks only the other end | A slow hub was sent 1,060 closes for 600 leases. It now asks the hubs too. |
 
+## The rule that stayed
+
+An ask gives the number of rounds under way. The grant is that number times a factor from a half to two. The factor is 1 when the peer's mail waits a twelfth of a block (167 ms, and at least 150),
+or for bulk updates an 80th (at least 25 ms). A grant is for 32 to 8,192 rounds. Rounds wait in order of the height at which they would begin anyway.
+
+| fault | what happens |
+|---|---|
+| An ask or a grant is lost | The node asks again in the next block, and has 64 places meanwhile, or its last grant if that was smaller. |
+| A round's end is never heard of | Its place is free after eight blocks. |
+| Either node restarts | Waiting records are visited again, and ask anew. |
+| An account lists another node's identity | The ends on one node share their credit, so the lost asks to that account can hold them all to 64 places. |
+
 ## On real processes
 
 Both builds side by side, with `--cores 8` and 30,000 contracts. These are all the changes together.

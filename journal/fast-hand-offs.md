@@ -38,6 +38,20 @@ At one item a transaction the fast form saves nothing and takes a second place, 
 **CLOSED and an unjudged pot.** A full hand-off always had a window, and no version counts during one. A fast one has none. Without a new rule, a party with CLOSED would sign the proxy's removal while its own pot
 was unjudged, and that signature is what costs a hand-off its bond. So the parties of the pot's hop wait for the verdict, which showing CLOSED gives at once.
 
+## Who claims a pot, and when
+
+`W` is the window and `L` the lease length. The rules are in `PotClaims`.
+
+| who | when |
+|---|---|
+| A party that cannot repay or be repaid without the verdict | At once, largest first. |
+| An end whose contract is settled, moved or claimed | At once. |
+| A party whose channel a pot draws on, for a lease that is not in it | At once, largest first, with CLOSED if it has that. It also closes the channel. |
+| The sender | From a window after the hand-off, once hand-offs take under a tenth of a block's places. It waits for that for at most `max(3W, L/8) / 2`. |
+| If the sender has not: its neighbour, then the ends, then a hub that still has a proxy | After one, two and three times `max(3W, L/8)`, and later while the ledger has many pots to judge. |
+
+The last two rows are paced, to 95% of the ration and a tenth of the places. So that a pot can always be upheld, both parties of its hop and their keepers keep their best version until it is judged, and the ends until it is paid.
+
 ## The pace of judging
 
 390,000 claims must share 1,000 a block, whether one hub has them or 200, and senders do not talk to each other. Only the last row was built; the others are arithmetic.

@@ -33,3 +33,16 @@ transactions and no channel closed, so the fallback parties added nothing to the
 **Worth knowing.** The first half of the time left is 100 blocks, and 134 are needed. The slots do not
 have to fit: they only have to keep the ledger's queue full from the start, and the queue is served by
 earliest deadline.
+
+## Who steps in, and when
+
+`W` is the window and `L` the lease length. The rules are in `LeaseExit` and `Margins`.
+
+| if the party that is first in line does nothing | the other hubs hand off | the ends hand off |
+|---|---|---|
+| at a lease's slot | a third of the way from the slot to the deadline | half way |
+| when a channel is claimed | after `W/3` | after `2W/3` |
+
+While blocks are busy with hand-offs, the second row waits up to `W` longer. The first in line is then most likely still in the ledger's queue, and a second hand-off would leave both senders' transactions half empty.
+A hub also waits up to `3W` for money that a cheat has parked in pots, if that channel has over 48 leases, before it hands off from its other hop.
+A hub that has missed the deadline closes the channel that is in trouble, or else the one towards the nearer end. A neighbour that owes a payout for `max(3W, L/8)` has its channel claimed.
