@@ -2,6 +2,7 @@ package org.keelrow.rules;
 
 import java.time.LocalDate;
 import java.util.List;
+import java.util.function.Function;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.doc.Amounts;
@@ -24,9 +25,15 @@ public final class ForwardRules implements ContractRules {
   private static final int NAMES_SHOWN = 5;
 
   private final String name;
+  private final Function<Blob, ForwardTerms> parser;
 
   ForwardRules(String name) {
+    this(name, ForwardTerms::of);
+  }
+
+  private ForwardRules(String name, Function<Blob, ForwardTerms> parser) {
     this.name = name;
+    this.parser = parser;
   }
 
   public static boolean isForward(String rules) {
@@ -36,6 +43,11 @@ public final class ForwardRules implements ContractRules {
   @Override
   public String name() {
     return name;
+  }
+
+  @Override
+  public ContractRules forOneContract() {
+    return new ForwardRules(name, new ParsedOnce<>(parser));
   }
 
   @Override
@@ -198,7 +210,7 @@ public final class ForwardRules implements ContractRules {
   }
 
   private ForwardTerms terms(Blob params) {
-    ForwardTerms terms = ForwardTerms.of(params);
+    ForwardTerms terms = parser.apply(params);
     Malformed.unless(
         terms.rules().equals(name), "the terms are for another version of the forward");
     return terms;

@@ -1,6 +1,7 @@
 package org.keelrow.rules;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -18,9 +19,15 @@ public final class StripRules implements ContractRules {
   public static final String NAME = "strip.1";
 
   private final ForwardRules forward;
+  private final Function<Blob, StripTerms> parser;
 
   StripRules(ForwardRules forward) {
+    this(forward, StripTerms::of);
+  }
+
+  private StripRules(ForwardRules forward, Function<Blob, StripTerms> parser) {
     this.forward = forward;
+    this.parser = parser;
   }
 
   /** Whether {@link StripTerms} and {@link StripState} can read a contract under these rules. */
@@ -31,6 +38,11 @@ public final class StripRules implements ContractRules {
   @Override
   public String name() {
     return NAME;
+  }
+
+  @Override
+  public ContractRules forOneContract() {
+    return new StripRules(forward, new ParsedOnce<>(parser));
   }
 
   @Override
@@ -158,13 +170,13 @@ public final class StripRules implements ContractRules {
     return month.settlementPrice(fixings).orElse(month.price());
   }
 
-  private static ForwardTerms last(Blob params) {
+  private ForwardTerms last(Blob params) {
     StripTerms terms = terms(params);
     return terms.month(terms.length() - 1);
   }
 
-  private static StripTerms terms(Blob params) {
-    StripTerms terms = StripTerms.of(params);
+  private StripTerms terms(Blob params) {
+    StripTerms terms = parser.apply(params);
     Malformed.unless(terms.isStrip(), "the terms are a single forward's");
     return terms;
   }

@@ -18,6 +18,14 @@ public interface ContractRules {
   /** The name in a contract's terms. A changed layout or formula takes a new name. */
   String name();
 
+  /**
+   * Rules with the same answers, which one thread uses for one contract while that is in memory. So
+   * they may keep its parameters as they parsed them.
+   */
+  default ContractRules forOneContract() {
+    return this;
+  }
+
   /** Checks the parameters and returns the first state. */
   Blob start(Blob params);
 

@@ -47,7 +47,11 @@ final class ContractContext extends MachineContext {
   }
 
   ContractRules rulesOf(ContractState contract) {
-    return rules.inForce(contract.terms.rules(), directory.edition());
+    if (contract.inFlight.rules == null) {
+      contract.inFlight.rules =
+          rules.inForce(contract.terms.rules(), directory.edition()).forOneContract();
+    }
+    return contract.inFlight.rules;
   }
 
   /** A lease that has not paid this end yet. */

@@ -11,6 +11,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.rules.ContractRules;
 
 /** A contract's work that is kept only in memory. After a restart, repeats bring it back. */
 final class ContractInFlight {
@@ -44,6 +45,9 @@ final class ContractInFlight {
 
   /** The phase under which {@link ContractTotals} has counted it. */
   ContractView.Phase counted = ContractView.Phase.OPENING;
+
+  /** Its rules, once they have been asked anything. */
+  @Nullable ContractRules rules;
 
   boolean isEmpty() {
     return queue.isEmpty() && unconfirmed.isEmpty() && parked == null && !leasesBehind;
