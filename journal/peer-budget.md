@@ -10,3 +10,12 @@ someone with more addresses than the total has such shares. Replicas, and proces
 Queued frames count 48 bytes more than their length, since the ledger's replies are smaller than the objects that hold them. A half-read frame counts its buffer's capacity, since one byte can pin a large buffer.
 
 **Not bounded.** The time spent on handshakes, beyond 256 at once for each address.
+
+## Which bounds are tested
+
+Most rows of [the bounds](../docs/bounds.md) have a test that goes past them. These had none when the list was made:
+
+- At a port: the CPU for handshakes.
+- At a keeper: the time for a copy, checkpoints that readers cause, further answers, and the accounts that a node names.
+- At a node: proposals, messages that wait to be read, failed paths, and the size of a keeper's reply.
+- Behind the API: unread refusals, a trading token's 50,000 deals, the audit trail's size, and the number of tokens.

@@ -25,3 +25,8 @@ only the removal signature that costs a bond, which saves 65 bytes of every leas
 open can sign a higher version of each for every block, at no fee, and the starting design put all
 answers ahead of hand-offs. We saw this on paper. Only a window's first answer now has that
 priority; further ones come last, with a floor, and are still sure of the last block.
+
+## The budget's figures
+
+A block has 15,693 bytes a place to book, and a window books at least one `itemsPerTx`-th of a place. The ration is 500 claims for each second of block time.
+A lane's thirtieth is of the places, or of this budget if it reaches that first. A transaction is split over blocks only if the budget runs out partway, or its items are packed.
