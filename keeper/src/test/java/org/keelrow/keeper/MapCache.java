@@ -57,6 +57,9 @@ final class MapCache implements Cache {
   }
 
   @Override
+  public void sync() {}
+
+  @Override
   public void clear() {
     fullCopies++;
     records.clear();

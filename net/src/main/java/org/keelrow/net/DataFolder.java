@@ -21,7 +21,7 @@ final class DataFolder implements AutoCloseable {
   /** Makes the folder private, and refuses one that a running process uses. */
   static DataFolder claim(Path folder) {
     try {
-      Files.createDirectories(folder);
+      PlainFiles.createFolder(folder);
       FileChannel lock = FileChannel.open(folder.resolve("process.lock"), CREATE, WRITE);
       if (lock.tryLock() == null) {
         lock.close();

@@ -68,7 +68,7 @@ public final class Monitor implements AutoCloseable {
       monitor.server.createContext("/", monitor::answer);
       monitor.server.start();
       Files.writeString(
-          Files.createDirectories(config.data()).resolve(ADDRESS_FILE),
+          PlainFiles.createFolder(config.data()).resolve(ADDRESS_FILE),
           "http://" + new Address(address.host(), monitor.port()));
       return monitor;
     } catch (IOException e) {

@@ -11,6 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -65,13 +66,15 @@ public final class PlainFiles {
     }
   }
 
-  private static void createFolder(Path folder) throws IOException {
-    Path parent = folder.getParent();
+  /** Makes a folder, and any above it, so that a power cut cannot take it with its synced files. */
+  public static Path createFolder(Path folder, FileAttribute<?>... attributes) throws IOException {
+    Path parent = folder.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(folder)) {
       createFolder(parent);
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, attributes);
       syncFolder(parent);
     }
+    return folder;
   }
 
   /** Deletes a folder and all in it. */

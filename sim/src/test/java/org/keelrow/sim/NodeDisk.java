@@ -24,6 +24,9 @@ final class NodeDisk implements Cache {
   }
 
   @Override
+  public void sync() {}
+
+  @Override
   public void clear() {
     records = new Disk();
     watermark = null;

@@ -10,9 +10,9 @@ import org.keelrow.protocol.store.Write;
  * A node's local copy of its records, in clear. At every start the log brings it up to date, or
  * refills the keepers from it.
  *
- * <p>It needs no sync, but a crash may only lose its latest changes, never earlier ones. While the
- * node runs it must store only writes that are saved, and a watermark only with or after the last
- * write that the watermark covers.
+ * <p>It need not sync unasked, but a crash may only lose its latest changes, never earlier ones.
+ * While the node runs it must store only writes that are saved, and a watermark only with or after
+ * the last write that the watermark covers.
  */
 public interface Cache extends Store {
   /** The last watermark stored, or null if there is none. */
@@ -26,4 +26,7 @@ public interface Cache extends Store {
 
   /** Applies the writes in order, then stores the watermark if there is one. */
   void apply(List<Write> writes, byte @Nullable [] watermark);
+
+  /** Returns once a power cut can no longer undo what was applied. */
+  void sync();
 }

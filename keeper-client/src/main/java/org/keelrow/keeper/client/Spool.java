@@ -43,7 +43,7 @@ final class Spool implements AutoCloseable {
       if (cache.watermark() == null) {
         install(cache, whole);
       }
-      Files.delete(whole);
+      discard(cache, whole);
     }
   }
 
@@ -66,7 +66,7 @@ final class Spool implements AutoCloseable {
     PlainFiles.syncFolder(
         requireNonNull(whole.toAbsolutePath().getParent())); // The cache is cleared next.
     install(cache, whole);
-    Files.delete(whole);
+    discard(cache, whole);
   }
 
   @Override
@@ -78,6 +78,12 @@ final class Spool implements AutoCloseable {
   private static void install(Cache cache, Path whole) throws IOException {
     cache.clear();
     cache.apply(List.of(), read(whole, writes -> cache.apply(writes, null)));
+  }
+
+  /** Until the cache has synced, the file is the only whole copy on this disk. */
+  private static void discard(Cache cache, Path whole) throws IOException {
+    cache.sync();
+    Files.delete(whole);
   }
 
   /** Returns the watermark, if the file has one yet. */

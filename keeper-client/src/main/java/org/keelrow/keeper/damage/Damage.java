@@ -62,7 +62,7 @@ public record Damage(Path data) {
     try {
       Path note = data.resolve(NOTE);
       Instant found = Files.getLastModifiedTime(note).toInstant();
-      Path aside = Files.createDirectories(aside().resolve(found.toString().replace(':', '-')));
+      Path aside = PlainFiles.createFolder(aside().resolve(found.toString().replace(':', '-')));
       for (String part : parts) {
         if (Files.exists(data.resolve(part))) {
           Files.move(data.resolve(part), aside.resolve(part));

@@ -95,6 +95,16 @@ class RestoreTest {
     assertThat(folder).isEmptyDirectory();
   }
 
+  @Test
+  void aPowerCutJustAfterACopyDoesNotLeaveTheDiskEmpty() throws Exception {
+    Disk disk = diskAt(1);
+    new Restore(NODE, disk).from(keeper(2, copyOf(NODE, 2)), position(2));
+    disk.cutPower();
+
+    assertThat(new Restore(NODE, disk).reached()).isEqualTo(position(2));
+    assertThat(disk.records).isEqualTo(diskAt(2).records).hasSize(3);
+  }
+
   private static Position position(int state) {
     return new Position(Position.FIRST_SEALED_EPOCH, state);
   }
@@ -141,6 +151,7 @@ class RestoreTest {
   private final class Disk implements Cache {
     final Map<Blob, Blob> records = new HashMap<>();
     boolean failing;
+    private boolean synced;
     private byte @Nullable [] watermark;
 
     @Override
@@ -154,7 +165,20 @@ class RestoreTest {
     }
 
     @Override
+    public void sync() {
+      synced = true;
+    }
+
+    /** A clearing is on the disk at once, and what was applied after it may not be. */
+    void cutPower() {
+      if (!synced) {
+        clear();
+      }
+    }
+
+    @Override
     public void clear() {
+      synced = false;
       records.clear();
       watermark = null;
     }

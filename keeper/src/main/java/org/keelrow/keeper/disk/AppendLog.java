@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Damage;
+import org.keelrow.net.PlainFiles;
 
 /**
  * Checksummed records in numbered files. An address is a file's number in the high half and an
@@ -53,7 +54,7 @@ final class AppendLog implements AutoCloseable {
   private boolean dirty;
 
   AppendLog(Path folder, Limits limits) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    this.folder = PlainFiles.createFolder(folder);
     this.limits = limits;
 
     try (Stream<Path> files = Files.list(folder)) {

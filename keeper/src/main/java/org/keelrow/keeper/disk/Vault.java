@@ -1,7 +1,6 @@
 package org.keelrow.keeper.disk;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Seal;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.store.Records;
 import org.rocksdb.RocksDBException;
 
@@ -68,7 +68,7 @@ public final class Vault implements AutoCloseable {
   public Vault(Path folder, Limits limits) throws IOException {
     this.limits = limits;
     intake = new Intake(limits);
-    database = new Database(Files.createDirectories(folder.resolve("records")), limits);
+    database = new Database(PlainFiles.createFolder(folder.resolve("records")), limits);
     log = new AppendLog(folder.resolve("log"), limits);
     writeBehind = new WriteBehind(database, limits);
     recover();

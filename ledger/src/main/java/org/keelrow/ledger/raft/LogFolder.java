@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.apache.ratis.util.FileUtils;
+import org.keelrow.net.PlainFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,7 @@ final class LogFolder {
 
   /** Ratis would open every log that it finds, and apply them all to the one machine. */
   private void refuseOtherLogs(Path folder) throws IOException {
-    try (var logs = Files.newDirectoryStream(Files.createDirectories(folder), "*-*-*-*-*")) {
+    try (var logs = Files.newDirectoryStream(PlainFiles.createFolder(folder), "*-*-*-*-*")) {
       for (Path log : logs) {
         if (!log.equals(storage)) {
           throw new IOException("it holds the log of a network with another genesis");

@@ -3,11 +3,13 @@ package org.keelrow.node.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.CountingInputStream;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.net.ConfigException;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.PrivateFiles;
 
 /**
@@ -115,7 +118,7 @@ final class AuditLog {
       in.skipNBytes(Math.clamp(offset, HEADER.length, Files.size(path)) - HEADER.length);
       while (true) {
         String place = name + ":" + in.getCount();
-        AuditEntry entry = AuditEntry.parseDelimitedFrom(in);
+        AuditEntry entry = readWhole(in);
         if (entry == null) {
           return true;
         } else if (!visitor.test(new Found(entry, place))) {
@@ -125,6 +128,17 @@ final class AuditLog {
     } catch (InvalidProtocolBufferException torn) {
       return true;
     }
+  }
+
+  /**
+   * Null at the end, also if a crash left zeros or part of an entry there. Protobuf's own reader
+   * takes zeros for empty entries, and one that is cut between two fields for whole.
+   */
+  private static @Nullable AuditEntry readWhole(InputStream in) throws IOException {
+    int first = in.read();
+    int length = first < 0 ? 0 : CodedInputStream.readRawVarint32(first, in);
+    byte[] bytes = in.readNBytes(Math.max(0, length));
+    return length > 0 && bytes.length == length ? AuditEntry.parseFrom(bytes) : null;
   }
 
   private List<Long> names() throws IOException {
@@ -146,7 +160,7 @@ final class AuditLog {
     if (file != null && now / DAY_MS == begunMs / DAY_MS && Files.exists(file)) {
       return file;
     }
-    Files.createDirectories(
+    PlainFiles.createFolder(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     // A clock that was put back must not put a file before, or in place of, an older one.
     long name = names().stream().mapToLong(last -> last + 1).reduce(now, Math::max);

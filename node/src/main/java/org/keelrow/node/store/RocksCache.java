@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -33,7 +34,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * Records in RocksDB. Nothing is synced: after a crash RocksDB keeps some prefix of what was
+ * Records in RocksDB. Writes are not synced: after a crash RocksDB keeps some prefix of what was
  * applied, and the watermark in that prefix tells the keepers what to send.
  */
 public final class RocksCache implements Cache, AutoCloseable {
@@ -149,6 +150,15 @@ public final class RocksCache implements Cache, AutoCloseable {
   }
 
   @Override
+  public void sync() {
+    use(
+        db -> {
+          db.syncWal();
+          return null;
+        });
+  }
+
+  @Override
   public void clear() {
     use(
         db -> {
@@ -216,7 +226,7 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   private RocksDB open() {
     try {
-      Files.createDirectories(folder);
+      PlainFiles.createFolder(folder);
       ensureALog();
       RocksDB opened = RocksDB.open(options, folder.toString());
       try {

@@ -1,0 +1,59 @@
+package org.keelrow.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.AuditEntry;
+
+class AuditLogTest {
+  private static final AuditEntry FIRST =
+      AuditEntry.newBuilder().setToken("operator").setParty("miller").build();
+  private static final AuditEntry LAST = FIRST.toBuilder().setParty("charterer").build();
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void writeTwoEntries() throws IOException {
+    AuditLog log = new AuditLog(folder);
+    log.add(FIRST);
+    log.add(LAST);
+    log.sync();
+  }
+
+  @Test
+  void noPartOfATornEntryIsShownAsAnEntry() throws IOException {
+    byte[] whole = Files.readAllBytes(file());
+    for (int lost = 1; lost <= LAST.getSerializedSize(); lost++) {
+      Files.write(file(), Arrays.copyOf(whole, whole.length - lost));
+      assertThat(entries()).as("with %d bytes lost", lost).containsExactly(FIRST);
+    }
+  }
+
+  @Test
+  void zerosThatAPowerCutLeftAreNoEntries() throws IOException {
+    Files.write(file(), new byte[100], StandardOpenOption.APPEND);
+    assertThat(entries()).containsExactly(FIRST, LAST);
+  }
+
+  private List<AuditEntry> entries() {
+    List<AuditEntry> found = new ArrayList<>();
+    new AuditLog(folder).scan("", 0, each -> found.add(each.entry()));
+    return found;
+  }
+
+  private Path file() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.findAny().orElseThrow();
+    }
+  }
+}
