@@ -1,23 +1,15 @@
 package org.keelrow.drill.remote;
 
-import com.linecorp.armeria.client.ClientFactory;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.api.KeelrowClient;
 import org.keelrow.deploy.Child;
 import org.keelrow.deploy.Home;
-import org.keelrow.deploy.LocalApi;
 import org.keelrow.deploy.Readiness;
-import org.keelrow.deploy.Site;
 import org.keelrow.drill.market.Market;
 import org.keelrow.drill.run.Access;
 import org.keelrow.drill.run.DrillException;
@@ -27,13 +19,11 @@ import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Testbed;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.rig.RemoteRig;
 
 /** A network that {@link Spread} laid out and that others run. Closing it only lets go. */
 public final class RemoteNetwork implements Testbed {
-  /** A machine that is lost closes no connection, so only an unanswered ping ends its stream. */
-  private static final Duration PING_GAP = Duration.ofSeconds(5);
-
-  private final List<ClientFactory> factories = new ArrayList<>();
+  private final RemoteRig rig;
   private final Readiness readiness;
   private final Access access;
   private final List<Home> homes;
@@ -41,17 +31,17 @@ public final class RemoteNetwork implements Testbed {
 
   /** Reads addresses, certificates and tokens from a copy of the machines' folders. */
   public RemoteNetwork(Market market, Path folder) {
-    List<Site> sites = sites(folder);
-    Genesis genesis = sites.getFirst().genesis();
+    this.rig = new RemoteRig(folder);
+    Genesis genesis = rig.anySite().genesis();
     if (!genesis.params().equals(market.scenario().ledger())
         || !genesis.channels().equals(market.funding().channels())) {
       throw new DrillException(folder + " was laid out for another scenario or scale.");
     }
-    this.homes = sites.stream().flatMap(site -> site.homes().stream()).toList();
+    this.homes = rig.homes();
     List<NodeApi> nodes = new ArrayList<>();
     Map<String, NodeApi> byParty = new HashMap<>();
     for (Home home : homes.stream().filter(Home::isNode).toList()) {
-      NodeApi node = connect(home);
+      NodeApi node = new NodeApi(home.name(), rig.connect(home));
       nodes.add(node);
       home.parties().forEach(party -> byParty.put(party, node));
     }
@@ -62,29 +52,8 @@ public final class RemoteNetwork implements Testbed {
     if (hosts.contains(null)) {
       throw new DrillException(folder + " lacks the folder of a machine.");
     }
-    this.readiness = new Readiness(sites.getFirst());
+    this.readiness = new Readiness(rig.anySite());
     this.access = new Access(genesis, readiness.ledger(), nodes, hosts);
-  }
-
-  private static List<Site> sites(Path folder) {
-    try (Stream<Path> children = Files.list(folder)) {
-      List<Site> sites = children.sorted().map(Site::new).filter(Site::exists).toList();
-      if (sites.isEmpty()) {
-        throw new DrillException(folder + " holds no machine's folder.");
-      }
-      return sites;
-    } catch (IOException e) {
-      throw new DrillException(folder + " cannot be listed: " + e);
-    }
-  }
-
-  private NodeApi connect(Home home) {
-    LocalApi api = home.api();
-    var builder = KeelrowClient.connections().pingInterval(PING_GAP);
-    api.trust().ifPresent(own -> builder.tlsCustomizer(tls -> tls.trustManager(own)));
-    ClientFactory factory = builder.build();
-    factories.add(factory);
-    return new NodeApi(home.name(), new KeelrowClient(api.uri(), home.operatorToken(), factory));
   }
 
   @Override
@@ -123,7 +92,7 @@ public final class RemoteNetwork implements Testbed {
     if (gauges != null) {
       gauges.close();
     }
-    factories.forEach(ClientFactory::closeAsync);
+    rig.close();
     readiness.close();
   }
 }

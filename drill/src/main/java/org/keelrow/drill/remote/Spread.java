@@ -15,15 +15,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.DeployException;
-import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Placement;
-import org.keelrow.deploy.Site;
 import org.keelrow.drill.crew.Drivers;
 import org.keelrow.drill.market.Founders;
 import org.keelrow.drill.market.Market;
-import org.keelrow.net.Address;
 import org.keelrow.net.PlainFiles;
+import org.keelrow.rig.Reachable;
 
 /**
  * Lays a market out over machines, with one node on each working machine. Parties are spread by
@@ -74,9 +72,7 @@ public final class Spread {
 
   /** Writes a folder for each machine, and returns a line for each process. */
   public List<String> write(Path folder) {
-    Blueprint blueprint = blueprint();
-    Layout.write(
-        blueprint, server -> new Site(folder.resolve(placement.machineOf(server.name()).name())));
+    List<String> processes = new Reachable(placement).write(blueprint(), folder);
     Drivers.writeKey(folder);
     PlainFiles.write(
         folder.resolve(APART_FILE),
@@ -84,34 +80,13 @@ public final class Spread {
             .map(machine -> machine.name() + "\n")
             .collect(Collectors.joining())
             .getBytes(StandardCharsets.UTF_8));
-    return blueprint.servers().stream()
-        .map(server -> server.name() + " " + server.address())
-        .toList();
+    return processes;
   }
 
   Blueprint blueprint() {
+    Reachable placed = new Reachable(placement);
     return new Founders(market, hosts)
-        .on(
-            placement.replicas().stream().map(this::reachable).toList(),
-            placement.keepers().stream().map(this::reachable).toList(),
-            placement.nodes(Founders.policy(market)).stream().map(this::reachable).toList());
-  }
-
-  private Blueprint.Node reachable(Blueprint.Node node) {
-    Address api = new Address(node.server().address().host(), node.api().port());
-    return new Blueprint.Node(reachable(node.server()), api, node.keepers(), node.policy());
-  }
-
-  /** The drill asks each process's monitor what it has used. */
-  private Blueprint.Server reachable(Blueprint.Server server) {
-    Address own = server.monitor();
-    int port = own != null ? own.port() : placement.sparePort(server.name());
-    return new Blueprint.Server(
-        server.name(),
-        server.address(),
-        server.proxy(),
-        server.resources(),
-        new Address(server.address().host(), port));
+        .on(placed.replicas(), placed.keepers(), placed.nodes(Founders.policy(market)));
   }
 
   private void placeHubs(int processes) {
