@@ -6,20 +6,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.check.clients.Client;
 import org.keelrow.check.clients.Day;
-import org.keelrow.check.faults.Nemesis;
+import org.keelrow.check.faults.Cast;
+import org.keelrow.check.faults.Faults;
+import org.keelrow.check.faults.Network;
+import org.keelrow.check.faults.RemoteNetwork;
 import org.keelrow.check.faults.Testbed;
 import org.keelrow.check.judge.History;
 import org.keelrow.check.judge.Promise;
 import org.keelrow.check.judge.Verdict;
 import org.keelrow.check.record.RecordFile;
 import org.keelrow.deploy.Folders;
+import org.keelrow.deploy.Machine;
 import org.keelrow.rig.Progress;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -59,10 +66,41 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Run nothing, and judge this record of an earlier run.")
   private @Nullable Path earlier;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable LayOut layOut;
+
+  @Option(
+      names = "--attach",
+      paramLabel = "FOLDER",
+      description = "Start and break nothing: use the running network that --lay-out wrote there.")
+  private @Nullable Path attach;
+
+  private static final class LayOut {
+    @Option(
+        names = "--lay-out",
+        paramLabel = "FOLDER",
+        required = true,
+        description = "Run nothing: write a folder there for each machine, for 'keelrow run'.")
+    Path folder;
+
+    @Option(
+        names = "--hosts",
+        paramLabel = "FILE",
+        required = true,
+        description = "The machines, one a line: HOST[:FIRST_PORT] [CORES GIB]. Default: 1 and 4.")
+    Path hosts;
+  }
+
   private final Progress progress = new Progress();
 
   @Override
   public Integer call() throws IOException {
+    require(
+        Stream.of(earlier, layOut, attach).filter(Objects::nonNull).count() <= 1,
+        "--lay-out, --attach and --record are separate steps");
+    if (layOut != null) {
+      return write(layOut);
+    }
     if (earlier != null) {
       return judge(earlier) ? 0 : 1;
     }
@@ -77,30 +115,44 @@ public final class CheckCommand implements Callable<Integer> {
     if (holds && work == null) {
       Folders.delete(folder);
     } else {
-      log("The record and the processes' logs are in " + folder);
+      log(
+          (attach == null ? "The record and the processes' logs are in " : "The record is in ")
+              + folder);
     }
     return holds ? 0 : 1;
+  }
+
+  private int write(LayOut options) {
+    require(Files.isReadable(options.hosts), "--hosts: " + options.hosts + " cannot be read");
+    try {
+      RemoteNetwork.layOut(Machine.read(options.hosts, 1, 4), options.folder)
+          .forEach(spec.commandLine().getOut()::println);
+      return 0;
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), options.hosts + ": " + e.getMessage(), e);
+    }
   }
 
   private void record(Path folder, Path file) throws IOException {
     Random random = new Random(seed);
     try (RecordFile record = new RecordFile(file);
-        Testbed network = new Testbed(folder)) {
-      log("seed " + seed + ": starting a network");
+        Network network = attach == null ? new Testbed(folder) : new RemoteNetwork(attach)) {
+      log("seed " + seed + ": waiting for the network");
       network.awaitReady();
       Function<String, Client> client = party -> new Client(party, network.apiOf(party), record);
       Day day =
           new Day(
-              Testbed.TRADERS.stream().map(client).toList(),
-              Testbed.HUBS.stream().map(client).toList(),
+              Cast.TRADERS.stream().map(client).toList(),
+              Cast.HUBS.stream().map(client).toList(),
               record,
               new Random(random.nextLong()));
       day.begin();
-      Nemesis nemesis = new Nemesis(network, record, new Random(random.nextLong()), this::log);
-      nemesis.run(Duration.ofSeconds(seconds));
+      Faults faults = network.faults(record, new Random(random.nextLong()), this::log);
+      log("trading for " + seconds + " s");
+      faults.run(Duration.ofSeconds(seconds));
       log("cashing out");
       day.end();
-      nemesis.noteCrashes();
+      faults.noteCrashes();
     }
   }
 

@@ -27,7 +27,7 @@ import org.keelrow.rig.Member.Hold;
  * Breaks a network in rounds, within what the documents assume: one keeper and one replica at a
  * time unless everything goes at once, and no second bad disk until the first has caught up.
  */
-public final class Nemesis {
+final class Nemesis implements Faults {
   private enum Fault {
     KILL,
     PAUSE,
@@ -68,7 +68,7 @@ public final class Nemesis {
   /** Of those, the ones that have not yet stopped in order to mend it, which each may do once. */
   private final Set<String> mayStop = ConcurrentHashMap.newKeySet();
 
-  public Nemesis(Testbed network, RecordFile record, Random random, Consumer<String> log) {
+  Nemesis(Testbed network, RecordFile record, Random random, Consumer<String> log) {
     this.network = network;
     this.record = record;
     this.random = random;
@@ -76,7 +76,7 @@ public final class Nemesis {
     this.log = log;
   }
 
-  /** Returns once the time is up and the network is whole again, or never will be. */
+  @Override
   public void run(Duration length) {
     long began = System.nanoTime();
     Tasks.sleep(2000);
@@ -118,7 +118,8 @@ public final class Nemesis {
     awaitWhole();
   }
 
-  /** Notes each process that has stopped by itself, and starts it again. */
+  /** Also starts each of them again. */
+  @Override
   public void noteCrashes() {
     for (Member member : network.rig.members()) {
       Child child = member.child();

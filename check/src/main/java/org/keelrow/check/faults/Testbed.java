@@ -3,38 +3,31 @@ package org.keelrow.check.faults;
 import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
+import org.keelrow.check.record.RecordFile;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Fleet;
 import org.keelrow.deploy.Resources;
-import org.keelrow.protocol.chain.Genesis;
-import org.keelrow.protocol.chain.Params;
-import org.keelrow.protocol.chain.Profile;
-import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.rig.Addresses;
 import org.keelrow.rig.Member;
 import org.keelrow.rig.Rig;
 import org.keelrow.rig.Wires;
 
 /** Three replicas, three keepers, two nodes of traders and two of hubs, on a fast clock. */
-public final class Testbed implements AutoCloseable {
-  public static final List<String> TRADERS = List.of("ann", "bob", "cat", "dan");
-  public static final List<String> HUBS = List.of("north", "east", "south", "west");
-
+public final class Testbed implements Network {
   static final List<String> REPLICAS = List.of("ledger-0", "ledger-1", "ledger-2");
   static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
-  static final List<String> NODES = List.of("traders-0", "traders-1", "hubs-0", "hubs-1");
+  static final List<String> NODES = Cast.NODES;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  private static final Params CLOCK = new Params(150, 300, 40, 160, Params.AS_MANY_AS_FIT, 1, 500);
-  private static final long FUNDS = 100_000_000_000L;
   private static final Duration ROUND_TRIP = Duration.ofMillis(4);
 
   final Rig rig;
@@ -44,12 +37,19 @@ public final class Testbed implements AutoCloseable {
     rig = new Rig(folder, new Wires(ROUND_TRIP, true), Testbed::blueprint, Fleet::start);
   }
 
+  @Override
   public void awaitReady() {
     rig.awaitReady(PATIENCE);
   }
 
+  @Override
   public KeelrowClient apiOf(String party) {
-    return rig.api(nodeOf(party));
+    return rig.api(Cast.nodeOf(party));
+  }
+
+  @Override
+  public Faults faults(RecordFile record, Random random, Consumer<String> log) {
+    return new Nemesis(this, record, random, log);
   }
 
   List<String> names() {
@@ -67,7 +67,7 @@ public final class Testbed implements AutoCloseable {
     return status(rig.api(node)).filter(now -> !now.getReady()).isPresent();
   }
 
-  private static boolean hasAllKeepers(KeelrowClient node) {
+  static boolean hasAllKeepers(KeelrowClient node) {
     return status(node).filter(now -> now.getKeepersInStep() == KEEPERS.size()).isPresent();
   }
 
@@ -79,39 +79,15 @@ public final class Testbed implements AutoCloseable {
     }
   }
 
-  private static String nodeOf(String party) {
-    return HUBS.contains(party)
-        ? "hubs-" + HUBS.indexOf(party) % 2
-        : "traders-" + TRADERS.indexOf(party) % 2;
-  }
-
   private static Blueprint blueprint(Addresses addresses) {
     Function<String, Blueprint.Server> server = name -> addresses.server(name, Resources.LIGHT);
-    List<Blueprint.Party> parties = new ArrayList<>();
-    HUBS.forEach(
-        hub ->
-            parties.add(
-                new Blueprint.Party(
-                    hub, nodeOf(hub), FUNDS, new Profile.Offer(150_000, 1, FUNDS))));
-    TRADERS.forEach(
-        trader -> parties.add(new Blueprint.Party(trader, nodeOf(trader), FUNDS, null)));
-    List<Genesis.Channel> channels = new ArrayList<>();
-    for (int hub = 0; hub < HUBS.size(); hub++) {
-      for (int other = hub + 1; other < parties.size(); other++) {
-        channels.add(new Genesis.Channel(hub, other, new Amounts(FUNDS, FUNDS)));
-      }
-    }
-    return new Blueprint(
-        CLOCK,
-        null,
+    return Cast.on(
         REPLICAS.stream().map(server).toList(),
         KEEPERS.stream().map(server).toList(),
         NODES.stream()
             .map(
                 node -> new Blueprint.Node(server.apply(node), addresses.next(), KEEPERS, Map.of()))
-            .toList(),
-        parties,
-        channels);
+            .toList());
   }
 
   @Override
