@@ -131,6 +131,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Testing and reviews
 
 - [simulator](simulator.md): Simulating the real state machines against cheats.
+- [known-failures](known-failures.md): Faults of other systems, with the test for each, and what is fuzzed.
 - [promise-check](promise-check.md): The promise check, and what it found.
 - [audit-model](audit-model.md): How the drill's audit knows what is owed.
 - [auditing-unjudged-pots](auditing-unjudged-pots.md): Auditing an exit whose pots are not judged yet.
