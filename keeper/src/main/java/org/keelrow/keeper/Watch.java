@@ -217,7 +217,12 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   /** Completes when the ledger has replied to them all, or could not be reached. */
   private CompletableFuture<?> send(List<Answer> found) {
     answers.addAndGet(found.size());
-    return CompletableFuture.allOf(found.stream().map(submit).toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(
+        found.stream().map(this::send).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> send(Answer answer) {
+    return submit.apply(answer).whenComplete((_, _) -> tower.onReply(answer));
   }
 
   private void locked(Runnable task) {

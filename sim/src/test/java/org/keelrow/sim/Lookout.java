@@ -75,18 +75,20 @@ final class Lookout {
     }
   }
 
+  /** An answer that is waiting already takes no more work, and one reply serves for both. */
   private void submit(List<Answer> answers) {
-    if (keepers.watching && !stopped) {
-      for (Answer answer : answers) {
-        if (waiting.add(answer)) {
-          world.clock.at(work(world.plan.keeperTicks()), () -> send(answer));
-        }
+    for (Answer answer : answers) {
+      if (keepers.watching && !stopped && waiting.add(answer)) {
+        world.clock.at(work(world.plan.keeperTicks()), () -> send(answer));
+      } else {
+        tower.onReply(answer);
       }
     }
   }
 
   private void send(Answer answer) {
     waiting.remove(answer);
+    tower.onReply(answer);
     if (!stopped) {
       world.chain.send(name, answer, false);
     }

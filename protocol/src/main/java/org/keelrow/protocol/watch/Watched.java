@@ -58,6 +58,18 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
     return new Blob(Arrays.copyOfRange(key, Integer.BYTES, key.length));
   }
 
+  static Blob subjectOf(Answer answer) {
+    byte[] key =
+        switch (answer) {
+          case Answer.OnChannel on ->
+              Records.key(0, Records.Kind.CHANNEL, on.version().body().channel());
+          case Answer.OnContract on ->
+              Records.key(0, Records.Kind.CONTRACT, on.version().body().contract());
+          case Answer.OnLease on -> Records.key(0, Records.Kind.LEASE, on.lease());
+        };
+    return subjectOf(key);
+  }
+
   /** The same, but with an earlier one's equal subject, so that the heap holds only one. */
   Watched after(Watched earlier) {
     long first = earlier.end == end ? earlier.firstAnswer : NO_ANSWER;
@@ -110,21 +122,11 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
   @Nullable Answer answerIn(byte[] record) {
     try {
       Answer answer = Records.answer(record);
-      return answer != null && answer.rank() > shown && isAbout(answer) ? answer : null;
+      return answer != null && answer.rank() > shown && subjectOf(answer).equals(subject)
+          ? answer
+          : null;
     } catch (Malformed notARecord) {
       return null; // One node's bad record must not stop the defence of the others.
     }
-  }
-
-  private boolean isAbout(Answer answer) {
-    byte[] key =
-        switch (answer) {
-          case Answer.OnChannel on ->
-              Records.key(0, Records.Kind.CHANNEL, on.version().body().channel());
-          case Answer.OnContract on ->
-              Records.key(0, Records.Kind.CONTRACT, on.version().body().contract());
-          case Answer.OnLease on -> Records.key(0, Records.Kind.LEASE, on.lease());
-        };
-    return subjectOf(key).equals(subject);
   }
 }

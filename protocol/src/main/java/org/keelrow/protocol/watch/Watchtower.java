@@ -27,7 +27,8 @@ import org.keelrow.protocol.store.Write;
  *
  * <p>The ledger rations windows, but a cheat can hand over any number of withheld versions during
  * one. So only a window's first answer is urgent. Further ones wait in turn for {@link
- * #reviewFurther}, and all that are saved meanwhile become one.
+ * #reviewFurther}, and all that are saved meanwhile become one. A repeat would carry the latest of
+ * them, so it waits until the caller has told {@link #onReply} of the window's earlier answers.
  */
 public final class Watchtower {
   /** A keeper's records. */
@@ -59,6 +60,9 @@ public final class Watchtower {
 
   /** By height, the disputes to look at again, each with the highest rank that was answered. */
   private final TreeMap<Long, Map<Blob, Long>> calendar = new TreeMap<>();
+
+  /** By subject, how many answers the ledger has yet to reply to. */
+  private final Map<Blob, Integer> onTheirWay = new ConcurrentHashMap<>();
 
   private long height;
 
@@ -108,6 +112,15 @@ public final class Watchtower {
     while (!calendar.isEmpty() && calendar.firstKey() <= height) {
       calendar.pollFirstEntry().getValue().forEach(this::repeatUnlessShown);
     }
+  }
+
+  /**
+   * The ledger has replied to an answer, or could not be reached. Call it once for each that was
+   * given to submit. Any thread may.
+   */
+  public void onReply(Answer answer) {
+    onTheirWay.computeIfPresent(
+        Watched.subjectOf(answer), (_, count) -> count > 1 ? count - 1 : null);
   }
 
   /** Records have changed without {@link #onSave}, so every dispute needs a {@link #review}. */
@@ -208,9 +221,18 @@ public final class Watchtower {
 
   private void repeatUnlessShown(Blob subject, long answered) {
     Watched dispute = open.get(subject);
-    if (dispute != null && dispute.shown() < answered) {
+    if (dispute == null || dispute.shown() >= answered) {
+      return;
+    }
+    if (onTheirWay.containsKey(subject)) {
+      repeatAt(height + 1, subject, answered);
+    } else {
       makeDue(dispute);
     }
+  }
+
+  private void repeatAt(long block, Blob subject, long answered) {
+    calendar.computeIfAbsent(block, _ -> new LinkedHashMap<>()).merge(subject, answered, Math::max);
   }
 
   private void makeDue(Watched dispute) {
@@ -244,9 +266,8 @@ public final class Watchtower {
       if (dispute.isFirst(highest)) {
         open.put(dispute.subject(), dispute.firstAnsweredWith(highest));
       }
-      calendar
-          .computeIfAbsent(height + (endIsNear ? 1 : repeatBlocks), _ -> new LinkedHashMap<>())
-          .merge(dispute.subject(), highest, Math::max);
+      onTheirWay.merge(dispute.subject(), answers.size(), Integer::sum);
+      repeatAt(height + (endIsNear ? 1 : repeatBlocks), dispute.subject(), highest);
     }
     return answers;
   }

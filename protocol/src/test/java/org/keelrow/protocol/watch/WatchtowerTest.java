@@ -72,7 +72,7 @@ class WatchtowerTest {
   void aSaveDuringADisputeIsShownAndRepeated() {
     assertThat(block(100, channel(4, WINDOW))).isEmpty();
     assertThat(tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(4)))).isEmpty();
-    assertThat(tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(5)))).hasSize(1);
+    assertThat(submit(tower.onSave(hold(VICTIM, channel(4, WINDOW), onChannel(5))))).hasSize(1);
     assertThat(heightsAnswered(101, 104)).containsExactly(103L);
   }
 
@@ -91,6 +91,20 @@ class WatchtowerTest {
     assertThat(block(102, channel(9, WINDOW))).isEmpty();
     assertThat(block(104)).as("its repeat is not urgent either").isEmpty();
     assertThat(further(9)).containsExactly(encoded(onLease(active(50))));
+  }
+
+  @Test
+  void anAnswerOnItsWayIsNotRepeatedWithEachNewVersion() {
+    block(100, handOff(null));
+    List<Answer> first = tower.onSave(hold(HUB, handOff(null), onLease(active(1))));
+    for (int number = 2; number <= 20; number++) {
+      tower.onSave(hold(HUB, handOff(null), onLease(active(number))));
+      assertThat(block(99 + number)).isEmpty();
+    }
+
+    submit(first);
+
+    assertThat(block(120)).as("the first was lost").containsExactly(encoded(onLease(active(20))));
   }
 
   @Test
@@ -225,11 +239,16 @@ class WatchtowerTest {
   private List<Blob> block(long height, Status... statuses) {
     Block block = new Block(height, false, List.of(), List.of(statuses));
     tower.onBlock(block);
-    return tower.review(this::values).stream().map(WatchtowerTest::encoded).toList();
+    return submit(tower.review(this::values));
   }
 
   private List<Blob> further(int most) {
-    return tower.reviewFurther(this::values, most).stream().map(WatchtowerTest::encoded).toList();
+    return submit(tower.reviewFurther(this::values, most));
+  }
+
+  private List<Blob> submit(List<Answer> answers) {
+    answers.forEach(tower::onReply);
+    return answers.stream().map(WatchtowerTest::encoded).toList();
   }
 
   private List<byte[]> values(byte[] key) {
