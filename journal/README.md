@@ -35,6 +35,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [packed-hand-offs](packed-hand-offs.md): Why deadlines were missed on a ledger that had room.
 - [silent-hubs](silent-hubs.md): Leaving a silent hub when nobody gives the word.
 - [exit-costs](exit-costs.md): What nodes do for each lease of a dead hub.
+- [verdict-before-channel](verdict-before-channel.md): Why a party gets a lease's verdict before it closes an unpaid channel.
 - [claim-in-mid-step](claim-in-mid-step.md): A lost bond, and what else 200,000 seeds found in the rebuilt party.
 - [exit-by-channel](exit-by-channel.md): Repaying with no write of a lease, and with fewer versions.
 - [exit-tail](exit-tail.md): What an update waits for during an exit.

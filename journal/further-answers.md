@@ -26,9 +26,21 @@ That price showed at once. In 8 of the next 400,000 seeds an honest end claimed 
 bound the answers and open every claim at once, and a lost settlement is worse than a longer option. So promise 10 now names that wait. The check still demands that the party has claimed in time,
 and lets its claim wait only through blocks that spend their whole ration.
 
+## Repeats
+
+Seed 70012455 lost an end a confirmed version of its contract. The slow keeper had fallen a block behind, so its first answers were due a repeat before they had left. A repeat reads the record again, and the cheats had handed over another renewal by then.
+So it was a new answer, it counted as urgent, and it put the keeper further behind. From block 32 to 47 nothing that it sent was of use, and eleven claims on contracts went unanswered. The real keeper had the same order, since its queue merges only equal answers.
+
+| option | result |
+|---|---|
+| Treat a repeat as a further answer | Not built. A first answer that was lost would wait behind every busy window. |
+| Keep each first answer, and repeat those bytes | Not built. A mass exit's answers would fill the keeper's heap. |
+| Drop queued answers whose window has ended | Not built. It shortens the queue only after answers have been missed. |
+| Repeat only once the ledger has replied to the window's earlier answers | Chosen. It costs a counter for each answer on its way, and the seed passes unchanged. |
+
 ## Checks that had been loosened
 
-The overworked schedules had skipped all of `Exits` for one seed, 115155. They now excuse only a claim on a channel one of whose parties still waits for the verdict on a torn open, three windows after its arm-by.
+The overworked schedules had skipped all of `Exits` for one seed, 115155. They then excused only a claim on a channel one of whose parties still waited for the verdict on a torn open, and [now excuse none](verdict-before-channel.md).
 Poor hubs had been left out of the trade after the faults, and now may refuse it only while their reserve is short.
 
 I also tried to let `OptionAudit` excuse a move only if its owner had approved it. Seed 111097 showed that this is wrong: trust approves a move with a route too, with no command.

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
@@ -46,6 +47,9 @@ final class Chain {
 
   /** The chance in a hundred that a party's submission is lost. A keeper's always arrives. */
   int lossPercent;
+
+  /** The parties whose transactions never get their turn. Answers still do. */
+  IntPredicate heldUp = _ -> false;
 
   /** The most places that one block gave to answers that could not wait. */
   int mostLastAnswers;
@@ -92,7 +96,8 @@ final class Chain {
 
   void send(Object who, Submission submission, boolean mayBeLost) {
     world.archive.note(submission);
-    if (mayBeLost && dice.percent(lossPercent)) {
+    if ((mayBeLost && dice.percent(lossPercent))
+        || (submission instanceof Tx tx && heldUp.test(tx.sender()))) {
       world.trace.log(who, "loses submission", submission);
     } else {
       world.clock.after(dice.between(1, 200), () -> submitNow(who, submission));

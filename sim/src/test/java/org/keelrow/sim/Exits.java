@@ -3,7 +3,6 @@ package org.keelrow.sim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.keelrow.protocol.chain.Status;
@@ -25,8 +24,6 @@ final class Exits {
   /** The least that each channel has held. */
   private final Map<Integer, Long> leastHeld = new HashMap<>();
 
-  private final Set<Integer> excused = new HashSet<>();
-
   Exits(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
@@ -44,9 +41,7 @@ final class Exits {
       leastHeld.merge(channel.id(), channel.holds(), Math::min);
       if (channel.window() != null && channel.accounts().stream().allMatch(world.plan::isHonest)) {
         Check.LEAVES_ALONE.that(
-            isClosedByItsOwner(channel) || outwaitedTheRation(channel),
-            "a channel was claimed for no reason: %s",
-            channel);
+            isClosedByItsOwner(channel), "a channel was claimed for no reason: %s", channel);
       }
     }
     if (status instanceof Status.Lease lease
@@ -111,26 +106,6 @@ final class Exits {
       Check.LEAVES_ALONE.that(
           proxy == null, "a working neighbour did not repay %s", String.valueOf(lease));
     }
-  }
-
-  /** At a ration of three, the verdicts on a crowd of torn opens can outlast a party's patience. */
-  private boolean outwaitedTheRation(Status.Channel channel) {
-    if (world.plan.isOverworked()
-        && world.archive.leases.values().stream()
-            .filter(terms -> terms.channels().contains(channel.id()))
-            .anyMatch(terms -> isATornOpenLongUndecided(terms, channel))) {
-      excused.add(channel.id());
-    }
-    return excused.contains(channel.id());
-  }
-
-  private boolean isATornOpenLongUndecided(LeaseTerms terms, Status.Channel channel) {
-    Status.Lease status = world.chain.ledger.lease(terms.address());
-    return world.height() >= terms.armBy() + 3L * world.window()
-        && status != null
-        && status.window() != null
-        && channel.accounts().contains(status.window().sender())
-        && world.defences.termsSaved(status.window().sender(), terms.address()).isEmpty();
   }
 
   private boolean isClosedByItsOwner(Status.Channel channel) {

@@ -97,7 +97,12 @@ public class MachineContext {
 
   /** The height by which a silence that began at {@code since} has lasted too long. */
   public final long outOfPatience(long since) {
-    return Math.max(since + margins.patience(), startedAt() + margins.window());
+    return outOfTime(since, margins.patience());
+  }
+
+  /** The same for a wait of so many blocks. It lasts at least a window beyond a restart. */
+  public final long outOfTime(long since, long wait) {
+    return Math.max(since + wait, startedAt() + margins.window());
   }
 
   /**

@@ -105,7 +105,12 @@ public record Margins(Params params) {
 
   /** How long to wait for a silent party before going to the ledger without it. */
   public long patience() {
-    return Math.max(3L * window(), params.lease() / 8);
+    return Math.max(leastPatience(), params.lease() / 8);
+  }
+
+  /** How long a party that has been waited for already gets, once it has all that it needs. */
+  public long leastPatience() {
+    return 3L * window();
   }
 
   /**

@@ -89,7 +89,10 @@ final class LeaseClaims {
     }
     if (lease.agreement().closed() != null && inClosedChannel) {
       claim(c, lease, lease.agreement().closed(), lease.since(), repeat);
-    } else if (lease.heldRank() == 0 && (lease.round.hasSigned() || inClosedChannel)) {
+    } else if (lease.heldRank() == 0
+        && (lease.round.hasSigned()
+            || inClosedChannel
+            || Arrears.needAVerdict(c, lease, Grounds.toRemove(c, lease)))) {
       // A torn open. Hubs go first, since they have many of them to a transaction.
       claim(
           c,

@@ -49,10 +49,7 @@ final class LeaseProxies {
             channel.peer(), new LeaseMessage.Complete(lease.terms, lease.agreement().closed()));
       }
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
-      if (verdict != null
-          && proxy != null
-          && c.height() >= Math.max(c.outOfPatience(lease.since()), refundableFrom(c, lease))
-          && proxy.pays(lease.terms, hop, verdict).of(lease.sideOn(hop)) > 0) {
+      if (verdict != null && Arrears.closeTheChannel(c, lease, hop, verdict)) {
         c.claim(channel, "the neighbour would not pay out lease " + lease.address);
       }
     }
@@ -150,12 +147,5 @@ final class LeaseProxies {
   /** Rule 5. */
   private static boolean mayAdd(LeaseContext c, LeaseState lease) {
     return !lease.isAbandoned() && !lease.round.hasSigned() && c.height() <= lease.terms.armBy();
-  }
-
-  /** A neighbour that signed a lease which never armed can refund only after the verdict VOID. */
-  private static long refundableFrom(LeaseContext c, LeaseState lease) {
-    return lease.verdict() == null && lease.isAbandoned()
-        ? lease.terms.armBy() + c.margins.patience()
-        : 0;
   }
 }

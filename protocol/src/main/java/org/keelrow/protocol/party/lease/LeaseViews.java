@@ -148,6 +148,8 @@ public final class LeaseViews implements SavedProxies {
           case RECOVERING, ENDED ->
               Math.max(window == null ? lease.since() : window.end(), lease.terms.armBy());
         };
-    return decided + margins.patience() + 3L * params.window();
+    long ownClaim =
+        Arrears.mayAwaitTheRation(lease) ? params.window() + margins.leastPatience() : 0;
+    return decided + margins.patience() + ownClaim + 3L * params.window();
   }
 }

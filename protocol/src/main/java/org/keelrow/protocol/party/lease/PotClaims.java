@@ -189,7 +189,7 @@ final class PotClaims {
   }
 
   private static boolean isNeeded(LeaseContext c, LeaseState lease, @Nullable Verdict grounds) {
-    if (grounds == null) {
+    if (grounds == null || Arrears.needAVerdict(c, lease, grounds)) {
       return true;
     }
     boolean stands = grounds instanceof Verdict.HandedOff;
