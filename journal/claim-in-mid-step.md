@@ -6,11 +6,16 @@
 |---|---|---|
 | 50100979, 50124879 | An honest party lost its bond. | Fixed. |
 | 50120534, 50129218, 50177416 | The new invariant against debt failed. | The invariant was wrong for a fenced copy. |
-| 50020575 | A hub claimed a channel to an honest neighbour, whose claims on torn opens waited behind a ration of a few a block. | Open. The check excuses that wait only once the claim has a window, and this one was still queued. |
-| 50030226 | A statement lacked the last block's fees one second after that block. It has them after three. | Open. |
+| 50020575 | A hub claimed a channel to an honest neighbour, whose claims on torn opens waited behind a ration of a few a block. | [Fixed](verdict-before-channel.md). |
+| 50030226 | A statement lacked the last block's fees one block's time after that block. | The audit read too soon; see below. |
 
 **The lost bond.** A lease takes in its waiting statuses when a proposal names it. If one shows a pot under invented terms, it has the channel claimed there and then.
 `ChannelVersions.consider` had already checked that the channel was usable, and went on to accept. That made the party's own claim stale. It now checks again before it signs, and so does `propose`.
 We first blamed the change that applies small versions late, because it was the newest. The traces showed the claim and the acceptance leaving together, which that change could not explain.
 
 **The invariant.** In each case the party held a version below the ledger's floor. In the one that we traced it had been started twice, and the old copy saw the new copy's withdrawal. Such a version cannot stand, so the invariant now leaves it out.
+That is wider than "fenced", and a party cannot know that it is fenced. So the simulator now checks from outside that no floor passes the version that an honest party has saved, which every copy that is not fenced holds.
+No random cheat asks for such a floor, so `FloorTest` does, and the mutation `any-floor` fails that check.
+
+**The fees.** The last block had 208 statuses, and this party spends 0.3% of a block on each status and each record. It was in the middle of that work, with nothing saved yet, when the audit read its books.
+A longer fixed wait would also have passed a party that puts its booking off. The audit now reads after one block as before, unless an honest party is in a turn or waits for a save. It then waits for that alone, and fails after seven more blocks.

@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class Defences {
   Defences(World world) {
     this.world = world;
     world.chain.watchers.add(block -> block.statuses().forEach(this::check));
+    world.chain.watchers.add(block -> block.statuses().forEach(this::checkFloor));
     world.chain.watchers.add(block -> block.statuses().forEach(this::noteClaim));
     world.chain.watchers.add(block -> block.statuses().forEach(this::waive));
     world.chain.watchers.add(block -> block.statuses().forEach(this::noteTerm));
@@ -155,6 +158,25 @@ final class Defences {
             !backs || !world.plan.isHonest(end) || isClosedBy(end, lease.address()),
             "the lease that backs a live contract is void: %s",
             lease);
+      }
+    }
+  }
+
+  /**
+   * No withdrawal retires the version that an honest party has saved, or it could not claim its
+   * channel. Every copy that is not fenced holds at least that version.
+   */
+  private void checkFloor(Status status) {
+    if (status instanceof Status.Channel channel && channel.floor() > 0 && !channel.closed()) {
+      for (int account : channel.accounts()) {
+        if (world.plan.isHonest(account)) {
+          var saved = requireNonNull(world.host(account).views().channel(channel.id())).signed();
+          Check.CHANNEL_PAYS.that(
+              saved != null && saved.body().number() >= channel.floor(),
+              "%s holds no version that it may claim: %s",
+              world.plan.nameOf(account),
+              channel);
+        }
       }
     }
   }

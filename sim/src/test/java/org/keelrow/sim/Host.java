@@ -167,6 +167,10 @@ final class Host {
         process -> process.give(engine -> engine.onBulkUpdate(account, ticket, requestId, update)));
   }
 
+  boolean isWorking() {
+    return current != null && current.isWorking();
+  }
+
   /** The party's saved records. */
   Views views() {
     return new Views(account, world.network, keepers.disk);

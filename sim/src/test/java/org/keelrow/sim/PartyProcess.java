@@ -57,6 +57,7 @@ final class PartyProcess {
   private boolean inTurn;
   private int written;
   private long lastTicket;
+  private long savedTicket;
   private long nanos;
   private boolean alive = true;
   private boolean fenced;
@@ -122,6 +123,11 @@ final class PartyProcess {
       fenced = true;
       disk = disk.copy();
     }
+  }
+
+  /** Whether it is in the middle of a turn, or waits for a save. */
+  boolean isWorking() {
+    return turnDue || savedTicket < lastTicket;
   }
 
   void give(Consumer<Engine> event) {
@@ -234,6 +240,7 @@ final class PartyProcess {
   }
 
   private void saved(long ticket) {
+    savedTicket = ticket;
     give(_ -> engine.onSaved(ticket));
   }
 

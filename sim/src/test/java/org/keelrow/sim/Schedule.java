@@ -7,6 +7,8 @@ import org.keelrow.rules.StandardRules;
 
 /** One run from a seed: trade under faults and cheating, stop the faults, cash out and audit. */
 final class Schedule {
+  private static final int MOST_BLOCKS_OF_WORK = 7;
+
   final World world;
   final Clients clients;
 
@@ -48,11 +50,22 @@ final class Schedule {
     CashOut cashOut = new CashOut(world, clients);
     cashOut.awaitTheEnd();
     cashOut.closeChannels();
-    // With no more blocks, every party catches up with the last one.
-    world.chain.pause(9 * Clock.BLOCK);
-    world.run(1);
+    catchUp();
     new DealAudit(world, clients).run();
     new PayoutAudit(world, clients).run();
     new Audit(world, clients).run();
+  }
+
+  /**
+   * With no more blocks, every party takes in the last one. Work takes simulated time, so a party
+   * that has not paused since then may finish. Work that it has put off is not waited for.
+   */
+  private void catchUp() {
+    world.chain.pause((MOST_BLOCKS_OF_WORK + 2) * Clock.BLOCK);
+    world.run(1);
+    Check.PROGRESS.that(
+        world.runUntil(
+            MOST_BLOCKS_OF_WORK, () -> world.honest().stream().noneMatch(Host::isWorking)),
+        "a party is still working on the last block");
   }
 }

@@ -38,6 +38,12 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(108315), null)::run).doesNotThrowAnyException();
   }
 
+  /** The same, while the keeper is a block behind, so that its first answers are due a repeat. */
+  @Test
+  void repeatsDoNotCrowdOutFirstAnswers() {
+    assertThatCode(new Schedule(Plan.of(70012455), null)::run).doesNotThrowAnyException();
+  }
+
   /** Cheats claim 45 contracts in one block, at versions that cost them no bond. */
   @Test
   void staleClaimsOnContractsComeNoFasterThanASlowKeeperAnswers() {
@@ -62,6 +68,26 @@ class SchedulesTest {
   @ValueSource(longs = {50100979, 50124879})
   void aPartyAcceptsNoVersionAfterItsClaim(long seed) {
     assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+  }
+
+  /**
+   * A hub's claims on torn opens wait behind the ration for longer than its neighbour's patience.
+   */
+  @Test
+  void theRationClosesNoChannelBetweenHonestHubs() {
+    assertThatCode(new Schedule(Plan.of(50020575), null)::run).doesNotThrowAnyException();
+  }
+
+  /** The last block has 208 statuses, which take a slow party longer than a block to take in. */
+  @Test
+  void theBooksAgreeOnceTheLastBlockIsTakenIn() {
+    assertThatCode(new Schedule(Plan.of(50030226), null)::run).doesNotThrowAnyException();
+  }
+
+  /** A party is started twice, and the old copy hears of the new one's withdrawal. */
+  @Test
+  void onlyAFencedCopyFallsBelowAChannelsFloor() {
+    assertThatCode(new Schedule(Plan.of(50120534), null)::run).doesNotThrowAnyException();
   }
 
   @Test
