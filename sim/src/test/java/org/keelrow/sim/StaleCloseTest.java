@@ -136,6 +136,84 @@ class StaleCloseTest {
         .matches(status -> requireNonNull(status).verdict() != null);
   }
 
+  /**
+   * The hub dies before it hears that its proposal was accepted, so it holds the version before.
+   */
+  @Test
+  void aCheatIsToldWhichVersionStoodWhenTheAnswerLacksItsLastProxy() {
+    Hash older = scene.open(2 * LEASE);
+    scene.world.run(1);
+    long stands = channel(BOB).version().number();
+    long freeThen = channel(BOB).free();
+    long before = gross(BOB) + scene.world.chain.balance(BOB).bondsLost();
+    Hash torn = openUntilOnlyBobHoldsTheVersion();
+    long own = channel(BOB).version().number();
+    assertThat(own).isGreaterThan(stands);
+    int id = channel(BOB).status().id();
+    assertThat(scene.world.chain.submitNow(BOB, new Item.ClaimChannel(id, null))).isNull();
+    scene.world.run(5 * WINDOW);
+
+    assertThat(channel(BOB).status().shown()).isEqualTo(stands);
+    assertThat(events(BOB, Event.Kind.PROXY_PAID))
+        .filteredOn(event -> event.subject().equals(torn))
+        .singleElement()
+        .matches(event -> event.amount() == STAKE && event.text().equals(Event.STALE));
+    assertThat(requireNonNull(scene.world.chain.ledger.lease(torn)).hasPaid(2)).isFalse();
+    assertThat(scene.view(BOB, older).phase()).isNotEqualTo(ContractView.Phase.ENDED);
+    assertThat(gross(BOB) + scene.world.chain.balance(BOB).bondsLost() - before)
+        .isEqualTo(freeThen);
+    assertThat(channel(BOB).reason())
+        .isEqualTo(
+            "this party claimed it with the stale version 0; version %d stood, and not its own %d",
+            stands, own);
+  }
+
+  @Test
+  void anHonestClaimMakesTheVersionStandThatTheDeadHubNeverSawComplete() {
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    Hash torn = openUntilOnlyBobHoldsTheVersion();
+    long own = channel(BOB).version().number();
+    int id = channel(BOB).status().id();
+    scene.done(scene.clients.ask(BOB, new Command.CloseChannel(id, "")));
+    scene.world.run(5 * WINDOW);
+
+    assertThat(channel(BOB).status().shown()).isEqualTo(own);
+    assertThat(requireNonNull(scene.world.chain.ledger.lease(torn)).hasPaid(2)).isTrue();
+    assertThat(channel(BOB).reason()).isEqualTo("this party chose to close it");
+  }
+
+  @Test
+  void aPartyThatMissedTheClaimIsNotToldThatItShowedTheAnswersVersion() {
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    long answered = channel(BOB).version().number();
+    openUntilOnlyBobHoldsTheVersion();
+    int id = channel(BOB).status().id();
+    scene.world.host(BOB).kill();
+    assertThat(scene.world.chain.submitNow(BOB, new Item.ClaimChannel(id, null))).isNull();
+    scene.world.run(WINDOW - 1);
+    scene.world.host(BOB).start();
+    scene.world.run(1);
+
+    assertThat(channel(BOB).reason())
+        .contains("claimed it, and the ledger then showed the stale version " + answered);
+  }
+
+  /** Returns the lease. Bob's hub is dead afterwards. */
+  private Hash openUntilOnlyBobHoldsTheVersion() {
+    List<Hash> known = scene.world.host(BOB).leases().stream().map(LeaseView::address).toList();
+    scene.world.wires.gates.add(letter -> letter.from() != BOB || letter.to() != PATH.getLast());
+    openFrom(ALICE);
+    assertThat(scene.world.runUntil(WINDOW, () -> channel(BOB).proxies() > known.size())).isTrue();
+    scene.world.host(PATH.getLast()).kill();
+    return scene.world.host(BOB).leases().stream()
+        .map(LeaseView::address)
+        .filter(lease -> !known.contains(lease))
+        .findAny()
+        .orElseThrow();
+  }
+
   private Clients.Request openFrom(int end) {
     Route route = Route.via(end == ALICE ? PATH : PATH.reversed());
     return scene.askToOpen(end, route, new Amounts(STAKE, STAKE), 2 * LEASE);

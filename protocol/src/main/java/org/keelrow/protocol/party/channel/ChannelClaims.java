@@ -87,9 +87,13 @@ final class ChannelClaims {
     long shown = channel.status().shown();
     String who =
         window == null ? "someone" : window.sender() == c.account ? "this party" : "the neighbour";
-    return who
-        + " claimed it"
-        + (shown < channel.counted.version().number() ? " with the stale version " + shown : "");
+    if (shown >= channel.counted.version().number()) {
+      return who + " claimed it";
+    }
+    // After the claim's own block, the version may be that of an answer.
+    return window != null && window.opened() == c.height()
+        ? who + " claimed it with the stale version " + shown
+        : who + " claimed it, and the ledger then showed the stale version " + shown;
   }
 
   private static void tellOfClaim(ChannelContext c, ChannelState channel, String reason) {
@@ -130,8 +134,9 @@ final class ChannelClaims {
     }
     channel.versions.adopt(channel.counted.version());
     channel.counted.dropTheRest();
-    if (channel.counted.version().number() != stood) {
-      channel.explain(channel.reason() + "; the stale version stood");
+    long own = channel.counted.version().number();
+    if (own != stood) {
+      channel.explain(channel.reason() + "; version " + stood + " stood, and not its own " + own);
     }
     long free =
         channel

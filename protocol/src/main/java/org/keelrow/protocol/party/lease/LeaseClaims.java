@@ -77,8 +77,10 @@ final class LeaseClaims {
   /** Gets a verdict where only that can free a proxy, and then the payouts of closed channels. */
   static void advance(LeaseContext c, LeaseState lease, boolean repeat) {
     boolean inClosedChannel = false;
+    boolean inClaimedChannel = false;
     for (int hop : lease.hops()) {
       ChannelFacts channel = c.channelOf(lease, hop);
+      inClaimedChannel |= lease.proxy(hop) != null && !channel.isUsable();
       if (lease.proxy(hop) != null && channel.status().closed()) {
         inClosedChannel = true;
         collect(c, lease, channel, hop, repeat);
@@ -91,9 +93,10 @@ final class LeaseClaims {
       claim(c, lease, lease.agreement().closed(), lease.since(), repeat);
     } else if (lease.heldRank() == 0
         && (lease.round.hasSigned()
-            || inClosedChannel
+            || inClaimedChannel
             || Arrears.needAVerdict(c, lease, Grounds.toRemove(c, lease)))) {
-      // A torn open. Hubs go first, since they have many of them to a transaction.
+      // A torn open, whose window can run beside its channel's. Hubs go first, since they have many
+      // of them to a transaction.
       claim(
           c,
           lease,
@@ -138,9 +141,13 @@ final class LeaseClaims {
     if (lease.proxy(hop) == null) {
       return;
     }
-    // One payout serves both parties, so the one that gets more goes first.
+    // One payout serves both parties, so the one that gets more goes first. A hub does not wait for
+    // a refund, since its neighbour's death is what tears most opens.
     Side side = lease.sideOn(hop);
-    long from = lease.since() + (pays.of(side) >= pays.of(side.other()) ? 1 : c.margins.window());
+    boolean first =
+        pays.of(side) >= pays.of(side.other())
+            || (lease.isHub() && verdict instanceof Verdict.Voided);
+    long from = lease.since() + (first ? 1 : c.margins.window());
     if (c.height() >= from && repeat && !status.hasPaid(hop)) {
       c.submit(new Item.PayProxy(channel.id(), prove(channel, lease, hop)));
     }

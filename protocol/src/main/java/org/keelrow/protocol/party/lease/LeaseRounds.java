@@ -53,15 +53,18 @@ final class LeaseRounds {
 
   static void onSignatures(LeaseContext c, int from, LeaseState lease, SignedLease signed) {
     int count = lease.terms.parties().size() - 1 - lease.position;
-    if (lease.isLast()
-        || lease.partyAt(lease.position + 1) != from
-        || signed.signatures().size() != count) {
+    boolean inTurn =
+        !lease.isLast()
+            && lease.partyAt(lease.position + 1) == from
+            && signed.signatures().size() == count;
+    if (!inTurn && !(lease.isFirst() && lease.terms.parties().indexOf(from) > 1)) {
       return;
     }
     SignedLease best = lease.best();
     if (best != null && best.version().rank() >= signed.version().rank()) {
       c.outbox.send(from, new LeaseMessage.Complete(lease.terms, best));
-    } else if (LeaseChecks.isOpenToSigning(c, lease)
+    } else if (inTurn
+        && LeaseChecks.isOpenToSigning(c, lease)
         && signed.version().rank() > lease.round.signedNumber()
         && !signed.equals(lease.round.offered())
         && signed.isSigned(c.network, c.directory, lease.terms, count)) {
@@ -127,10 +130,24 @@ final class LeaseRounds {
       LeaseExit.now(c, lease, "the close came back too late to be signed");
     } else if (repeat && waiting != null && !lease.ending.hasSeenAPot()) {
       sendSignatures(c, lease, waiting);
+      if (isCutOffUnarmed(c, lease)) {
+        c.outbox.send(lease.partyAt(0), new LeaseMessage.Signatures(lease.terms, waiting));
+      }
     }
     if (lease.incomplete() != null && !lease.ending.hasSeenAPot()) {
       lease.wakeBy(c.margins.retry(lease.since(), c.height()));
     }
+  }
+
+  /**
+   * A hub on its left may have died with the first term, which this party needs in order to hand
+   * off. Only the first end is sure to know.
+   */
+  private static boolean isCutOffUnarmed(LeaseContext c, LeaseState lease) {
+    return lease.heldRank() == 0
+        && lease.position > 1
+        && lease.verdict() == null
+        && !c.channelOf(lease, lease.position - 1).isUsable();
   }
 
   /** Whether a term is on its way right, or its signatures on their way back. */
