@@ -12,10 +12,10 @@ Power was really cut. Hub 0 was silenced, cut off from power, and started again 
   A later commit starts the keeper only once the node serves. It has not been timed on real machines.
 - **Opens outran the one-core hubs.** At 3,000 a second their median was 11 s, and 9,360 took over 30 s. Some were still under way 70 s later, when hub 0 died.
 - **One lease set the exit's time.** The ledger had all other hand-offs after 17 s, and their hubs were repaid by the block at 23 s. One more was funded at 55 s, and the clock stopped at 137 s.
-  We suppose that it was one of those late opens, and did not trace it. The figures for CPU and disk a lease run to 137 s from a baseline full of faults, so they mean nothing.
+  It was [most likely one of those late opens](torn-opens-in-an-exit.md). The figures for CPU and disk a lease run to 137 s from a baseline full of faults, so they mean nothing.
 - **The audit had one finding.** An open was torn by hub 0's death. Its last end was a cheat, which claimed that channel with version 0 while it held version 823. The channel closed below 823.
   The lease is void at both parties with nothing locked, but the audit saw no payment of the cheat's proxy. We think that hub 0's keepers answered with 822, which lacks the proxy, so that the stake came back as free balance.
-  The audit excuses a cheat's write-off only in a channel that is empty, and this one was not. That is not confirmed, and the audit is unchanged. The channel's reason says "the stale version stood" whichever lower version did.
+  The audit excuses a cheat's write-off only in a channel that is empty, and this one was not. A test [later showed this](torn-opens-in-an-exit.md#the-audits-finding), and the audit was changed.
 
 ## On 100
 

@@ -81,6 +81,9 @@ class DrillTest {
     JsonNode exit = report.path("exit");
     assertThat(exit.path("contracts").asInt()).as("%s", output).isEqualTo(300);
     assertThat(exit.path("repaid_s").asDouble()).isGreaterThanOrEqualTo(4);
+    assertThat(exit.path("armed_repaid_s").asDouble())
+        .isBetween(exit.path("funded_s").asDouble(), exit.path("repaid_s").asDouble());
+    assertThat(exit.path("unarmed").asInt(-1)).isZero();
     assertThat(exit.path("verdicts_s").asDouble()).isGreaterThan(exit.path("funded_s").asDouble());
     assertThat(exit.path("ledger_bytes").asLong())
         .isGreaterThan(exit.path("ledger_bytes_to_fund").asLong());

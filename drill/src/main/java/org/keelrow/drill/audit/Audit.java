@@ -74,6 +74,7 @@ public final class Audit implements Hooks {
     }
     // Before any cash-out, which disputes every channel.
     if (exit.isPresent()) {
+      exit.get().askEveryHub();
       exit.get().report(exitReport.removeAll(), inspection.book(), inspection.repayments());
       bytes.ask();
       exit.get().reportLedger(exitReport, bytes);

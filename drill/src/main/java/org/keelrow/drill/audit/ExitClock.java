@@ -13,12 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Result;
 import org.keelrow.deploy.Child;
+import org.keelrow.drill.audit.Statement.Moment;
 import org.keelrow.drill.run.Call;
 import org.keelrow.drill.run.Observer;
 import org.keelrow.drill.run.Run;
@@ -31,10 +35,12 @@ import org.keelrow.protocol.crypto.Hash;
 /**
  * Times the exit from one hub. Each block of hand-offs makes the other hubs on those paths owed
  * their principal, and each is asked until it reports none outstanding. Only one is asked at a
- * time, and the rest when that one is done, so the load is a few dozen calls a second.
+ * time, and the rest when that one is done, so the load is a few dozen calls a second. Every hub is
+ * also asked once a second, which dates its events.
  */
 final class ExitClock implements Observer {
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration ROUND = Duration.ofSeconds(1);
 
   private final Run run;
   private final Exit exit;
@@ -49,6 +55,7 @@ final class ExitClock implements Observer {
   private final NavigableMap<Long, Long> repaidAt = new TreeMap<>();
 
   private final NavigableMap<Long, Long> blockAt = new TreeMap<>();
+  private final EventTimes eventTimes = new EventTimes();
   private long lastHandOff;
   private long mostBonded;
 
@@ -101,6 +108,7 @@ final class ExitClock implements Observer {
   void watch() {
     run.threads().start("exit costs", costs::sample);
     Threads.sleepUntil(run.nanosAt(exit.atS()));
+    otherHubs().forEach(other -> run.threads().start("exit", () -> follow(other)));
     while (true) {
       List<Integer> hubs = waiting();
       if (!hubs.isEmpty() && ask(hubs.getFirst())) {
@@ -122,31 +130,42 @@ final class ExitClock implements Observer {
             .orElse(0);
     leases.clear();
     long unrepaid = 0;
+    long unarmed = 0;
     SortedMultiset<Long> funded = TreeMultiset.create();
     Multiset<Long> repaidIn = HashMultiset.create();
-    long byEvents = from;
+    Map<Integer, Moment> lastRepayments = new HashMap<>();
+    Map<Integer, Moment> lastRefunds = new HashMap<>();
     long survivors = from;
-    for (LeasePapers lease : book.armedThrough(hub)) {
+    for (LeasePapers lease : book.all()) {
+      if (!crossesADisputedChannel(lease) || book.start(lease) > from) {
+        continue;
+      }
       Ending ending = book.ending(lease);
-      int position = lease.terms().parties().indexOf(hub);
-      boolean disputed =
-          lease.terms().channels().subList(position - 1, position + 1).stream()
-              .anyMatch(channel -> !ledger.channel(channel).isUsable());
-      if (disputed
-          && book.start(lease) <= from
-          && (ending == null || (ending.isHandOff() && ending.at() > from))) {
+      boolean armed = lease.term() != null;
+      if (armed
+          ? ending != null && !(ending.isHandOff() && ending.at() > from)
+          : repayments.last(lease, Set.of(hub)) <= from) {
+        continue;
+      }
+      Map<Integer, Moment> last = armed ? lastRepayments : lastRefunds;
+      repayments
+          .of(lease, Set.of(hub))
+          .forEach((other, moment) -> last.merge(other, moment, Moment::orLater));
+      long repaid = repayments.last(lease, exit.left());
+      unrepaid += repaid == Repayments.NEVER ? 1 : 0;
+      if (armed) {
         leases.add(lease.address());
         funded.add(ending == null ? Repayments.NEVER : ending.at());
-        byEvents = Math.max(byEvents, repayments.last(lease, Set.of(hub)));
-        long repaid = repayments.last(lease, exit.left());
         survivors = Math.max(survivors, repaid);
         repaidIn.add(repaid);
-        unrepaid += repaid == Repayments.NEVER ? 1 : 0;
+      } else {
+        unarmed++;
       }
     }
-    entry.put("contracts", leases.size());
+    entry.put("contracts", leases.size()).put("unarmed", unarmed);
+    OptionalLong refunded = eventTimes.since(started, lastRefunds);
     if (leases.isEmpty()) {
-      entry.put("repaid_s", 0);
+      refunded.ifPresent(nanos -> entry.put("repaid_s", seconds(nanos)));
       return;
     }
     fundedAt = funded.elementSet().last();
@@ -167,17 +186,24 @@ final class ExitClock implements Observer {
     }
     entry.put("funded_s", seconds(lastPot.getValue() - started));
     entry.put("handoff_blocks", fundedAt - funded.elementSet().first() + 1);
-    Map.Entry<Long, Long> bySummaries = repaidAt.ceilingEntry(fundedAt);
-    Map.Entry<Long, Long> lastEvent = blockAt.ceilingEntry(byEvents);
-    if (bySummaries != null && lastEvent != null) {
-      long repaid = Math.max(bySummaries.getValue() - started, lastEvent.getValue() - started);
+    OptionalLong bySummaries = timeBySummaries(lastRepayments, started);
+    if (bySummaries.isPresent() && refunded.isPresent()) {
+      long repaid = Math.max(bySummaries.getAsLong(), refunded.getAsLong());
       entry.put("repaid_s", seconds(repaid));
       Double death = exit.deathAtS();
       if (death != null) {
         entry.put("repaid_after_death_s", seconds(started + repaid - run.nanosAt(death)));
       }
-      costs.report(entry, started, started + repaid, leases.size());
     }
+    // Both are upper bounds.
+    LongStream.concat(bySummaries.stream(), eventTimes.since(started, lastRepayments).stream())
+        .map(nanos -> Math.max(nanos, lastPot.getValue() - started))
+        .min()
+        .ifPresent(
+            repaid -> {
+              entry.put("armed_repaid_s", seconds(repaid));
+              costs.report(entry, started, started + repaid, leases.size());
+            });
     Map.Entry<Long, Long> next = blockAt.higherEntry(Math.max(survivors, fundedAt));
     if (exit.left().size() > 1 && next != null) {
       entry.put("survivors_repaid_s", seconds(next.getValue() - started));
@@ -205,12 +231,51 @@ final class ExitClock implements Observer {
     }
   }
 
+  private boolean crossesADisputedChannel(LeasePapers lease) {
+    int position = lease.terms().parties().indexOf(hub);
+    return position > 0
+        && lease.terms().channels().subList(position - 1, position + 1).stream()
+            .anyMatch(channel -> !ledger.channel(channel).isUsable());
+  }
+
+  /** Until no hub had anything left to recover, but not before the block of the last repayment. */
+  private OptionalLong timeBySummaries(Map<Integer, Moment> repayments, long started) {
+    Map.Entry<Long, Long> clear = repaidAt.ceilingEntry(fundedAt);
+    Map.Entry<Long, Long> block =
+        blockAt.ceilingEntry(
+            repayments.values().stream().mapToLong(Moment::height).max().orElse(from));
+    return clear == null || block == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(clear.getValue() - started, block.getValue() - started));
+  }
+
   private static double seconds(long nanos) {
     return Math.round(nanos / 1e7) / 100.0;
   }
 
   private synchronized List<Integer> waiting() {
     return List.copyOf(owed.keySet());
+  }
+
+  /** Never returns. The hubs take turns within each round. */
+  private void follow(int other) {
+    Threads.sleep(ROUND.multipliedBy(other).dividedBy(run.market().roster().hubs()));
+    while (true) {
+      ask(other);
+      Threads.sleep(ROUND);
+    }
+  }
+
+  /** The audit may have read events that no round has seen yet. */
+  void askEveryHub() {
+    Exports.inParallel(otherHubs(), this::ask);
+  }
+
+  private List<Integer> otherHubs() {
+    return IntStream.range(0, run.market().roster().hubs())
+        .filter(other -> other != hub)
+        .boxed()
+        .toList();
   }
 
   /** Says whether the hub is repaid. */
@@ -230,6 +295,7 @@ final class ExitClock implements Observer {
   }
 
   private synchronized boolean hear(int other, PartySummary summary) {
+    eventTimes.saw(other, summary.getLastEvent(), System.nanoTime());
     if (summary.getRecovering() > 0 || summary.getHeight() < owed.getOrDefault(other, 0L)) {
       return false;
     }

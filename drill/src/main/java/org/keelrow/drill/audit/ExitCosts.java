@@ -18,9 +18,8 @@ import org.keelrow.drill.run.Run;
 import org.keelrow.drill.run.Threads;
 import org.keelrow.drill.scenario.Exit;
 
-/** What an exit costs the processes and other parties' updates, against the time before it. */
+/** What an exit costs the processes and other parties' updates, against its baseline. */
 final class ExitCosts implements Observer {
-  private static final double BEFORE_S = 15;
   private static final Duration SAMPLE_GAP = Duration.ofMillis(250);
   private static final long SLICE = Duration.ofMillis(500).toNanos();
 
@@ -39,8 +38,8 @@ final class ExitCosts implements Observer {
   ExitCosts(Run run, Exit exit, List<Child> children) {
     this.run = run;
     this.children = children;
-    calmUntilS = Objects.requireNonNullElse(exit.deathAtS(), exit.atS());
-    calmFromS = Math.max(0, calmUntilS - BEFORE_S);
+    calmFromS = exit.baseline().fromS();
+    calmUntilS = exit.baseline().untilS();
   }
 
   /** Never returns. */

@@ -89,6 +89,7 @@ final class Inspection {
     book.all().parallelStream().forEach(lease -> leases.check(lease, contracts.isBacking(lease)));
     run.log("audit: reading statements");
     checkParties(IntStream.range(0, roster.parties()).boxed().toList());
+    awaitRefundEvents();
     // Pots are judged all through the reading.
     book.all().parallelStream().forEach(leases::checkVerdict);
     pots.check(occasion);
@@ -182,6 +183,16 @@ final class Inspection {
       Threads.sleep(
           Duration.ofMillis(
               (long) evidence.genesis().params().blockMs() * Math.min(reading, READINGS)));
+    }
+  }
+
+  /** The ledger may have paid a proxy while its hub was being read. The exit needs the event. */
+  private void awaitRefundEvents() {
+    for (int reading = 1;
+        reading < READINGS && !repayments.awaitingRefunds().isEmpty();
+        reading++) {
+      Threads.sleep(Duration.ofMillis(evidence.genesis().params().blockMs()));
+      inParallel(repayments.awaitingRefunds(), this::checkParty);
     }
   }
 

@@ -81,6 +81,14 @@ final class LeaseBook {
                     .flatMap(seen -> fetch(address, seen.getPath(0).getId())));
   }
 
+  /** Whether one of a hop's parties says that it has a proxy there. */
+  boolean hasProxy(LeasePapers lease, int hop, boolean left) {
+    return exports
+        .lease(lease.terms().parties().get(left ? hop : hop + 1), lease.address())
+        .filter(held -> left ? held.hasRight() : held.hasLeft())
+        .isPresent();
+  }
+
   /** The network does not stand still for the audit, so a lease may have moved on. */
   LeasePapers readAgain(LeasePapers lease) {
     return fetch(lease.address(), lease.firstEnd()).orElse(lease);

@@ -104,7 +104,7 @@ final class PartyCheck {
     }
     if (!line.removed) {
       standing.add(proxy);
-      if (!(line.writtenOff && isEmptiedByAStaleClaim(place.channel()))) {
+      if (!isRightlyWrittenOff(proxy, line)) {
         checkStanding(proxy, ending);
       }
     } else if (ending == null && lease.term() != null) {
@@ -120,13 +120,27 @@ final class PartyCheck {
     }
   }
 
-  /** Then no cent can be stuck in it. The neighbour's check covers the version that stood. */
-  private boolean isEmptiedByAStaleClaim(int id) {
-    Status.Channel status = ledger.channel(id);
-    return evidence.misconduct().isCheat(party)
-        && closedStale.contains(id)
-        && status.holds() == 0
-        && status.owed().total() == 0;
+  /** The neighbour's check covers the version that stood. */
+  private boolean isRightlyWrittenOff(Proxied proxy, Statement.Line line) {
+    if (!line.writtenOff
+        || !evidence.misconduct().isCheat(party)
+        || !closedStale.contains(proxy.channel())) {
+      return false;
+    }
+    Status.Channel status = ledger.channel(proxy.channel());
+    boolean empty = status.holds() == 0 && status.owed().total() == 0;
+    long stake = proxy.lease().terms().stakes().of(proxy.left() ? Side.FIRST : Side.SECOND);
+    return empty || (line.paidOut == stake && isNotInTheAnswer(proxy, status.peerOf(party)));
+  }
+
+  /**
+   * A neighbour that dies before it hears that its last proposal was accepted answers with the
+   * version before. That lacks the proxies which it was adding, so their leases cannot have armed.
+   */
+  private boolean isNotInTheAnswer(Proxied proxy, int neighbour) {
+    return proxy.lease().term() == null
+        && !evidence.misconduct().isCheat(neighbour)
+        && !book.hasProxy(proxy.lease(), proxy.hop(), !proxy.left());
   }
 
   private void checkStanding(Proxied proxy, @Nullable Ending ending) {

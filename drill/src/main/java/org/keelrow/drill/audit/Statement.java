@@ -17,14 +17,30 @@ import org.keelrow.protocol.crypto.Hash;
 final class Statement {
   record Place(Hash lease, int channel) {}
 
+  /** The height and the number of one of a party's events. */
+  record Moment(long height, long event) {
+    static final Moment NEVER = new Moment(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    static Moment of(PartyEvent event) {
+      return new Moment(event.getHeight(), event.getNumber());
+    }
+
+    Moment orLater(Moment other) {
+      return other.event > event ? other : this;
+    }
+  }
+
   /** What one proxy has done to the party's free balance. */
   static final class Line {
     long change;
     boolean removed;
     boolean writtenOff;
 
-    /** The height at which it was removed or paid. */
-    long endedAt = Repayments.NEVER;
+    /** The principal that a closed channel is said to have paid for it. */
+    long paidOut;
+
+    /** When it was removed or paid. */
+    Moment ended = Moment.NEVER;
   }
 
   final Map<Place, Line> lines = new HashMap<>();
@@ -44,7 +60,8 @@ final class Statement {
       case PROXY_PAID -> {
         Line line = lines.get(new Place(Hash.parse(event.getSubject()), event.getChannel()));
         if (line != null) {
-          line.endedAt = event.getHeight();
+          line.ended = Moment.of(event);
+          line.paidOut = event.getAmount();
           line.writtenOff = Set.of(Event.STALE, Event.UNPAID).contains(event.getText());
         }
       }
@@ -79,7 +96,7 @@ final class Statement {
         lines.computeIfAbsent(new Place(Hash.parse(event.getSubject()), channel), _ -> new Line());
     line.change += event.getChange();
     line.removed = event.getKind() == PartyEvent.Kind.UNLOCKED;
-    line.endedAt = line.removed ? event.getHeight() : Repayments.NEVER;
+    line.ended = line.removed ? Moment.of(event) : Moment.NEVER;
     if (remembering) {
       formerChanges.computeIfAbsent(channel, _ -> new HashSet<>()).add(change(channel));
     }

@@ -35,7 +35,6 @@ final class Gauges implements Hooks, AutoCloseable {
   private static final Duration SHORTEST_GAP = Duration.ofSeconds(1);
   private static final Duration GAP_A_PROCESS = Duration.ofNanos(2_500_000);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
-  private static final double BEFORE_EXIT_S = 15;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private record Watched(String name, boolean isNode, String host, URI usage, Gauge gauge) {
@@ -97,13 +96,13 @@ final class Gauges implements Hooks, AutoCloseable {
       busy((ObjectNode) phase, from, until);
     }
     ObjectNode entry = report.withObjectProperty("exit");
-    if (entry.path("repaid_s").asDouble() > 0) {
-      double atS = Exit.of(run.scenario()).orElseThrow().atS();
-      perLease(entry, atS, "cpu_ms_per_lease", processes, Total::cpuMs);
+    if (entry.path("armed_repaid_s").asDouble() > 0) {
+      Exit timed = Exit.of(run.scenario()).orElseThrow();
+      perLease(entry, timed, "cpu_ms_per_lease", processes, Total::cpuMs);
       // A machine's processes all report its disk.
       Map<String, Watched> byHost = new TreeMap<>();
       processes.forEach(each -> byHost.put(each.host, each));
-      perLease(entry, atS, "disk_bytes_per_lease", byHost.values(), Total::diskBytes);
+      perLease(entry, timed, "disk_bytes_per_lease", byHost.values(), Total::diskBytes);
     }
   }
 
@@ -147,16 +146,17 @@ final class Gauges implements Hooks, AutoCloseable {
 
   private void perLease(
       ObjectNode exit,
-      double atS,
+      Exit timed,
       String name,
       Collection<Watched> of,
       ToDoubleFunction<Total> figure) {
-    double seconds = exit.path("repaid_s").asDouble();
+    double seconds = exit.path("armed_repaid_s").asDouble();
     double leases = exit.path("contracts").asDouble();
-    double calmS = Math.min(BEFORE_EXIT_S, atS);
+    double atS = timed.atS();
+    Exit.Span baseline = timed.baseline();
     double all = sum(of, run.nanosAt(atS), run.nanosAt(atS + seconds), figure);
-    double calm = sum(of, run.nanosAt(atS - calmS), run.nanosAt(atS), figure);
-    double usual = calmS == 0 ? 0 : calm * seconds / calmS;
+    double calm = sum(of, run.nanosAt(baseline.fromS()), run.nanosAt(baseline.untilS()), figure);
+    double usual = baseline.seconds() == 0 ? 0 : calm * seconds / baseline.seconds();
     exit.put(name, Math.round(all / leases * 100) / 100.0)
         .put("extra_" + name, Math.round((all - usual) / leases * 100) / 100.0);
   }

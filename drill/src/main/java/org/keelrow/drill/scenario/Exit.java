@@ -15,8 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param atS when its clock starts
  * @param deathAtS when the last fault before that struck the hub, if one did
  * @param left this hub, and every other that a {@code dispute_all} names
+ * @param baseline the quiet time that its costs are compared with
  */
-public record Exit(int hub, double atS, @Nullable Double deathAtS, Set<Integer> left) {
+public record Exit(
+    int hub, double atS, @Nullable Double deathAtS, Set<Integer> left, Span baseline) {
+  private static final double BASELINE_S = 15;
+
+  /** In seconds from time 0. */
+  public record Span(double fromS, double untilS) {
+    public double seconds() {
+      return untilS - fromS;
+    }
+  }
+
   /**
    * From the first {@code dispute_all}. With {@code silent_hub_s} set, it is from the first fault
    * on a hub that lasts to the end, if that wait is over before any such act.
@@ -49,7 +60,19 @@ public record Exit(int hub, double atS, @Nullable Double deathAtS, Set<Integer> 
             .map(Fault::atS)
             .max(Double::compare)
             .orElse(null);
-    return new Exit(hub, atS, death, left);
+    return new Exit(hub, atS, death, left, baseline(scenario, death == null ? atS : death));
+  }
+
+  /** The phase that is marked as such, or else the time just before the hub was lost. */
+  private static Span baseline(Scenario scenario, double lostAtS) {
+    double fromS = 0;
+    for (Scenario.Phase phase : scenario.phases()) {
+      if (phase.baseline() && fromS < lostAtS) {
+        return new Span(fromS, Math.min(fromS + phase.seconds(), lostAtS));
+      }
+      fromS += phase.seconds();
+    }
+    return new Span(Math.max(0, lostAtS - BASELINE_S), lostAtS);
   }
 
   private static Stream<Act> disputes(Scenario scenario) {

@@ -79,7 +79,8 @@ public record Scenario(
       double closes,
       double handOffs,
       double reroutes,
-      int markIndexes) {}
+      int markIndexes,
+      boolean baseline) {}
 
   /** When the last phase ends. */
   public double seconds() {

@@ -192,7 +192,7 @@ public final class ScenarioFile {
     for (Section entry : file.sections("phase")) {
       entry.allowing(
           "name seconds updates_per_s update_skew opens_per_s opens_through_hub closes_per_s"
-              + " handoffs_per_s reroutes_per_s mark_indexes");
+              + " handoffs_per_s reroutes_per_s mark_indexes baseline");
       Phase phase =
           new Phase(
               entry.has("name") ? entry.text("name") : "peak",
@@ -204,7 +204,12 @@ public final class ScenarioFile {
               rate(entry, "closes_per_s"),
               rate(entry, "handoffs_per_s"),
               rate(entry, "reroutes_per_s"),
-              entry.count("mark_indexes", 0, book.indexes(), 0));
+              entry.count("mark_indexes", 0, book.indexes(), 0),
+              entry.flag("baseline"));
+      entry.require(
+          !phase.baseline() || phases.stream().noneMatch(Phase::baseline),
+          "baseline",
+          "is set in an earlier phase");
       entry.require(names.add(phase.name()), "name", "is that of an earlier phase");
       planned += phase.opens() * phase.seconds();
       entry.require(

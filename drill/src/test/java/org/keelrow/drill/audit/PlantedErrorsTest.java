@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -41,7 +40,6 @@ import org.keelrow.drill.scenario.ScenarioFile;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
@@ -217,13 +215,34 @@ class PlantedErrorsTest {
     }
   }
 
-  /**
-   * The settled contract's first channel has closed at version 0, and the party has written off its
-   * proxy there. Returns what the audit says that proxy has cost it.
-   */
+  /** The hub has no proxy left for the settled contract, and has one for the marked. */
+  @Test
+  void orWhoseHonestNeighbourLacksTheProxyOfATornOpen() {
+    int end = settled.deal().first();
+    int hub = settled.deal().hubs().getFirst();
+    assertThat(lossesByAWriteOff(settled, end, List.of(end), 1, true, 0)).isEmpty();
+    assertThat(lossesByAWriteOff(settled, end, List.of(end), 1, true, 1)).hasSize(1);
+    assertThat(lossesByAWriteOff(settled, end, List.of(), 1, true, 0)).hasSize(1);
+    assertThat(lossesByAWriteOff(settled, end, List.of(end, hub), 1, true, 0)).hasSize(1);
+    int other = marked.deal().first();
+    assertThat(lossesByAWriteOff(marked, other, List.of(other), 1, true, 0)).hasSize(1);
+  }
+
   private static List<Long> lossesByAWriteOff(int party, int cheat, long holds) {
+    return lossesByAWriteOff(settled, party, List.of(cheat), holds, false, 0);
+  }
+
+  /**
+   * The contract's first channel has closed at version 0, and the party has written off its proxy
+   * there. Returns what the audit says that proxy has cost it.
+   *
+   * @param torn whether the first end's papers say that the lease never armed
+   * @param tooMuch how much more than its stake the party says came back
+   */
+  private static List<Long> lossesByAWriteOff(
+      Contract contract, int party, List<Integer> cheats, long holds, boolean torn, long tooMuch) {
     Exports exports = new Exports(anyone -> run.client(anyone).calls(), run.patience());
-    int id = channelOf(settled.deal().hubs().getFirst(), settled.deal().first());
+    int id = channelOf(contract.deal().hubs().getFirst(), contract.deal().first());
     Status.Channel open = evidence.ledger().channel(id);
     List<Status> statuses = new ArrayList<>(evidence.ledger().channels());
     statuses.add(evidence.ledger().balance(party));
@@ -244,24 +263,37 @@ class PlantedErrorsTest {
     LedgerRecord ledger = new LedgerRecord(run.market().roster());
     ledger.onBlock(new Block(evidence.ledger().height(), true, List.of(), statuses), 0);
     Misconduct misconduct = new Misconduct();
-    misconduct.cheats(cheat);
+    cheats.forEach(misconduct::cheats);
 
+    LeaseBook book = new LeaseBook(run.genesis(), ledger, exports);
+    IntStream.range(run.market().roster().hubs(), run.market().roster().parties())
+        .forEach(book::read);
+    LeasePapers lease =
+        book.all().stream()
+            .filter(papers -> papers.terms().contract().equals(contract.id()))
+            .findAny()
+            .orElseThrow();
+    if (torn) {
+      book.add(new LeasePapers(lease.address(), lease.terms(), null, null, true));
+    }
     Statement statement = new Statement();
-    Set<Object> writtenOff = new HashSet<>();
     exports.events(
         party,
         0,
         event -> {
-          PartyEvent.Builder told = event.toBuilder();
-          if (event.getKind() == PartyEvent.Kind.UNLOCKED && event.getChannel() == id) {
-            told.setKind(PartyEvent.Kind.PROXY_PAID).setChange(0).setText(Event.STALE);
-            writtenOff.add(Hash.parse(event.getSubject()));
+          if (event.getChannel() != id || !event.getSubject().equals(lease.address().toString())) {
+            statement.add(event);
+          } else if (event.getKind() == PartyEvent.Kind.LOCKED) {
+            statement.add(event);
+            statement.add(
+                event.toBuilder()
+                    .setKind(PartyEvent.Kind.PROXY_PAID)
+                    .setChange(0)
+                    .setAmount(event.getAmount() + tooMuch)
+                    .setText(Event.STALE)
+                    .build());
           }
-          statement.add(told.build());
         });
-    LeaseBook book = new LeaseBook(run.genesis(), ledger, exports);
-    IntStream.range(run.market().roster().hubs(), run.market().roster().parties())
-        .forEach(book::read);
     List<Channel> reported = exports.channels(party);
     Evidence planted =
         new Evidence(
@@ -273,7 +305,7 @@ class PlantedErrorsTest {
             misconduct);
     return new PartyCheck(planted, book, party, statement, Occasion.AFTER_PHASES)
         .check(reported.stream().map(Channel::getId).toList(), reported).stream()
-            .filter(found -> writtenOff.contains(found.subject()) && found.party() == party)
+            .filter(found -> found.subject().equals(lease.address()) && found.party() == party)
             .map(Finding::cents)
             .toList();
   }

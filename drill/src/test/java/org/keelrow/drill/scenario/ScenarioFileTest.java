@@ -42,6 +42,7 @@ class ScenarioFileTest {
           [book];shared_deadline = { contracts = 1, at = 9 }       | line 2: at is not a key here
           [[phase]];updates_per_s = nan                            | line 2: updates_per_s must be from
           [[phase]];name = "a";[[phase]];name = "a"                | line 4: name is that of an earlier
+          [[phase]];baseline = true;[[phase]];name = "b";baseline = true | line 5: baseline is set in
           [phase];seconds = 1                                      | line 1: phase must be written as
           [[phase]];[[fault]];at_s = 1;do = "wipe";target = "all"  | line 5: target cannot be all
           [[phase]];[[fault]];at_s = 1;do = "kill";target = "hub"  | line 5: target must be hub:N
@@ -74,6 +75,22 @@ class ScenarioFileTest {
     assertThat(small.book().throughHub()).isEqualTo(new Scenario.ThroughHub(7, 120));
     assertThat(small.phases().getFirst().updates()).isEqualTo(200);
     assertThat(ScenarioFile.parse("", "default", 0.01).network().hubs()).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 80, 95", "true, 10, 40"})
+  void anExitIsComparedWithTheMarkedPhaseOrTheTimeBeforeTheDeath(
+      boolean marked, double fromS, double untilS) {
+    String text =
+        """
+        phase = [{ name = "a", seconds = 10 }, { name = "b", seconds = 30, baseline = %b }, { seconds = 90 }]
+        fault = [{ at_s = 95, do = "kill", target = "hub:0" }]
+        act = [{ at_s = 100, do = "dispute_all", hub = 0 }]
+        """
+            .formatted(marked);
+
+    assertThat(Exit.of(ScenarioFile.parse(text, "exit", 1)).orElseThrow().baseline())
+        .isEqualTo(new Exit.Span(fromS, untilS));
   }
 
   @Test
