@@ -66,10 +66,30 @@ One assertion was wrong. "A draft is above the held version" failed in seeds 143
 
 ## Mutations
 
-The 67 mutations of the party, other than those of fast hand-offs, were each sought in seeds 0 to 1,499 after the rebuild. That caught 52. The other 15 were not sought further:
-`r3-overtaken`, `r4-highest`, `r5-after`, `r6-highest`, `r7-stale`, `r8-window`, `torn-renewal`, `p8-future-basis`, `p8-restart-forgets`, `p9-stale-outcome`, `p10-overtaken`, `p10-orphan`, `p11-old-close`, `p11-late-hand-off` and `p11-black-hole`.
+The 67 mutations of the party, other than those of fast hand-offs, were each sought in seeds 0 to 1,499 after the rebuild. That caught 52. The other 15 were sought later, in seeds 0 to 5,999 of 0.5.0, and each is now caught.
 
-All of those but `r7-stale`, whose edit is unchanged, were run on 300 seeds before and after the step that rebuilt their machine. Ten changed the same seeds in the same way.
+| mutation | first seed, or test | check |
+|---|---|---|
+| `r3-overtaken` | 197 | `END_PAID` |
+| `r4-highest` | 5846 | `HUB_REPAID` |
+| `r5-after` | `TornRenewalsTest.aHubSignsNoRenewalAfterAClose` | the test's own |
+| `r6-highest` | `CraftedMessagesTest.aSettlementThatWasRefusedIsNotAcceptedLate` | the test's own |
+| `r7-stale` | `KnownFailuresTest.anEndWhoseFeedIsFrozenSignsNoPayment` | the test's own |
+| `r8-window` | 1937 | `CHANNEL_PAYS` |
+| `torn-renewal` | 3085 | `HUB_REPAID` |
+| `p8-future-basis` | 357 | `SIGNED_AS_SEEN` |
+| `p8-restart-forgets` | 4461 | `SIGNED_AS_SEEN` |
+| `p9-stale-outcome` | 574 | `PAYOUT_SET` |
+| `p10-overtaken` | 2596 | `OPTIONS_END` |
+| `p10-orphan` | 1178 | `NO_IDLE_STAKE` |
+| `p11-old-close` | 4555 | `HARM_BOUNDED` |
+| `p11-late-hand-off` | 1695 | `HARM_BOUNDED` |
+| `p11-black-hole` | 2450 | `HARM_BOUNDED` |
+
+The three tests were written because 6,000 seeds missed those mutations. They show the forbidden signature or acceptance, and not a loss.
+I expected `aHubWhoseFeedIsFrozenSignsNothing` to catch `r7-stale`, and it did not. An offer names its height, so a hub that is behind keeps it unread for that reason alone. A payment names none.
+
+During the rebuild, all of the 15 but `r7-stale`, whose edit is unchanged, were run on 300 seeds before and after the step that rebuilt their machine. Ten changed the same seeds in the same way.
 `r3-overtaken` did so but for seed 133, which I did not look into. `r6-highest`, `torn-renewal` and `p9-stale-outcome` changed no seed on either side, so that says nothing of them.
 
 ## Cost

@@ -137,6 +137,32 @@ class CraftedMessagesTest {
     assertThat(scene.view(BOB, contract).version()).isEqualTo(held);
   }
 
+  /** The version that was signed to replace it could still stand, and it names the lease. */
+  @Test
+  void aSettlementThatWasRefusedIsNotAcceptedLate() {
+    Hash contract = scene.open(3 * LEASE);
+    List<ContractVersion> proposed = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof ContractMessage.Propose propose
+                && proposed.add(propose.proposal().version())));
+    scene.clients.ask(ALICE, new Command.Settle(contract, 5L));
+    world.run(1);
+    ContractVersion settled = proposed.getFirst();
+    List<Objection> no = List.of(new Objection(0, Refusal.REJECTED));
+    deliver(BOB, ALICE, new ContractMessage.Refuse(contract, settled.number(), no));
+    world.run(1);
+    assertThat(proposed).map(ContractVersion::settled).startsWith(true).endsWith(false);
+
+    Signature late = Stamps.keyOf(BOB).sign(settled.digest(world.network.id()));
+    deliver(BOB, ALICE, new ContractMessage.Accept(settled, late));
+    world.run(2);
+
+    assertThat(scene.view(ALICE, contract).version().settled()).isFalse();
+    assertThat(world.archive.versionsOfLease(settled.lease()))
+        .noneMatch(LeaseVersion.Closed.class::isInstance);
+  }
+
   /** Version 3 owes the next hub nothing, so what version 2 owes it must not have been paid. */
   @Test
   void aHubPaysNoInterestThatAHigherSignedVersionTakesBack() {

@@ -285,6 +285,21 @@ class KnownFailuresTest {
     scene.audit();
   }
 
+  /** A payment names no height, so only the age of this end's view can hold it back. */
+  @Test
+  void anEndWhoseFeedIsFrozenSignsNoPayment() {
+    Scene scene = new Scene(12);
+    Hash contract = scene.open(40);
+    scene.world.host(BOB).feedFrozenUntil = scene.world.clock.now() + 2L * WINDOW * Clock.BLOCK;
+    scene.done(scene.pay(ALICE, contract, 1));
+    scene.world.run(WINDOW / 3 + 2);
+    Clients.Request stale = scene.pay(ALICE, contract, 10);
+    scene.world.run(WINDOW);
+    assertThat(scene.gain(BOB, contract)).isEqualTo(-1);
+    scene.done(stale);
+    scene.audit();
+  }
+
   /** Connext vector-modal 69. The audit finds a version number that was signed twice. */
   @Test
   void anOlderCopyOfAPartyCanSignNothing() {

@@ -83,6 +83,13 @@ class TornRenewalsTest {
   }
 
   @Test
+  void aHubSignsNoRenewalAfterAClose() {
+    world.run(2);
+    assertThat(isSignedOnOffer(closeBy(first))).isTrue();
+    assertThat(isSignedOnOffer(following(first, first))).isFalse();
+  }
+
+  @Test
   void aRecordOfTheLastReleaseStillCountsItsHalfSignedRenewal() {
     LeaseVersion.Active torn = tear();
     for (int account : List.of(ALICE, HUB)) {
