@@ -125,6 +125,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [baseline](baseline.md): The build that later ones are timed against.
 - [full-size-runs](full-size-runs.md): Runs of the full market on one machine, with their builds.
 - [many-machines](many-machines.md): What broke at each size of network.
+- [keeper-placement](keeper-placement.md): Why busy traders' machines get no keeper, and why the market does not fit on 50.
 - [a-thousand-machines](a-thousand-machines.md): What grows with the network, in the ledger, the placement and the drill.
 - [resting-connections](resting-connections.md): Quiet connections send no keep-alives, and a dead peer is still noticed.
 - [three-hundred-machines](three-hundred-machines.md): The whole market's faults on 300 machines, and its exit on 100.

@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses the machines of each node's three keepers: those with the least work for each core. It
- * avoids machines that already keep another node together, so the loss of one falls on many.
+ * avoids machines that already keep another node together, so the loss of one falls on many. It
+ * leaves alone the machines that updates keep busy; see journal/keeper-placement.md.
  */
 final class KeeperChoice {
   private static final int KEEPERS = 3;
@@ -18,10 +19,14 @@ final class KeeperChoice {
   /** What keeping a node costs, as a part of what running it does. */
   private static final double KEEPING = 0.15;
 
-  /** However large its machine, a keeper serves at most this many times the usual number. */
-  private static final int MOST_TIMES_USUAL = 4;
+  /** However large its machine, a keeper serves at most this many nodes more than is usual. */
+  private static final int MOST_OVER_USUAL = 9;
+
+  /** A core whose traders are an end of more updates than this in a second has no room to spare. */
+  private static final int MOST_ENDS = 400;
 
   private final List<Machine> machines;
+  private final List<Integer> eligible;
   private final List<Long> loads;
   private final double usualLoad;
   private final int mostServed;
@@ -29,12 +34,20 @@ final class KeeperChoice {
   private final int[] served;
   private final Map<Set<Integer>, Integer> keptTogether = new HashMap<>();
 
-  /** The nodes with these loads are dealt round the machines, of which there are four or more. */
-  KeeperChoice(List<Machine> machines, List<Long> loads) {
+  /**
+   * The nodes with these loads are dealt round the machines, of which there are four or more.
+   *
+   * @param ends for each machine, of how many updates a second its traders are an end
+   */
+  KeeperChoice(List<Machine> machines, List<Long> loads, double[] ends) {
     this.machines = machines;
+    List<Integer> all = IntStream.range(0, machines.size()).boxed().toList();
+    List<Integer> roomy =
+        all.stream().filter(i -> ends[i] <= MOST_ENDS * machines.get(i).cores()).toList();
+    this.eligible = roomy.size() > KEEPERS ? roomy : all;
     this.loads = loads;
     this.usualLoad = loads.stream().mapToLong(Long::longValue).average().orElse(0);
-    this.mostServed = MOST_TIMES_USUAL * Math.ceilDiv(KEEPERS * loads.size(), machines.size());
+    this.mostServed = MOST_OVER_USUAL + Math.ceilDiv(KEEPERS * loads.size(), eligible.size());
     this.work = new double[machines.size()];
     this.served = new int[machines.size()];
     for (int node = 0; node < loads.size(); node++) {
@@ -60,12 +73,11 @@ final class KeeperChoice {
     while (own.size() < KEEPERS) {
       // Of equals it takes the last, since the busiest hubs have the first machines.
       int best =
-          IntStream.range(0, machines.size())
+          eligible.stream()
               .filter(i -> i != node % machines.size() && !own.contains(i))
-              .filter(i -> served[i] < mostServed)
-              .boxed()
               .min(
-                  Comparator.<Integer>comparingDouble(i -> workWith(i, cost, own))
+                  Comparator.<Integer, Boolean>comparing(i -> served[i] >= mostServed)
+                      .thenComparingDouble(i -> workWith(i, cost, own))
                       .thenComparing(Comparator.reverseOrder()))
               .orElseThrow();
       own.forEach(other -> keptTogether.merge(Set.of(best, other), 1, Integer::sum));

@@ -12,7 +12,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
@@ -57,27 +56,38 @@ public final class Placement {
   private final List<String> nodes = new ArrayList<>();
   private final Map<String, List<String>> keepersOf = new HashMap<>();
 
-  /** For hubs' nodes and then traders', all taken to be equally busy. */
+  /** For nodes that are all taken to be equally busy, with room beside them for a keeper. */
   public Placement(
       List<Machine> all, int replicaCount, List<String> hubNodes, List<String> traderNodes) {
-    this(
-        all, replicaCount, Stream.concat(hubNodes.stream(), traderNodes.stream()).toList(), _ -> 1);
+    this(all, replicaCount, hubNodes, traderNodes, _ -> 1, 0);
   }
 
   /**
-   * Deals the nodes round the working machines, in order.
+   * Deals the hubs' nodes and then the traders' round the working machines, in order.
    *
    * @param load how much work a node has, in any unit
+   * @param updates how many the whole network is to carry in a second
    */
   public Placement(
-      List<Machine> all, int replicaCount, List<String> inOrder, ToLongFunction<String> load) {
-    nodes.addAll(inOrder);
+      List<Machine> all,
+      int replicaCount,
+      List<String> hubNodes,
+      List<String> traderNodes,
+      ToLongFunction<String> load,
+      double updates) {
+    nodes.addAll(hubNodes);
+    nodes.addAll(traderNodes);
     List<Machine> working = working(all, replicaCount);
     for (int i = 0; i < replicaCount; i++) {
       replicas.add(seat(all.get(i), "ledger-" + i, Kind.REPLICA));
     }
+    // An update has two ends, and no hub sees it.
+    double[] ends = new double[working.size()];
+    for (int i = hubNodes.size(); i < nodes.size(); i++) {
+      ends[i % working.size()] += 2 * updates / traderNodes.size();
+    }
     List<List<Machine>> keeping =
-        new KeeperChoice(working, nodes.stream().map(load::applyAsLong).toList()).choose();
+        new KeeperChoice(working, nodes.stream().map(load::applyAsLong).toList(), ends).choose();
     Set<Machine> used = keeping.stream().flatMap(List::stream).collect(Collectors.toSet());
     Map<Machine, String> keeperOn = new HashMap<>();
     for (Machine machine : working.stream().filter(used::contains).toList()) {

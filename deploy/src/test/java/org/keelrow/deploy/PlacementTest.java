@@ -86,12 +86,48 @@ class PlacementTest {
             .toList();
     List<String> nodes = IntStream.range(0, 20).mapToObj(i -> "node-" + i).toList();
     Placement placement =
-        new Placement(machines, 3, nodes, node -> nodes.indexOf(node) < 2 ? 500 : 100);
+        new Placement(
+            machines, 3, nodes, List.of(), node -> nodes.indexOf(node) < 2 ? 500 : 100, 0);
 
     assertThat(placement.keepers().stream().map(keeper -> placement.machineOf(keeper.name())))
         .contains(placement.machineOf("node-0"))
         .doesNotContain(placement.machineOf("node-1"))
         .hasSize(19);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "29, 68, 1, 20000, 29",
+    "29, 68, 1, 5000, 97",
+    "29, 68, 2, 20000, 97",
+    "200, 797, 1, 20000, 997",
+    "4, 200, 1, 100000, 4",
+    "3, 6, 1, 20000, 9"
+  })
+  void tradersThatUpdatesKeepBusyHaveNoKeeperBesideThemIfFourOtherMachinesRemain(
+      int hubs, int traders, int cores, int updates, int keepers) {
+    List<Machine> machines =
+        IntStream.range(0, 3 + hubs + traders)
+            .mapToObj(i -> Machine.parse("host-" + i, cores, 4))
+            .toList();
+    Placement placement =
+        new Placement(
+            machines,
+            3,
+            IntStream.range(0, hubs).mapToObj(i -> "hubs-" + i).toList(),
+            IntStream.range(0, traders).mapToObj(i -> "traders-" + i).toList(),
+            _ -> 1,
+            updates);
+
+    assertThat(placement.keepers())
+        .extracting(keeper -> placement.machineOf(keeper.name()))
+        .isEqualTo(machines.subList(3, 3 + keepers));
+    for (Node node : placement.nodes(Map.of())) {
+      assertThat(node.keepers().stream().map(placement::machineOf))
+          .hasSize(3)
+          .doesNotHaveDuplicates()
+          .doesNotContain(placement.machineOf(node.server().name()));
+    }
   }
 
   @Test

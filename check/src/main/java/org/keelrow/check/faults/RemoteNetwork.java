@@ -51,7 +51,7 @@ public final class RemoteNetwork implements Network {
   /** Writes a folder for each machine, and returns a line for each process. */
   public static List<String> layOut(List<Machine> machines, Path folder) {
     var placed =
-        new Reachable(new Placement(machines, Testbed.REPLICAS.size(), Cast.NODES, _ -> 1));
+        new Reachable(new Placement(machines, Testbed.REPLICAS.size(), List.of(), Cast.NODES));
     return placed.write(
         Cast.on(placed.replicas(), placed.keepers(), placed.nodes(Map.of())), folder);
   }

@@ -63,6 +63,15 @@ public final class PlanCommand implements Runnable {
   private int tradersPerProcess;
 
   @Option(
+      names = "--updates",
+      paramLabel = "N",
+      defaultValue = "20000",
+      description =
+          "The most updates a second to expect. Machines that these keep busy get no keeper."
+              + " Default: ${DEFAULT-VALUE}")
+  private int updates;
+
+  @Option(
       names = "--replicas",
       paramLabel = "3|5",
       defaultValue = "3",
@@ -139,7 +148,8 @@ public final class PlanCommand implements Runnable {
       List<Machine> machines = Machine.read(hosts, cores, gib);
       Market market = market(Placement.working(machines, replicas).size());
       Placement placement =
-          new Placement(machines, replicas, market.nodesOfHubs(), market.nodesOfTraders());
+          new Placement(
+              machines, replicas, market.nodesOfHubs(), market.nodesOfTraders(), _ -> 1, updates);
       Params usual = Params.DEFAULT;
       Blueprint blueprint =
           new Blueprint(
@@ -162,6 +172,9 @@ public final class PlanCommand implements Runnable {
   private Market market(int machines) {
     if (hubs < 1 || hubs > MOST_HUBS || traders < 1 || traders > MOST_TRADERS) {
       throw Failure.usage("A market has 1 to 10,000 hubs and 1 to 1,000,000 traders.");
+    }
+    if (updates < 0) {
+      throw Failure.usage("--updates cannot be negative.");
     }
     int hubNodes =
         hubsPerProcess > 0 ? Math.ceilDiv(hubs, hubsPerProcess) : Math.min(hubs, machines / 2);

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.Machine;
@@ -20,6 +19,7 @@ import org.keelrow.deploy.Placement;
 import org.keelrow.drill.crew.Drivers;
 import org.keelrow.drill.market.Founders;
 import org.keelrow.drill.market.Market;
+import org.keelrow.drill.scenario.Scenario.Phase;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.rig.Reachable;
 
@@ -61,13 +61,11 @@ public final class Spread {
             .toList();
     placeTraders(forTraders);
     hosts.add(hosts.getLast());
-    Stream<String> traderNodes = hosts.stream().skip(market.roster().hubs()).distinct();
+    List<String> traderNodes = hosts.stream().skip(market.roster().hubs()).distinct().toList();
+    double updates =
+        market.scenario().phases().stream().mapToDouble(Phase::updates).max().orElse(0);
     this.placement =
-        new Placement(
-            machines,
-            replicas,
-            Stream.concat(hubNodes.stream(), traderNodes).toList(),
-            this::loadOf);
+        new Placement(machines, replicas, hubNodes, traderNodes, this::loadOf, updates);
   }
 
   /** Writes a folder for each machine, and returns a line for each process. */
