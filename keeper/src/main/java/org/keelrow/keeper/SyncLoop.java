@@ -22,6 +22,9 @@ final class SyncLoop implements AutoCloseable {
   /** The longest from one sync to the next while requests wait. */
   private static final long LONGEST_PACE_NANOS = 2_000_000;
 
+  /** A rest leaves the core to the other threads, which matters only if they have no other. */
+  private static final boolean RESTS = Runtime.getRuntime().availableProcessors() == 1;
+
   private static final long TICK_MILLIS = 100;
 
   private final Vault vault;
@@ -96,7 +99,7 @@ final class SyncLoop implements AutoCloseable {
     afterSync.forEach(Runnable::run);
     // With one reply the keeper is not busy, and a pause would only delay the next request.
     // Otherwise it rests as long as it worked, so a slow machine spends less on more requests.
-    if (afterSync.size() > 1) {
+    if (RESTS && afterSync.size() > 1) {
       long until = roundBegan + Math.min(LONGEST_PACE_NANOS, 2 * (System.nanoTime() - roundBegan));
       enqueue(() -> LockSupport.parkNanos(until - System.nanoTime())); // Behind the replies.
     }

@@ -131,6 +131,11 @@ public final class Transport implements AutoCloseable {
     return loops;
   }
 
+  /** Runs a short task on an I/O thread, unless the transport is closed. */
+  public void execute(Runnable task) {
+    execute(loops.next(), task);
+  }
+
   /** Accepts connections from the peers that {@code admits} lets in. */
   public Listener listen(Address address, Predicate<Fingerprint> admits, FrameHandler handler) {
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {

@@ -24,7 +24,7 @@ final class Crew {
   /** How long a thread that has other duties may spend on turns. */
   private static final long HELP_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** With more work than that, several threads finish sooner, so the next few times they do all. */
+  /** With more work than that its other duties suffer, so the next few times the crew does all. */
   private static final int SKIPPED_WHEN_BUSY = 15;
 
   private enum State {
@@ -166,7 +166,8 @@ final class Crew {
 
   /**
    * Takes light turns on the caller's thread for a moment, which is cheaper than waking another,
-   * and then calls for the rest.
+   * and then calls for the rest. A crew of several threads gets them all, since it finishes sooner
+   * and the caller then misses no mail.
    *
    * @return whether a turn is still under way or waiting
    */
@@ -176,7 +177,7 @@ final class Crew {
     try {
       if (helpsToSkip > 0) {
         helpsToSkip--;
-      } else {
+      } else if (hands.size() == 1) {
         for (Runnable turn; System.nanoTime() - end < 0 && (turn = nextLightTurn()) != null; ) {
           turn.run();
         }

@@ -303,11 +303,12 @@ public final class Node implements Host, AutoCloseable {
       work |= shard.onSaved(ticket);
     }
     if (work) {
-      saver.expectWrites();
+      // Replies must not wait for the next commit. The task is behind the writing of the mail.
+      transport.execute(this::startTurns);
     }
   }
 
-  /** Waking a thread can cost as much as an update, so all input waits for the next commit. */
+  /** Waking a thread can cost as much as an update, so input waits for a commit or a save. */
   private void startTurns() {
     if (!crew.help()) {
       saver.onTurnsEnded();

@@ -2,7 +2,6 @@ package org.keelrow.keeper.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +23,6 @@ final class GroupCommit {
   /** An entry holds one batch of any size, or several up to this. */
   private static final int ENTRY_BYTES = 1 << 20;
 
-  /** How long a commit waits for a node that is still at work. */
-  private static final long GATHER_NANOS = Duration.ofMillis(2).toNanos();
-
   /** The batches of one entry. */
   record Group(List<Sealer.Batch> batches, int bytes, long lastTicket) {}
 
@@ -40,9 +36,9 @@ final class GroupCommit {
   private volatile long waitingBytes;
 
   // Guarded by this.
-  private final CommitPace pace = new CommitPace(System.nanoTime());
+  private final CommitPace pace =
+      new CommitPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   private final Queue<Sealer.Batch> waiting = new ArrayDeque<>();
-  private int waitingRecords;
   private long lastTicket;
   private boolean underWay;
 
@@ -59,7 +55,6 @@ final class GroupCommit {
 
   synchronized long add(Sealer.Batch batch) {
     waiting.add(batch);
-    waitingRecords += batch.records();
     waitingBytes += batch.run().length;
     beginIfIdle();
     return ++lastTicket;
@@ -79,6 +74,14 @@ final class GroupCommit {
     return waitingBytes;
   }
 
+  synchronized void onSaved(long tookNanos) {
+    pace.onSaved(tookNanos);
+  }
+
+  private synchronized long gatherNanos() {
+    return pace.gatherNanos();
+  }
+
   private void beginIfIdle() {
     if (!underWay) {
       underWay = true;
@@ -96,7 +99,7 @@ final class GroupCommit {
             commit(began);
           }
         };
-    Future<?> limit = later(commit, GATHER_NANOS);
+    Future<?> limit = later(commit, gatherNanos());
     gather.accept(
         () -> {
           if (limit != null) {
@@ -119,7 +122,7 @@ final class GroupCommit {
   private synchronized List<Group> takeGroups(long began) {
     List<Group> groups = new ArrayList<>();
     if (!waiting.isEmpty()) {
-      pace.onCommit(waitingRecords, began);
+      pace.onCommit(began);
     }
     while (!waiting.isEmpty()) {
       List<Sealer.Batch> batches = new ArrayList<>();
@@ -130,7 +133,6 @@ final class GroupCommit {
       } while (!waiting.isEmpty() && bytes + waiting.element().run().length <= ENTRY_BYTES);
       groups.add(new Group(batches, bytes, lastTicket - waiting.size()));
     }
-    waitingRecords = 0;
     waitingBytes = 0;
     return groups;
   }

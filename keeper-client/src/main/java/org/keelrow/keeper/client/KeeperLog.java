@@ -109,8 +109,8 @@ public interface KeeperLog extends AutoCloseable {
     void onSaved(long ticket, byte[] watermark);
 
     /**
-     * A commit is due. It is made when the argument is run, on any thread, or else after 2 ms, so
-     * the node can first do the work that waits.
+     * A commit is due. It is made when the argument is run, on any thread, or else after a moment,
+     * so the node can first do the work that waits.
      */
     default void gather(Runnable commit) {
       commit.run();

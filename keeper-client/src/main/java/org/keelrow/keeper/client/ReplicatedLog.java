@@ -57,7 +57,8 @@ final class ReplicatedLog implements KeeperLog {
   /** Epochs count milliseconds from here, in 2023, and have room until 2093. */
   private static final long ERA_MILLIS = 1_700_000_000_000L;
 
-  private record Unsaved(long lastTicket, Watermark after, List<Sealer.Batch> batches) {}
+  private record Unsaved(
+      long lastTicket, Watermark after, List<Sealer.Batch> batches, long sentNanos) {}
 
   private final Transport transport;
   private final Listener listener;
@@ -241,13 +242,15 @@ final class ReplicatedLog implements KeeperLog {
     if (closed) {
       return;
     }
-    int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), System.nanoTime());
+    long now = System.nanoTime();
+    int spared = thrift.toSpare(writer.next(), !unsaved.isEmpty(), now);
     long seq = writer.append(entry, spared);
     unsaved.add(
         new Unsaved(
             group.lastTicket(),
             new Watermark(self(), writer.head(), origin, after),
-            group.batches()));
+            group.batches(),
+            now));
     unsavedBytes = writer.unsavedBytes();
     if (spared != Writer.NOBODY) {
       var _ = transport.scheduler().schedule(() -> hedge(seq), HEDGE_MILLIS, MILLISECONDS);
@@ -291,6 +294,7 @@ final class ReplicatedLog implements KeeperLog {
     }
     if (!done.isEmpty()) {
       unsavedBytes = writer.unsavedBytes();
+      commits.onSaved(System.nanoTime() - done.getLast().sentNanos());
       listener.onSaved(done.getLast().lastTicket(), done.getLast().after().encode());
       done.forEach(entry -> entry.batches().forEach(sealer::onStored));
     }

@@ -34,10 +34,6 @@ public final class Sealer {
       return run;
     }
 
-    public int records() {
-      return written.size();
-    }
-
     public StateDigest change() {
       return change;
     }

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class CommitPaceTest {
-  private static final long SECOND = 1_000_000_000;
+  private static final long MILLI = 1_000_000;
+  private static final long SECOND = 1000 * MILLI;
 
-  private final CommitPace pace = new CommitPace(0);
+  private CommitPace pace = new CommitPace(8, 0);
   private long now;
 
   @Test
@@ -18,41 +19,56 @@ class CommitPaceTest {
   private void commitEightAtOnce() {
     for (int i = 0; i < 8; i++) {
       assertThat(pace.waitNanos(now)).isZero();
-      pace.onCommit(2, now);
-      now += SECOND / 1000;
+      pace.onCommit(now);
+      now += MILLI / 2;
     }
   }
 
   @Test
-  void commitsFollowTheLoad() {
-    commitsInASecond(9_000);
-    int light = commitsInASecond(9_000);
-    int heavy = commitsInASecond(27_000);
-    assertThat((double) heavy / light).isBetween(2.5, 3.2);
+  void commitsFollowTheTimeOfASave() {
+    assertThat(settledCommitsInASecond(2 * MILLI)).isBetween(320, 345);
+    assertThat(settledCommitsInASecond(4 * MILLI)).isBetween(160, 175);
+    assertThat(settledCommitsInASecond(2 * MILLI)).isBetween(320, 345);
   }
 
   @Test
   void theGapHasALeastAndAMost() {
-    commitsInASecond(1_000);
-    assertThat(commitsInASecond(1_000))
-        .isEqualTo((int) Math.ceilDiv(SECOND, CommitPace.LONGEST_NANOS));
-    assertThat(commitsInASecond(1_000_000)).isBetween(990, 1_000);
+    assertThat(settledCommitsInASecond(80 * MILLI)).isEqualTo(143);
+    assertThat(settledCommitsInASecond(MILLI / 5)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aSingleCoreKeepsTheLongestGap() {
+    pace = new CommitPace(1, 0);
+    assertThat(settledCommitsInASecond(MILLI)).isEqualTo(143);
+  }
+
+  @Test
+  void aStallIsSoonForgotten() {
+    settledCommitsInASecond(MILLI / 2);
+    pace.onSaved(10 * SECOND);
+    assertThat(commitsInASecond(MILLI / 2)).isBetween(999, 1_000);
   }
 
   @Test
   void aQuietSpellEndsTheWaiting() {
-    commitsInASecond(1_000);
+    commitsInASecond(5 * MILLI);
     now += SECOND;
     commitEightAtOnce();
   }
 
+  private int settledCommitsInASecond(long saveNanos) {
+    commitsInASecond(saveNanos);
+    return commitsInASecond(saveNanos);
+  }
+
   /** Commits as soon as it may, but a commit takes a tenth of a millisecond. */
-  private int commitsInASecond(long recordsASecond) {
+  private int commitsInASecond(long saveNanos) {
     int commits = 0;
     for (long end = now + SECOND; now < end; commits++) {
-      long waited = Math.max(SECOND / 10_000, pace.waitNanos(now));
-      now += waited;
-      pace.onCommit((int) Math.ceilDiv(recordsASecond * waited, SECOND), now);
+      now += Math.max(MILLI / 10, pace.waitNanos(now));
+      pace.onCommit(now);
+      pace.onSaved(saveNanos);
     }
     return commits;
   }
