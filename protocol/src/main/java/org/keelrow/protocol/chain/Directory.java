@@ -137,7 +137,10 @@ public final class Directory implements Keyring {
     return listing == null ? null : listing.profile().offer();
   }
 
-  /** When this process last saw the hub raise its rate, or begin to lend; 0 if it never has. */
+  /**
+   * When the hub last raised its rate, or began to lend; 0 if it never has. Edition 1 does not list
+   * that, so there it is the last time that this process saw.
+   */
   public long rateRoseAt(int hub) {
     return rises.getOrDefault(hub, 0L);
   }
@@ -192,11 +195,10 @@ public final class Directory implements Keyring {
 
   private void list(Status.Listing listing, long height) {
     int account = listing.account();
-    Profile.Offer was = offer(account);
-    Profile.Offer now = listing.profile().offer();
-    if (listings.containsKey(account)
-        && now != null
-        && (was == null || now.ratePpm() > was.ratePpm())) {
+    Status.Listing before = listings.get(account);
+    if (listing.roseAt() > 0) {
+      rises.put(account, listing.roseAt());
+    } else if (before != null && listing.profile().isDearerThan(before.profile())) {
       rises.put(account, height);
     }
     listings.put(account, listing);

@@ -31,6 +31,11 @@ public record Profile(String name, String address, Hash node, @Nullable Offer of
     return new Profile(in.text(40), in.text(260), Hash.read(in), in.maybe(Offer::read));
   }
 
+  /** Whether it asks a higher rate than the earlier one did, or begins to lend. */
+  public boolean isDearerThan(Profile earlier) {
+    return offer != null && (earlier.offer == null || offer.ratePpm > earlier.offer.ratePpm);
+  }
+
   /** A hub's yearly rate, and the sizes in cents that it lends. */
   public record Offer(long ratePpm, long least, long most) implements Writable {
     public Offer {

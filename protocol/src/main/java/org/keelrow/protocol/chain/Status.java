@@ -27,7 +27,8 @@ public sealed interface Status extends Writable {
 
   static Status read(In in) {
     return switch (in.u8()) {
-      case 1 -> new Listing(in.id(), Blob.read(in, 32), in.count(), Profile.read(in));
+      case 1 -> Listing.read(in, false);
+      case Listing.WITH_A_RISE -> Listing.read(in, true);
       case 2 -> new Balance(in.id(), in.count(), in.count(), in.count(), in.count(), in.count());
       case 3 -> Channel.read(in, false);
       case 4 -> Lease.read(in, false);
@@ -90,8 +91,27 @@ public sealed interface Status extends Writable {
     }
   }
 
-  /** An entry of the directory. Genesis entries have revision 0. */
-  record Listing(int account, Blob key, long revision, Profile profile) implements Status {
+  /**
+   * An entry of the directory. Genesis entries have revision 0.
+   *
+   * @param roseAt when it last raised its rate or began to lend; 0 if not since edition 1
+   */
+  record Listing(int account, Blob key, long revision, Profile profile, long roseAt)
+      implements Status {
+    static final int WITH_A_RISE = 21;
+
+    public Listing(int account, Blob key, long revision, Profile profile) {
+      this(account, key, revision, profile, 0);
+    }
+
+    private static Listing read(In in, boolean rose) {
+      var listing =
+          new Listing(
+              in.id(), Blob.read(in, 32), in.count(), Profile.read(in), rose ? in.count() : 0);
+      Malformed.unless(rose == (listing.roseAt > 0), "a listing in the wrong layout");
+      return listing;
+    }
+
     @Override
     public List<Integer> accounts() {
       return List.of(account);
@@ -99,7 +119,10 @@ public sealed interface Status extends Writable {
 
     @Override
     public void write(Out out) {
-      out.u8(1).count(account).put(key).count(revision).put(profile);
+      out.u8(roseAt == 0 ? 1 : WITH_A_RISE).count(account).put(key).count(revision).put(profile);
+      if (roseAt > 0) {
+        out.count(roseAt);
+      }
     }
   }
 

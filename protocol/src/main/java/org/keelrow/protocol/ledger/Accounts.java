@@ -81,15 +81,15 @@ final class Accounts {
         });
   }
 
-  Plan publish(int sender, Item.Publish item) {
+  Plan publish(int sender, Item.Publish item, long height) {
     Status.Listing old = listing(sender);
     Refusal.ALREADY_DONE.unless(item.revision() > old.revision(), "not a higher revision");
     Refusal.INVALID.unless(
         item.profile().name().equals(old.profile().name()), "a name never changes");
-    return Plan.of(
-        () ->
-            announce(
-                sender, new Status.Listing(sender, old.key(), item.revision(), item.profile())));
+    boolean rises = item.profile().isDearerThan(old.profile()) && !directory.edition().isFirst();
+    long roseAt = rises ? height : old.roseAt();
+    var listing = new Status.Listing(sender, old.key(), item.revision(), item.profile(), roseAt);
+    return Plan.of(() -> announce(sender, listing));
   }
 
   Plan transfer(int sender, Item.Transfer item) {

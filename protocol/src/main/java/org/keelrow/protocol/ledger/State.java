@@ -121,7 +121,7 @@ final class State {
   private Plan effectOf(int sender, Item item, long height) {
     return switch (item) {
       case Item.Register register -> accounts.register(sender, register);
-      case Item.Publish publish -> accounts.publish(sender, publish);
+      case Item.Publish publish -> accounts.publish(sender, publish, height);
       case Item.Transfer transfer -> accounts.transfer(sender, transfer);
       case Item.PostFixing fixing -> accounts.postFixing(sender, fixing, height);
       case Item.OpenChannel open -> channels.open(sender, open);
