@@ -32,3 +32,7 @@ A handed-off strip is left alone, since the move to a smaller lease would start 
 
 **What it costs.** One path must carry the whole year's collateral. The statement books the gain when the strip ends and not month by month, as it does for unwinds;
 each month's gain is in `positions` meanwhile. Collateral cannot be set for one month.
+
+**A month that has matured and still has lots.** A frozen or handed-off strip never unwinds its months, so `positions` and the contract's value showed January
+as open, at its last mark, until the year ended. They now count it as realised at its index price. Booking each month's gain in the statement was weighed and
+left: the loser's cash stays in its stake until the end, so a row would book money that had not moved. `profit` says how much it leaves out.

@@ -16,6 +16,7 @@ import org.keelrow.api.v1.MoneyPage;
 import org.keelrow.api.v1.MoneyQuery;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Profit;
 import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
@@ -137,7 +138,7 @@ public final class MoneyCommands {
             session.json() ? body -> showChunks(body, screen) : screen::copy);
   }
 
-  @Command(description = "Show profit and loss by trade and by month")
+  @Command(description = "Show profit and loss by trade, and by the month in which it was booked")
   static void profit(@Mixin Days days, @Mixin Pages pages, @Mixin Session session) {
     var query =
         ProfitQuery.newBuilder().setParty(session.party()).setFrom(days.from()).setTo(days.to());
@@ -154,15 +155,27 @@ public final class MoneyCommands {
           trade.getEndedAt());
     }
     ProfitPage.Totals totals = page.getTotals();
-    Table months = Table.of("month", ">gain", ">interest", ">fees", ">bonds lost", ">net");
+    Table months = Table.of("booked in", ">gain", ">interest", ">fees", ">bonds lost", ">net");
     totals.getMonthsList().forEach(month -> addProfit(months, month.getMonth(), month.getProfit()));
     addProfit(months, "In all", totals.getProfit());
+    long unbooked =
+        session.json()
+            ? 0
+            : session.calls().getPositions(session.query()).getPositionsList().stream()
+                .mapToLong(Position::getRealised)
+                .sum();
     session.print(
         page,
         screen -> {
           screen.show(trades, "No trade moved money.");
           screen.blank();
           screen.show(months);
+          if (unbooked != 0) {
+            screen.say(
+                ("This leaves out %s that open contracts have realised, which is booked when they"
+                        + " end. 'keelrow positions' gives it for each month.")
+                    .formatted(Dollars.change(unbooked)));
+          }
           if (totals.getContractsLeftOut() > 0) {
             screen.say(
                 "This leaves out the gains of %s that ended under release 0.4.0 or before."

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
@@ -73,6 +74,10 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
       addOutcome(shown, view, state);
       return;
     }
+    if (strip.isStrip()) {
+      long gain = state.gainAt(strip, month -> finalPrice(month, state).orElse(month.mark()));
+      shown.setValue(view.side().pick(gain, -gain));
+    }
     for (StripState.Holding month : state.holdings(strip)) {
       if (fixings.height() >= month.terms().cutOff()) {
         Settlement settlement = month.terms().settlement(fixings);
@@ -121,6 +126,13 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
         outcome.setPrice(terms.price() + open / whole.lots());
       }
     }
+  }
+
+  /** The price that the index has given a month, if it has matured. */
+  OptionalLong finalPrice(StripState.Holding month, StripState state) {
+    return hasMatured(month.terms())
+        ? OptionalLong.of(byIndex(month.terms(), state).getPrice())
+        : OptionalLong.empty();
   }
 
   private boolean hasMatured(ForwardTerms month) {

@@ -5,6 +5,7 @@ import java.time.YearMonth;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
@@ -32,13 +33,21 @@ final class PositionBook {
 
   private final Map<Key, Sum> sums = new HashMap<>();
 
-  private PositionBook() {}
+  private final Names names;
+
+  PositionBook(Names names) {
+    this.names = names;
+  }
 
   static Positions of(Views views, Names names) {
-    PositionBook book = new PositionBook();
+    PositionBook book = new PositionBook(names);
     views.contracts(Hash.ZERO, book::add);
+    return book.show();
+  }
+
+  Positions show() {
     Positions.Builder positions = Positions.newBuilder();
-    book.sums.entrySet().stream()
+    sums.entrySet().stream()
         .sorted(
             Map.Entry.comparingByKey(
                 Comparator.comparing(Key::index)
@@ -49,18 +58,20 @@ final class PositionBook {
     return positions.build();
   }
 
-  private boolean add(ContractView view) {
+  boolean add(ContractView view) {
     StripTerms terms = TermsMapping.forwardOf(view.terms());
     ContractVersion version = view.version();
     if (terms != null && OPEN.contains(view.phase()) && view.isOpened() && !version.settled()) {
-      StripState.of(version.state()).holdings(terms).stream()
+      StripState state = StripState.of(version.state());
+      ForwardReport report = new ForwardReport(terms, names.directory().fixings());
+      state.holdings(terms).stream()
           .filter(month -> month.lots() > 0 || month.realised() != 0)
-          .forEach(month -> add(view, month));
+          .forEach(month -> add(view, month, report.finalPrice(month, state)));
     }
     return true;
   }
 
-  private void add(ContractView view, StripState.Holding month) {
+  private void add(ContractView view, StripState.Holding month, OptionalLong finalPrice) {
     ForwardTerms terms = month.terms();
     Key key =
         new Key(
@@ -68,7 +79,7 @@ final class PositionBook {
             terms.dates().month(),
             terms.publisher(),
             terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit());
-    sums.computeIfAbsent(key, _ -> new Sum(terms)).add(view, terms, month);
+    sums.computeIfAbsent(key, _ -> new Sum(terms)).add(view, terms, month, finalPrice);
   }
 
   private static final class Sum {
@@ -84,7 +95,8 @@ final class PositionBook {
       this.first = first;
     }
 
-    void add(ContractView view, ForwardTerms terms, StripState.Holding state) {
+    void add(
+        ContractView view, ForwardTerms terms, StripState.Holding state, OptionalLong finalPrice) {
       // The side that the desk is on, where FIRST stands for the buyer.
       Side desk = view.side() == terms.buyer() ? Side.FIRST : Side.SECOND;
       position.setRealised(position.getRealised() + desk.pick(1, -1) * state.realised());
@@ -92,6 +104,15 @@ final class PositionBook {
         return;
       }
       Amounts collateral = new Amounts(state.buyerCollateral(), state.sellerCollateral());
+      position
+          .setOwnCollateral(position.getOwnCollateral() + collateral.of(desk))
+          .setTheirCollateral(position.getTheirCollateral() + collateral.of(desk.other()));
+      if (finalPrice.isPresent()) {
+        // Its lots wait to be unwound or paid, but the market no longer moves them.
+        long buyersGain = state.openGainAt(finalPrice.getAsLong());
+        position.setRealised(position.getRealised() + desk.pick(1, -1) * buyersGain);
+        return;
+      }
       long buyersOpenGain = state.openGainAt(state.mark());
       // Half days net against days, so sizes are summed in halves.
       long halves = 2 * state.lots() / terms.unit().parts();
@@ -99,9 +120,7 @@ final class PositionBook {
           .setContracts(position.getContracts() + 1)
           .setLotsBought(position.getLotsBought() + desk.pick(halves, 0))
           .setLotsSold(position.getLotsSold() + desk.pick(0, halves))
-          .setUnrealised(position.getUnrealised() + desk.pick(1, -1) * buyersOpenGain)
-          .setOwnCollateral(position.getOwnCollateral() + collateral.of(desk))
-          .setTheirCollateral(position.getTheirCollateral() + collateral.of(desk.other()));
+          .setUnrealised(position.getUnrealised() + desk.pick(1, -1) * buyersOpenGain);
       long priced = terms.price() * state.lots();
       bought = bought.add(BigInteger.valueOf(desk.pick(priced, 0)));
       sold = sold.add(BigInteger.valueOf(desk.pick(0, priced)));
