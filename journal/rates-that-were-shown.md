@@ -17,3 +17,31 @@ A blotter made each offer as a new request, so its next try accepted the rise th
 A hub that offers 0% and carries nothing can so cost a person a second command, but no money.
 
 `NamesAndRatesOnNetworkTest` fails for the quote and for the blotter with the two bindings taken out.
+
+## A restart
+
+Both bindings first lived in memory. After a restart a quoted open paid whatever the hubs then asked. So did a blotter's row and an open that was
+waiting for approval, since the node had forgotten who had raised a rate. A full table of quotes also let its oldest go free. These were weighed on paper.
+
+| to remember | option | verdict |
+|---|---|---|
+| rises | Take every hub to have risen at each start | A restart would fail every waiting open and every row. |
+| rises | A file of rates at the node | A node may lose its disk, and the simulator would not cover it. |
+| rises | **The ledger's listing has the height of the last rise** | Chosen. It is a few bytes in edition 2, for hubs that have ever raised a rate. |
+| quotes | For an hour after a start, leave out hubs that rose in the last hour | It keeps nothing, but an open whose quoted hub refuses still takes a dearer path. |
+| quotes | For that hour, refuse opens that name no rate | It stops programs that never ask for a quote. |
+| quotes | **Save each quote with the party's records before it is shown** | Chosen. It costs a quote one save at the keepers, and an open nothing after its party's first. |
+
+The command that `contract open` prints for a repeat now has the rate in it, since a first try that was lost had bound nothing.
+
+## Other limits that a command widened
+
+Reading every command that sets several things at once found five more.
+
+| command | what it widened | now |
+|---|---|---|
+| An offer after a withdrawal | Its sizes, to $10 billion | The party keeps the offer that it withdrew. |
+| A re-route from the command line or console | The accepted price, with no price shown | It keeps to that price. The API's default stays, since its caller can read the rates. |
+| The console's policy and limit forms | Whatever had been tightened while the form stood open | They send only the fields that were edited. |
+| An amended blotter row | A chosen lifetime, to 24 hours | It keeps the shorter one. |
+| A change of listing, such as a new address | An offer that was published between its reading and its sending | It names the revision that it read, and is tried again if that has changed. |

@@ -190,7 +190,7 @@ try {
   });
 
   await step('re-route and settle', async () => {
-    await act(desk, 'Re-route', { via: 'london athens singapore' });
+    await act(desk, 'Re-route', { via: 'london athens singapore', rate: '26%' });
     await see(desk.locator('svg.path .name'), 'athens');
     await act(desk, 'Settle', { price: '26' });
     await see(desk, '+$34,500.00');
@@ -342,6 +342,13 @@ try {
     await act(hub, 'Limits', { budget: '60,000,000', caps: 'miller=15,000,000', silence: '3h' }, 'Save');
     await see(hub, 'after 3h');
     await see(hub, 'Cap for miller');
+    // A form that has stood open does not undo a limit that was set meanwhile.
+    await press(hub, 'Limits');
+    await api(nodeOf.london, 'Execute', { party: 'london', request_id: `budget-${run}`, set_policy: { budget: 55_000_000_00 } });
+    await fill(hub, { silence: '4h' });
+    await submit(hub, 'Save');
+    await see(hub, 'after 4h');
+    assert.equal((await api(nodeOf.london, 'GetSummary', { party: 'london' })).policy.budget, '5500000000');
     await act(hub, 'Deposit', { amount: '1,000' });
     await look(hub, 'hub');
     await card(hub, 'Leases').getByRole('link').first().click();
@@ -354,7 +361,8 @@ try {
     await act(hub, 'Drain');
     await see(hub, 'Draining: it takes no new lease');
     await see(hub, 'not listed as a hub');
-    await act(hub, 'Stop draining', { rate: '9%', most: '20,000,000' }, 'Lend again');
+    await act(hub, 'Stop draining', { rate: '9%' }, 'Lend again');
+    await see(hub, 'to $20,000,000.00');
     await see(hub, '9.00% a year');
   });
 

@@ -2,7 +2,7 @@
 
 import { shared } from './api.js';
 import { html } from './dom.js';
-import { change, clock, count, dollars, percent, plural, price, readDollars, readLots, readNames, readPrice, size, unitOf } from './format.js';
+import { change, clock, count, dollars, percent, plural, price, readDollars, readLots, readNames, readPercent, readPrice, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import {
   describe, describeAsk, describeCollateral, effectOf, firstsGainAt, hasOpened, isBuyer, isOver, isStrip, nameOf, peerOf, positionOf, runsOut, sides,
@@ -49,6 +49,7 @@ function headline(party, contract) {
 const valuedBy = ({ state, phase }) =>
   state.settled ? 'as settled'
   : phase === 'ENDED' ? 'as paid at maturity'
+  : state.forward.months.some((each) => each.outcome) ? 'at the marks, and ended months by the index'
   : phase === 'FROZEN' ? 'at the mark; it pays by the index' : 'at the mark';
 
 function figures(contract, { unit }) {
@@ -151,7 +152,7 @@ function actions(party, contract) {
   const offered = [
     ...(live && contract.terms.forward ? updates(contract) : []),
     ...(live || contract.phase === 'FROZEN' ? [settle(contract)] : []),
-    ...(live ? exits(contract) : []),
+    ...(live ? [reroute(contract), ...exits(contract)] : []),
   ];
   return offered.map((form) =>
     action('TRADING', form.verb, () => ask(party, { title: `${form.verb} ${nameOf(contract)}`, ...form })));
@@ -217,13 +218,21 @@ function settle(contract) {
   };
 }
 
-const exits = ({ id }) => [
-  {
+function reroute({ id, accepted_rate_ppm: accepted }) {
+  const most = accepted ? [{ name: 'rate', label: 'Most to pay the hubs a year', value: percent(accepted) }] : [];
+  return {
     verb: 'Re-route',
     about: 'Moves the collateral to other hubs. The contract goes on.',
-    fields: [VIA],
-    command: (read) => ({ reroute: { contract: id, route: { via: read('via', readNames) } } }),
-  },
+    fields: [VIA, ...most],
+    command(read) {
+      const move = { reroute: { contract: id, route: { via: read('via', readNames) }, keep_price: true } };
+      const rate = accepted ? read.changed('rate', readPercent) : undefined;
+      return rate === undefined ? move : [{ accept_rate: { contract: id, rate_ppm: rate } }, move];
+    },
+  };
+}
+
+const exits = ({ id }) => [
   {
     verb: 'Hand off',
     about: 'Moves the collateral to the ledger, for a fee. The contract goes on, and the interest stops.',

@@ -46,7 +46,7 @@ async function totals(party) {
     ['Free to trade', usable(summary), `in ${plural(summary.channels, 'channel')}`],
     ['Collateral', dollars(sum('own_collateral')), `behind ${plural(sum('contracts'), 'forward')}`],
     ['Unrealised', gain(sum('unrealised')), 'at the signed marks'],
-    ['Realised', gain(sum('realised')), 'on lots unwound from open forwards'],
+    ['Realised', gain(sum('realised')), 'on unwound or matured lots of open forwards'],
     ['Near a cap', count(sum('near_cap')), `${count(sum('at_cap'))} at it`])];
 }
 
@@ -104,6 +104,8 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
   });
 }
 
+const readParties = (text) => ({ parties: readNames(text) });
+
 async function policy(party) {
   const { policy: now, trust_used: used } = await call('GetSummary', { party });
   ask(party, {
@@ -122,16 +124,16 @@ async function policy(party) {
       { name: 'rise', label: "Let a contract's price rise by", value: percent(now.rate_rise_ppm) },
       { name: 'reroute', label: 'Find other hubs when a renewal fails', type: 'checkbox', value: now.reroute },
     ],
-    command: (read) => ({
+    command: ({ changed }) => ({
       set_policy: {
-        trusted: { parties: read('trusted', readNames) },
-        trust_limit: read('limit', readDollars),
-        trust_publishers: { parties: read('publishers', readNames) },
-        trust_days: read('days', readCount),
-        mark_band_ppm: read('band', readPercent),
-        rate_rise_ppm: read('rise', readPercent),
-        max_rate_ppm: read('rate', readPercent),
-        reroute: read('reroute'),
+        trusted: changed('trusted', readParties),
+        trust_limit: changed('limit', readDollars),
+        trust_publishers: changed('publishers', readParties),
+        trust_days: changed('days', readCount),
+        mark_band_ppm: changed('band', readPercent),
+        rate_rise_ppm: changed('rise', readPercent),
+        max_rate_ppm: changed('rate', readPercent),
+        reroute: changed('reroute'),
       },
     }),
   });

@@ -86,7 +86,8 @@ function input({ name, value = '', options, type, hint, optional, choices }) {
 
 /**
  * Opens a modal form. Each step is `async (read, output) => keepOpen`, under its button's label,
- * and `read(name, parser)` gives a field's value or throws an error that names the field.
+ * and `read(name, parser)` gives a field's value or throws an error that names the field. `read.changed` gives
+ * undefined for a field that was left as it was, so that a form which has stood open undoes nobody else's change.
  */
 export function dialog({ title, about, fields = [], steps }) {
   const output = html('div', { class: 'output', 'aria-live': 'polite' });
@@ -112,6 +113,12 @@ export function dialog({ title, about, fields = [], steps }) {
       throw new Error(`${label}: '${field.value}' ${error.message}.`);
     }
   }
+
+  read.changed = (name, parse) => {
+    const { type, checked, value } = form.elements[name];
+    const shown = fields.find((each) => each.name === name).value ?? '';
+    return (type === 'checkbox' ? checked : value) === shown ? undefined : read(name, parse);
+  };
 
   async function onsubmit(event) {
     event.preventDefault();

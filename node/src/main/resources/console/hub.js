@@ -93,7 +93,7 @@ async function interest(party) {
 const silence = (policy) => (policy.silent_hub_blocks ? spanText(policy.silent_hub_blocks * clock.blockMs) : '');
 
 async function limits(party) {
-  const { offer, policy, lent } = await shared('GetSummary', { party });
+  const { offer, withdrawn_offer: withdrawn, policy, lent } = await shared('GetSummary', { party });
   const caps = Object.entries(policy.caps.by_neighbour);
   const form = (label, build, kind) => action('ADMIN', label, () => ask(party, build), kind);
   return [
@@ -109,10 +109,10 @@ async function limits(party) {
       ['Rebalances', policy.rebalance_high === '0' ? 'no'
         : `to between ${dollars(policy.rebalance_low)} and ${dollars(policy.rebalance_high)} free in each channel`]),
     html('div', { class: 'buttons' },
-      form('Rate and sizes', offerForm(offer)),
+      form('Rate and sizes', offerForm(offer ?? withdrawn)),
       form('Limits', limitsForm(policy, caps)),
       policy.draining
-        ? form('Stop draining', lendAgainForm(offerForm(offer)))
+        ? form('Stop draining', lendAgainForm(offerForm(offer ?? withdrawn)))
         : form('Drain', {
           title: 'Drain',
           verb: 'Drain',
@@ -134,7 +134,7 @@ const offerForm = (offer) => ({
   ],
   command: (read) => ({
     publish: {
-      offer: { rate_ppm: read('rate', readRate(read('unusual'))), least: read('least', readDollars), most: read('most', readDollars) },
+      offer: { rate_ppm: read('rate', readRate(read('unusual'))), least: read.changed('least', readDollars), most: read.changed('most', readDollars) },
     },
   }),
 });
@@ -171,15 +171,15 @@ const limitsForm = (policy, caps) => ({
     { name: 'silence', label: 'Close the channel with a hub silent for', value: silence(policy), hint: 'never', optional: true },
     { name: 'renew', label: 'Renew leases', type: 'checkbox', value: policy.renew },
   ],
-  command: (read) => ({
+  command: ({ changed }) => ({
     set_policy: {
-      budget: read('budget', readLimit),
-      neighbour_cap: read('cap', readLimit),
-      rebalance_low: read('low', readDollars),
-      rebalance_high: read('high', readDollars),
-      caps: { by_neighbour: read('caps', readCaps) },
-      silent_hub_blocks: read('silence', (text) => (text ? Math.ceil(readSpan(text) / clock.blockMs) : 0)),
-      renew: read('renew'),
+      budget: changed('budget', readLimit),
+      neighbour_cap: changed('cap', readLimit),
+      rebalance_low: changed('low', readDollars),
+      rebalance_high: changed('high', readDollars),
+      caps: changed('caps', (text) => ({ by_neighbour: readCaps(text) })),
+      silent_hub_blocks: changed('silence', (text) => (text ? Math.ceil(readSpan(text) / clock.blockMs) : 0)),
+      renew: changed('renew'),
     },
   }),
 });

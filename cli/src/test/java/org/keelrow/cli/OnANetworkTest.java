@@ -72,6 +72,7 @@ class OnANetworkTest {
         .contains("dubai", "runs out at $18,333.34");
 
     String pending = as("charterer", "contract open --ref T1 --wait 1s" + FORWARD).failed(3);
+    assertThat(pending).containsPattern("--accept-rate [0-9.]+%");
     await("contract list --waiting --as shipowner", "T1");
     String waiting = as("shipowner", "contract list --waiting").done();
     assertThat(waiting)
@@ -91,7 +92,9 @@ class OnANetworkTest {
     as("charterer", "contract unwind T1 --lots 10 --price 16,250").done();
     assertThat(as("charterer", "positions").done()).contains("+$10,000.00", "+$12,500.00");
     as("charterer", "contract top-up T1 --to 90,000").done();
-    assertThat(as("charterer", "contract reroute T1 --via london,athens,singapore").done())
+    String reroute = "contract reroute T1 --via london,athens,singapore";
+    assertThat(as("charterer", reroute).failed(1)).contains("the hubs ask 25.5%", "--accept-rate");
+    assertThat(as("charterer", reroute + " --accept-rate 25.5%").done())
         .contains("london > athens > singapore");
     assertThat(as("shipowner", "contract accept-rate T1 --rate 30%").failed(1))
         .contains("the other end pays the hubs");
@@ -159,6 +162,7 @@ class OnANetworkTest {
     await("contract show S1 --as charterer", "closed, +$750.00 realised");
     assertThat(as("charterer", "positions").done())
         .containsPattern("2099-01 +0 +0 +0 .*\\+\\$750.00");
+    assertThat(as("charterer", "profit").done()).contains("leaves out +$750.00");
     as("charterer", "contract settle S1 --price 21,050 --wait 1ms").failed(3);
     approve("athens", "S1", "settle, with your gain at -$3,750.00");
     await("profit --as charterer", "+$3,750.00");
@@ -385,7 +389,7 @@ class OnANetworkTest {
     assertThat(as("dubai", "hub drain").done()).contains("7.5% a year is withdrawn");
     await("quote --as charterer" + FORWARD, "athens");
     as("dubai", "hub drain --stop").done();
-    as("dubai", "hub offer --rate 7.5% --most 20,000,000").done();
+    assertThat(as("dubai", "hub offer --rate 7.5%").done()).contains("to $20,000,000.00 at");
     await("quote --as charterer" + FORWARD, "dubai");
   }
 

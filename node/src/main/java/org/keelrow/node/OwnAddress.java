@@ -19,6 +19,7 @@ import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 
@@ -100,11 +101,13 @@ final class OwnAddress {
       obstacle = "others cannot dial " + own + ", so set node.address";
       return;
     }
-    Profile old = profile(account);
+    Status.Listing listed = Objects.requireNonNull(host.directory().listing(account));
+    Profile old = listed.profile();
     parties.submit(
         account,
         "address-" + UUID.randomUUID(),
-        new Command.Publish(new Profile(old.name(), own.toString(), old.node(), old.offer())),
+        new Command.Publish(
+            new Profile(old.name(), own.toString(), old.node(), old.offer()), listed.revision()),
         reply -> {
           if (reply instanceof Reply.Failed failed && !failed.code().isTransient()) {
             obstacle = old.name() + " cannot publish the new one (" + failed.code() + ")";

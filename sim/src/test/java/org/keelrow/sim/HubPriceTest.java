@@ -170,6 +170,34 @@ class HubPriceTest {
   }
 
   @Test
+  void aRestartForgetsNoRise() {
+    long pricedAt = world.height();
+    world.run(1);
+    publish(HUB, 40_000);
+    scene.restart(ALICE);
+    Blob terms = new BalanceTerms(new Amounts(STAKE, STAKE), 2 * LEASE).toBlob();
+    Ask.Scope earlier = new Ask.Scope(0, 0, null, pricedAt);
+    var open = new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, earlier);
+    contract = scene.done(scene.clients.ask(ALICE, open)).contract();
+    assertThat(hubs()).containsExactly(SPARE_HUB);
+  }
+
+  @Test
+  void aReRouteThatKeepsThePriceTakesNoDearerPath() {
+    var keeping = new Ask.Scope(0, 0, null, Ask.Scope.KEEP_PRICE);
+    Command.Reroute move = new Command.Reroute(contract, Route.ANY, keeping);
+    assertThat(scene.ended(scene.clients.ask(ALICE, move)).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.code()).isEqualTo(Refusal.RATE_TOO_LOW));
+    assertThat(price()).isEqualTo(new HubPrice(BAIT, 0));
+    scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(contract, 60_000)));
+    scene.done(scene.clients.ask(ALICE, move));
+    assertThat(hubs()).containsExactly(SPARE_HUB);
+    assertThat(price()).isEqualTo(new HubPrice(60_000, 0));
+  }
+
+  @Test
   void anOpenThatNamesItsPricePaysNoMore() {
     assertThat(scene.ended(openAt(BAIT - 1)).isDone()).isFalse();
     scene.done(openAt(BAIT));

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
+import org.keelrow.api.v1.AcceptRate;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
@@ -58,6 +59,12 @@ public final class ContractCommands {
     Optional<Percent> shown = DeskCommands.noteQuote(order.session(), forward.peer(), terms, route);
     if (!forward.hasCutOff()) {
       order.pin("--cut-off", terms.getForward().getCutOff());
+    }
+    if (rate.isEmpty()) {
+      // If this try is lost, its repeat must not accept a newer price.
+      shown
+          .filter(Percent::canBeTyped)
+          .ifPresent(most -> order.pin("--accept-rate", Percent.of(most.ppm())));
     }
     var open =
         OpenContract.newBuilder()
@@ -308,14 +315,24 @@ public final class ContractCommands {
   @Command(description = "Move a contract, also a handed-off one, to other hubs")
   void reroute(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
+      @Option(
+              names = "--accept-rate",
+              paramLabel = "PERCENT",
+              description =
+                  "The most for all its hubs together from now on. Default: as accepted before")
+          Optional<Percent> rate,
       @Mixin RouteOptions route,
       @Mixin AskOptions ask,
       @Mixin Order order) {
     Session session = order.session();
     String id = Lookup.contract(session, name).getId();
+    if (rate.isPresent()) {
+      var accept = AcceptRate.newBuilder().setContract(id).setRatePpm(rate.get().ppm());
+      order.execute(Request.newBuilder().setAcceptRate(accept), "/rate");
+    }
+    var move = RerouteContract.newBuilder().setContract(id).setRoute(route.choice());
     order.send(
-        ask.request()
-            .setReroute(RerouteContract.newBuilder().setContract(id).setRoute(route.choice())),
+        ask.request().setReroute(move.setKeepPrice(true)),
         _ -> {
           String lease = Lookup.contract(session, id).getState().getLease();
           return "It now runs " + Words.path(Lookup.lease(session, lease).getPathList()) + ".";

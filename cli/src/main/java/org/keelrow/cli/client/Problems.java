@@ -23,7 +23,8 @@ public final class Problems {
           "The node cannot be reached: %s%nOn its machine, see 'keelrow status'.".formatted(why));
     }
     if (code == ErrorCode.RATE_TOO_LOW) {
-      why += ". To pay more, give --accept-rate to 'contract open', or run 'contract accept-rate'.";
+      why +=
+          ". To pay more, give --accept-rate to 'contract open' or 'reroute', or run 'contract accept-rate'.";
     }
     return Errors.isTransient(code)
         ? new Failure(Exit.UNAVAILABLE, "Try again shortly (%s): %s".formatted(code, why))

@@ -14,6 +14,11 @@ public record Percent(long ppm) {
     return (ppm > 0 && ppm < LOWEST_USUAL_PPM) || ppm > HIGHEST_USUAL_PPM;
   }
 
+  /** Several hubs together may ask more than {@link #parse} takes. */
+  public boolean canBeTyped() {
+    return ppm <= WHOLE_PPM;
+  }
+
   public static Percent parse(String text) {
     if (!text.matches("\\d{1,4}(\\.\\d{1,4})?%")) {
       throw new TypeConversionException("'" + text + "' is not a percentage such as 8.25%");

@@ -1,5 +1,6 @@
 package org.keelrow.deploy.whole;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -24,6 +25,7 @@ import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.StatementQuery;
+import org.keelrow.deploy.Folders;
 import org.keelrow.node.api.ApiServer;
 
 /** A real network for each class of tests, reached through the client API alone. */
@@ -52,6 +54,17 @@ abstract class ApiOnNetworkTestBase {
   static void stop() throws Exception {
     SERVERS.values().forEach(ApiServer::close);
     network.close();
+  }
+
+  static void restart(String node, boolean losesItsDisk) throws Exception {
+    requireNonNull(SERVERS.get(node)).close();
+    network.stop(node);
+    if (losesItsDisk) {
+      Folders.delete(network.home(node).data());
+    }
+    network.start(node);
+    SERVERS.put(node, ApiServer.start(network.node(node)));
+    OneJvmNetwork.await("the restart", () -> network.node(node).health().isReady());
   }
 
   static PartySummary summary(String party) {

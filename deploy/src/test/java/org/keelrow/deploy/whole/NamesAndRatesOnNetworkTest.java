@@ -37,6 +37,15 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
+  void aQuoteOutlastsTheNodeAndItsDisk() throws Exception {
+    quote("");
+    raiseTheRate();
+    restart("alice", true);
+    assertThat(send("open { " + TRADE + " }").getCode()).isEqualTo(ErrorCode.RATE_TOO_LOW);
+    assertThat(calls("alice").getBlotterTotals(party("alice")).getUnmatched()).isZero();
+  }
+
+  @Test
   void aBlotterRowIsHeldToTheRatesOfItsImport() throws Exception {
     enter("bob", "alice,sell,2", 0);
     enter("alice", "bob,buy,1", 0);

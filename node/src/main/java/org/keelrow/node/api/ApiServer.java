@@ -74,7 +74,7 @@ public final class ApiServer implements AutoCloseable {
     Connections connections = new Connections(limits);
     Access access = new Access(host, new Names(host.directory()));
     AuditLog trail = new AuditLog(settings.tokens().resolveSibling("audit"));
-    Audit audit = new Audit(trail, access.names(), host.problems());
+    Audit audit = new Audit(trail, access, tokens);
     Map<String, Caller> callers = tokens.byId();
     if (callers.values().stream().anyMatch(TradingLimits::applyTo)) {
       audit.replay(entry -> TradingLimits.restore(entry, callers.get(entry.getToken())));

@@ -21,17 +21,26 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refused;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Records who did what with which token. */
 final class Audit implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
   private static final Duration SYNC_GAP = Duration.ofMillis(500);
   private static final int SYNCS_PER_COUNT = 120;
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final long MOST_BYTES_A_DAY = 64 << 20;
   private static final int REMEMBERED = 10_000;
   private static final String UNWRITABLE = "audit_unwritable";
+
+  /** After a look for outcomes, it rests this many times as long as that took. */
+  private static final int REST = 20;
 
   private record Actor(Caller caller, int account) {}
 
@@ -43,6 +52,9 @@ final class Audit implements AutoCloseable {
   }
 
   private final AuditLog log;
+  private final Host host;
+  private final Tokens tokens;
+  private final LateOutcomes late;
   private final Names names;
   private final Problems problems;
   private final Map<Actor, Counts> counts = new ConcurrentHashMap<>();
@@ -54,14 +66,20 @@ final class Audit implements AutoCloseable {
 
   private volatile boolean closed;
 
-  Audit(AuditLog log, Names names, Problems problems) {
+  private boolean resumed;
+
+  Audit(AuditLog log, Access access, Tokens tokens) {
     this.log = log;
-    this.names = names;
-    this.problems = problems;
+    this.tokens = tokens;
+    this.host = access.host();
+    this.names = access.names();
+    this.problems = host.problems();
+    this.late = new LateOutcomes(host);
   }
 
   void start() {
     Thread.ofPlatform().name("audit").daemon().start(this::keepWriting);
+    Thread.ofPlatform().name("audit-outcomes").daemon().start(this::keepFollowing);
   }
 
   /** Marks and payments come by the thousand each second, so they are only counted. */
@@ -90,37 +108,48 @@ final class Audit implements AutoCloseable {
     if (log.isBehind()) {
       throw new ApiError(ErrorCode.OVERLOADED, "the audit trail waits for the disk");
     }
-    if (bytesOf(caller).get() > MOST_BYTES_A_DAY) {
+    if (bytesOf(caller.token().getId()).get() > MOST_BYTES_A_DAY) {
       throw new ApiError(
           ErrorCode.OVERLOADED, "this token has filled its 64 MiB of today's audit trail");
     }
   }
 
-  void asked(Caller caller, int account, Request request, long key, long atRisk) {
-    if (recent.putIfAbsent(key + caller.token().getId().hashCode(), false) == null || atRisk != 0) {
-      add(caller, command(account, request, key).setRequest(request).setAtRisk(atRisk));
+  AuditEntry.Builder entryFor(Caller caller, int account, Request request) {
+    return by(caller, AuditEntry.newBuilder())
+        .setParty(names.nameOf(account))
+        .setAction(actionOf(request))
+        .setRequestId(request.getRequestId());
+  }
+
+  void asked(AuditEntry.Builder entry) {
+    if (recent.putIfAbsent(recentKey(entry), false) == null || entry.getAtRisk() != 0) {
+      add(entry);
     }
   }
 
-  void ended(Caller caller, int account, Request request, long key, Reply reply, long givenBack) {
-    AuditEntry.Builder entry = command(account, request, key).setAtRisk(-givenBack);
+  /** Records a command's outcome, or else goes on looking for it. */
+  void answered(AuditEntry command, Reply reply) {
+    AuditEntry.Builder entry = command.toBuilder().clearDigest().clearContract().clearAtRisk();
     if (reply instanceof Reply.Done done) {
       entry.setOutcome(Outcome.DONE).setDetail(TermsMapping.hex(done.subject()));
     } else if (reply instanceof Reply.Failed failed && !failed.code().isTransient()) {
       entry.setOutcome(Outcome.FAILED).setDetail(failed.code() + ": " + failed.detail());
+      Caller caller = tokens.withId(entry.getToken());
+      entry.setAtRisk(caller == null ? 0 : -caller.use().giveBack(entry.getKey()));
     } else {
+      late.note(command);
       return;
     }
-    Boolean before = recent.put(key + caller.token().getId().hashCode(), true);
-    if (!Boolean.TRUE.equals(before) || givenBack != 0) {
-      add(caller, entry);
+    late.note(entry.build());
+    if (!Boolean.TRUE.equals(recent.put(recentKey(entry), true)) || entry.getAtRisk() != 0) {
+      add(entry);
     }
   }
 
   /** A command that the token was not allowed. */
   void forbidden(Caller caller, Request request, String why) {
     // A flood of these is cut short, so that it leaves room for what the token really does.
-    if (bytesOf(caller).get() <= MOST_BYTES_A_DAY / 4 && !log.isBehind()) {
+    if (bytesOf(caller.token().getId()).get() <= MOST_BYTES_A_DAY / 4 && !log.isBehind()) {
       AuditEntry.Builder entry =
           AuditEntry.newBuilder().setParty(caller.token().getParty()).setAction(actionOf(request));
       add(caller, entry.setOutcome(Outcome.FAILED).setDetail("FORBIDDEN: " + why));
@@ -134,6 +163,9 @@ final class Audit implements AutoCloseable {
 
   /** Blocks. With no party, it gives everyone's entries. */
   AuditPage page(@Nullable String party, AuditQuery query) {
+    if (query.getPageToken().isEmpty()) {
+      findOutcomes();
+    }
     writeCounts();
     sync();
     Page page = new Page(query.getPageSize());
@@ -157,9 +189,13 @@ final class Audit implements AutoCloseable {
 
   /** Visits the last 24 hours' entries, and perhaps some before. */
   void replay(Consumer<AuditEntry> visitor) {
+    replay(System.currentTimeMillis() - DAY_MS, visitor);
+  }
+
+  private void replay(long sinceMs, Consumer<AuditEntry> visitor) {
     log.scan(
         "",
-        System.currentTimeMillis() - DAY_MS,
+        sinceMs,
         one -> {
           visitor.accept(one.entry());
           return true;
@@ -173,31 +209,57 @@ final class Audit implements AutoCloseable {
     sync();
   }
 
-  private AuditEntry.Builder command(int account, Request request, long key) {
-    return AuditEntry.newBuilder()
-        .setParty(names.nameOf(account))
-        .setAction(actionOf(request))
-        .setRequestId(request.getRequestId())
-        .setKey(key);
+  private static long recentKey(AuditEntry.Builder entry) {
+    return entry.getKey() + entry.getToken().hashCode();
   }
 
   private static String actionOf(Request request) {
     return request.getCommandCase().name().toLowerCase(Locale.ROOT);
   }
 
+  private static AuditEntry.Builder by(Caller caller, AuditEntry.Builder entry) {
+    return entry.setToken(caller.token().getId()).setLabel(caller.token().getLabel());
+  }
+
   private void add(Caller caller, AuditEntry.Builder entry) {
-    AuditEntry whole =
-        entry
-            .setTimeMs(System.currentTimeMillis())
-            .setToken(caller.token().getId())
-            .setLabel(caller.token().getLabel())
-            .build();
-    bytesOf(caller).addAndGet(whole.getSerializedSize());
+    add(by(caller, entry));
+  }
+
+  private void add(AuditEntry.Builder entry) {
+    AuditEntry whole = entry.setTimeMs(System.currentTimeMillis()).build();
+    bytesOf(whole.getToken()).addAndGet(whole.getSerializedSize());
     log.add(whole);
   }
 
-  private AtomicLong bytesOf(Caller caller) {
-    return bytesToday.computeIfAbsent(caller.token().getId(), _ -> new AtomicLong());
+  private AtomicLong bytesOf(String token) {
+    return bytesToday.computeIfAbsent(token, _ -> new AtomicLong());
+  }
+
+  private void keepFollowing() {
+    while (!closed) {
+      long began = System.nanoTime();
+      findOutcomes();
+      Uninterruptibles.sleepUninterruptibly(SYNC_GAP.plusNanos(REST * (System.nanoTime() - began)));
+    }
+  }
+
+  /** The first time, it also takes up what was pending when the node last stopped. */
+  private synchronized void findOutcomes() {
+    try {
+      if (host.health().state() == Host.State.SERVING) {
+        if (!resumed) {
+          resumed = true;
+          // An ask stands for half a lease length at most.
+          Params params = host.network().params();
+          replay(log.lastBegunMs() - (long) params.lease() * params.blockMs(), late::note);
+        }
+        late.sweep(this::answered);
+      }
+    } catch (Refused stopping) {
+      // The next start goes on from the trail.
+    } catch (RuntimeException e) {
+      LOG.warn("The audit trail may lack the outcomes of some pending commands: {}", e.toString());
+    }
   }
 
   private void keepWriting() {

@@ -38,6 +38,7 @@ final class AuditLog {
   record Found(AuditEntry entry, String place) {}
 
   private final Path folder;
+  private final long startedMs = System.currentTimeMillis();
   private final Object disk = new Object();
   private ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
   private long dropped;
@@ -104,6 +105,15 @@ final class AuditLog {
           return;
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** When the last file of an earlier start was begun; 0 if there is none. */
+  long lastBegunMs() {
+    try {
+      return names().stream().filter(name -> name < startedMs).reduce(0L, Math::max);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,15 +1,12 @@
 package org.keelrow.node.api;
 
 import com.google.common.collect.Lists;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -37,7 +34,6 @@ final class Blotter {
   private static final String NOT_OFFERED = "not offered, since ";
   private static final int NOTES_PER_SAVE = 2000;
   private static final int COMMANDS_PER_PASS = 5000;
-  private static final Duration SAVE_LIMIT = Duration.ofSeconds(10);
 
   /** A pass reads all the party's contracts, so it rests this many times as long as that took. */
   private static final int REST = 4;
@@ -230,11 +226,10 @@ final class Blotter {
     List<TradeNote> notes = new ArrayList<>();
     TradeMatching matching = matching();
     lastExpired = null;
-    host.views(account)
-        .notes(
-            Blob.EMPTY,
-            (_, saved) -> {
-              TradeNote note = TradeNote.of(saved);
+    new Notes(host, account)
+        .rows(
+            "",
+            note -> {
               if (!matching.isFinished(note)) {
                 return notes.add(note);
               }
@@ -325,11 +320,6 @@ final class Blotter {
   private void put(List<TradeNote> notes) {
     Map<Blob, Blob> encoded = new HashMap<>();
     notes.forEach(note -> encoded.put(TradeNote.keyOf(note.id()), new Blob(note.encode())));
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
-    host.submit(account, "blotter", new Command.PutNotes(encoded), reply::complete);
-    if (reply.orTimeout(SAVE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join()
-        instanceof Reply.Failed failed) {
-      throw failed.code().because(failed.detail());
-    }
+    new Notes(host, account).put(encoded);
   }
 }

@@ -17,7 +17,6 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.node.Host;
-import org.keelrow.protocol.codec.Blob;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,17 +110,17 @@ final class Blotters implements AutoCloseable {
                     || (note.state() != State.OPENED && note.state() != State.CANCELLED),
             note -> found.addRows(note.show(names)));
     String from = Inputs.text("page_token", query.getPageToken(), TradeNote.MAX_LABEL);
-    host.views(account).notes(TradeNote.keyOf(from), (_, note) -> visitor.test(TradeNote.of(note)));
+    new Notes(host, account).rows(from, visitor);
     return found.setNextPageToken(page.nextToken()).build();
   }
 
   BlotterTotals totals(int account) {
     BlotterTotals.Builder totals = BlotterTotals.newBuilder();
-    host.views(account)
-        .notes(
-            Blob.EMPTY,
-            (_, note) -> {
-              switch (TradeNote.of(note).state()) {
+    new Notes(host, account)
+        .rows(
+            "",
+            note -> {
+              switch (note.state()) {
                 case OPENED -> totals.setOpened(totals.getOpened() + 1);
                 case ENTERED, OPENING -> totals.setUnderWay(totals.getUnderWay() + 1);
                 case CANCELLED -> totals.setCancelled(totals.getCancelled() + 1);
@@ -138,10 +137,10 @@ final class Blotters implements AutoCloseable {
   }
 
   private void resume(int account) {
-    host.views(account)
-        .notes(
-            Blob.EMPTY,
-            (_, _) -> {
+    new Notes(host, account)
+        .rows(
+            "",
+            _ -> {
               of(account);
               return false;
             });

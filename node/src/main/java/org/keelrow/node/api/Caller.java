@@ -8,7 +8,6 @@ import org.keelrow.api.v1.ErrorCode;
 /** Whoever holds one token. Open streams keep it, so that a revocation reaches them too. */
 final class Caller {
   private final DailyUse use = new DailyUse();
-  private final QuotedRates quoted = new QuotedRates();
   private volatile AccessToken token;
   private volatile long expiresAtMs;
   private volatile boolean revoked;
@@ -21,10 +20,6 @@ final class Caller {
   void change(AccessToken next) {
     token = next;
     expiresAtMs = expiryOf(next);
-  }
-
-  QuotedRates quoted() {
-    return quoted;
   }
 
   DailyUse use() {

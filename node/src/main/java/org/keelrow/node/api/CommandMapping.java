@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.Forward;
@@ -54,7 +53,7 @@ final class CommandMapping {
     };
   }
 
-  /** For a change of policy, gives the command that fetches the policy to be changed. */
+  /** For a change of policy or listing, gives the command that fetches what is to be changed. */
   static Command read(Request request, int account, Names names, Params params) {
     return switch (request.getCommandCase()) {
       case OPEN -> open(request.getOpen(), scope(request), account, names, params);
@@ -111,14 +110,8 @@ final class CommandMapping {
               other("to", request.getTransfer().getTo(), account, names),
               Inputs.positive("amount", request.getTransfer().getAmount()));
       case SPONSOR -> sponsor(request.getSponsor());
-      case PUBLISH ->
-          new Command.Publish(
-              PolicyMapping.change(
-                  Objects.requireNonNull(names.directory().listing(account)).profile(),
-                  request.getPublish()),
-              asked(request));
       case POST_FIXINGS -> fixings(request.getPostFixings());
-      case SET_POLICY -> new Command.Summarise(false);
+      case SET_POLICY, PUBLISH -> new Command.Summarise(false);
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }
@@ -162,7 +155,8 @@ final class CommandMapping {
         Inputs.cents("ask_lifetime_ms", request.getAskLifetimeMs()),
         request.getOpen().hasAcceptRatePpm()
             ? rate("accept_rate_ppm", request.getOpen().getAcceptRatePpm())
-            : null);
+            : null,
+        request.getReroute().getKeepPrice() ? Ask.Scope.KEEP_PRICE : 0);
   }
 
   /** Whether it sets amounts that its maker must have worked out from some state. */

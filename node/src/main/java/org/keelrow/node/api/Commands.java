@@ -1,5 +1,7 @@
 package org.keelrow.node.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -11,12 +13,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
+import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.node.Host;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
@@ -24,6 +31,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardRules;
@@ -31,6 +39,7 @@ import org.keelrow.rules.ForwardRules;
 /** Gives requests to their parties, and words the replies as results. */
 final class Commands {
   private static final int MAX_REQUEST_ID = 100;
+  private static final int QUOTES_A_PARTY = 4096;
   private static final int COMMAND_BYTES = 512;
   private static final int DEFAULT_WAIT_MS = 30_000;
   private static final int MAX_WAIT_MS = 600_000;
@@ -40,6 +49,7 @@ final class Commands {
   private final Access access;
   private final Names names;
   private final Audit audit;
+  private final QuotedRates quoted;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
 
   /** A change that reads a value first. One at a time, so that none undoes another. */
@@ -49,10 +59,15 @@ final class Commands {
    * A request that has passed every check.
    *
    * @param id the contract that an open will make; otherwise empty
-   * @param key names it in the audit trail; 0 if it is only counted there
+   * @param entry what its entries in the audit trail share; null if it is only counted there
    */
   record Accepted(
-      Caller caller, Request request, int account, Command command, String id, long key) {
+      Caller caller,
+      Request request,
+      int account,
+      Command command,
+      String id,
+      @Nullable AuditEntry entry) {
     boolean isBulk() {
       return request.getBulk() && command instanceof Command.Update;
     }
@@ -67,6 +82,11 @@ final class Commands {
     this.host = host;
     this.access = access;
     this.names = access.names();
+    this.quoted = new QuotedRates(host, QUOTES_A_PARTY);
+  }
+
+  QuotedRates quoted() {
+    return quoted;
   }
 
   /** Throws for a request that is refused, which {@link #refusal} then words. */
@@ -108,31 +128,35 @@ final class Commands {
     Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
     Command asked = reader.apply(account);
     Command command =
-        asked instanceof Command.Open open ? caller.quoted().hold(account, open) : asked;
+        asked instanceof Command.Open open ? quoted.hold(caller, account, open) : asked;
     String id =
         command instanceof Command.Open open
             ? open.terms(account, requestId).address().toString()
             : "";
-    long key = 0;
     if (Audit.isCounted(request)) {
       audit.count(caller, account, request);
-    } else {
-      audit.requireRoom(caller);
-      key = Audit.keyOf(account, request);
-      long atRisk =
-          TradingLimits.applyTo(caller)
-              ? new TradingLimits(host).admit(caller, account, command, key)
-              : 0;
-      audit.asked(caller, account, request, key, atRisk);
+      return new Accepted(caller, request, account, command, id, null);
     }
-    return new Accepted(caller, request, account, command, id, key);
+    audit.requireRoom(caller);
+    long key = Audit.keyOf(account, request);
+    long atRisk =
+        TradingLimits.applyTo(caller)
+            ? new TradingLimits(host).admit(caller, account, command, key)
+            : 0;
+    AuditEntry.Builder entry =
+        audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
+    entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
+    Accepted accepted = new Accepted(caller, request, account, command, id, entry.build());
+    audit.asked(entry.setRequest(request).setAtRisk(atRisk));
+    return accepted;
   }
 
-  private void record(Accepted accepted, Reply reply) {
-    Caller caller = accepted.caller();
-    boolean failed = reply instanceof Reply.Failed why && !why.code().isTransient();
-    long givenBack = failed ? caller.use().giveBack(accepted.key()) : 0;
-    audit.ended(caller, accepted.account(), accepted.request(), accepted.key(), reply, givenBack);
+  /** A change of policy or listing is known by what was asked, whatever comes of it. */
+  private static long digestOf(Request request, Command command) {
+    return Views.digestOf(
+        command instanceof Command.Once once
+            ? once
+            : new Command.SetPolicy(Policy.DEFAULT, CommandMapping.asked(request)));
   }
 
   /** A refusal that depends on the directory goes to the party, which makes it final. */
@@ -140,7 +164,7 @@ final class Commands {
     try {
       return CommandMapping.read(request, account, names, host.network().params());
     } catch (ApiError | Malformed refused) {
-      if (request.hasPublish() || ApiError.of(refused).code() == ErrorCode.NOT_FOUND) {
+      if (ApiError.of(refused).code() == ErrorCode.NOT_FOUND) {
         return refuse(request, refused);
       }
       throw refused;
@@ -170,8 +194,9 @@ final class Commands {
         accepted.request().getWaitMs(),
         reply -> {
           share.commands.add(-bytes);
-          if (accepted.key() != 0) {
-            record(accepted, reply);
+          AuditEntry entry = accepted.entry();
+          if (entry != null) {
+            audit.answered(entry, reply);
           }
           callback.accept(reply);
         });
@@ -214,7 +239,7 @@ final class Commands {
         accepted.command(),
         reply -> {
           if (reply instanceof Summary summary) {
-            changePolicy(accepted, summary.policy(), finish);
+            change(accepted, summary, finish);
           } else {
             finish.accept(reply);
           }
@@ -326,14 +351,19 @@ final class Commands {
     }
   }
 
-  private void changePolicy(Accepted accepted, Policy policy, Consumer<Reply> callback) {
+  private void change(Accepted accepted, Summary summary, Consumer<Reply> callback) {
     Request request = accepted.request();
+    Blob asked = CommandMapping.asked(request);
     Command command;
     try {
-      command =
-          new Command.SetPolicy(
-              PolicyMapping.change(policy, request.getSetPolicy(), names),
-              CommandMapping.asked(request));
+      if (request.hasPublish()) {
+        Status.Listing listed = requireNonNull(host.directory().listing(accepted.account()));
+        Profile next = PolicyMapping.change(listed, summary.withdrawnOffer(), request.getPublish());
+        command = new Command.Publish(next, asked, listed.revision());
+      } else {
+        Policy next = PolicyMapping.change(summary.policy(), request.getSetPolicy(), names);
+        command = new Command.SetPolicy(next, asked);
+      }
     } catch (ApiError | Malformed refused) {
       command = refuse(request, refused);
     }

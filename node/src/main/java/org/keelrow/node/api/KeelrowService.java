@@ -206,7 +206,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void getQuote(QuoteQuery query, StreamObserver<Quote> out) {
-    Quotes quotes = new Quotes(host, names, ApiCall.current().caller().quoted());
+    Quotes quotes = new Quotes(host, names, commands.quoted(), ApiCall.current().caller());
     read(out, query.getParty(), false, id -> quotes.quote(id, summary(id), query));
   }
 

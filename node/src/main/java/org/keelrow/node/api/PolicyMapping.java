@@ -8,6 +8,7 @@ import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PublishProfile;
 import org.keelrow.net.Address;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Interest;
@@ -98,11 +99,22 @@ final class PolicyMapping {
     return shown.build();
   }
 
-  static Profile change(Profile profile, PublishProfile change) {
+  /** An offer that follows a withdrawn one keeps its sizes. */
+  static Profile change(
+      Status.Listing listed, Profile.@Nullable Offer withdrawn, PublishProfile change) {
+    Profile profile = listed.profile();
     Inputs.require(
         !(change.getWithdrawOffer() && change.hasOffer()),
         "give offer or withdraw_offer, not both");
     Profile.Offer offer = change.getWithdrawOffer() ? null : profile.offer();
+    if (offer == null && change.hasOffer()) {
+      Inputs.require(change.getOffer().hasRatePpm(), "a new offer needs rate_ppm");
+      // Release 0.4.0 kept nothing of an offer that it withdrew.
+      Inputs.require(
+          withdrawn != null || listed.revision() == 0 || change.getOffer().hasMost(),
+          "this offer needs most (--most), since the sizes of any earlier one are not known");
+      offer = withdrawn;
+    }
     return new Profile(
         profile.name(),
         change.hasAddress() ? address(change.getAddress()) : profile.address(),
@@ -139,12 +151,17 @@ final class PolicyMapping {
   }
 
   private static List<Policy.Cap> caps(PartyPolicy.Caps caps, Names names) {
-    return caps.getByNeighbourMap().entrySet().stream()
-        .map(
-            cap ->
-                new Policy.Cap(
-                    names.account("caps", cap.getKey()), Inputs.cents("caps", cap.getValue())))
-        .toList();
+    List<Policy.Cap> all =
+        caps.getByNeighbourMap().entrySet().stream()
+            .map(
+                cap ->
+                    new Policy.Cap(
+                        names.account("caps", cap.getKey()), Inputs.cents("caps", cap.getValue())))
+            .toList();
+    Inputs.require(
+        all.stream().map(Policy.Cap::neighbour).distinct().count() == all.size(),
+        "caps: a neighbour has one under its name and one under its number");
+    return all;
   }
 
   private static String address(String text) {

@@ -1,47 +1,96 @@
 package org.keelrow.node.api;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.doc.Amounts;
 
-/** The rates that one token was last quoted. They hold its opens that name no rate of their own. */
+/**
+ * The rates that each token was last quoted. They hold its opens that name no rate of their own. A
+ * quote is saved with its party's records before it is shown, so it outlasts the node and its disk.
+ */
 final class QuotedRates {
   private static final Duration STANDS_FOR = Duration.ofHours(1);
-  private static final int MOST = 1024;
+  private static final int FORMAT = 1;
 
-  /** All that decides a quote's path. */
-  private record Key(int account, int peer, List<Integer> via, Amounts stakes) {
-    Key(int account, Command.Open open) {
-      this(account, open.peer(), open.route().via(), TermsMapping.stakesOf(open));
+  /**
+   * @param until the last height at which it holds
+   * @param token the id of the token that was quoted
+   */
+  private record Quoted(long ratePpm, long until, String token) implements Writable {
+    static Quoted read(In in) {
+      in.format(FORMAT);
+      return new Quoted(in.count(), in.count(), in.text(TradeNote.MAX_LABEL));
+    }
+
+    /** As strict as both. */
+    Quoted and(@Nullable Quoted other) {
+      return other == null
+          ? this
+          : new Quoted(Math.min(ratePpm, other.ratePpm), Math.max(until, other.until), token);
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(FORMAT).count(ratePpm).count(until).text(token);
     }
   }
 
-  private record Quoted(long ratePpm, long atNanos) {}
+  private final Host host;
+  private final int mostPerParty;
+  private final Map<Integer, Map<Blob, Quoted>> byAccount = new ConcurrentHashMap<>();
 
-  private final SequencedMap<Key, Quoted> quotes = new LinkedHashMap<>();
+  QuotedRates(Host host, int mostPerParty) {
+    this.host = host;
+    this.mostPerParty = mostPerParty;
+  }
 
-  synchronized void put(int account, Command.Open open, long ratePpm) {
-    quotes.putLast(new Key(account, open), new Quoted(ratePpm, System.nanoTime()));
-    if (quotes.size() > MOST) {
-      quotes.pollFirstEntry();
+  /** Blocks. A token that cannot open has nothing to hold. */
+  void put(Caller caller, int account, Command.Open open, long ratePpm) {
+    if (caller.token().getRole() == Role.READ_ONLY) {
+      return;
+    }
+    String token = caller.token().getId();
+    Map<Blob, Quoted> quotes = of(account);
+    synchronized (quotes) {
+      long height = host.health().height();
+      long until = height + Math.ceilDiv(STANDS_FOR.toMillis(), host.network().params().blockMs());
+      Blob id = idOf(token, open);
+      Map<Blob, Blob> changes = makeRoom(quotes, id, height);
+      changes.put(id, new Blob(new Quoted(ratePpm, until, token).encode()));
+      new Notes(host, account).put(changes);
+      // What is added comes first, so that no open finds neither a quote nor the floor that has it.
+      changes.forEach((key, note) -> keep(quotes, key, note));
+      changes.forEach(
+          (key, note) -> quotes.compute(key, (_, now) -> note.size() == 0 ? null : now));
     }
   }
 
-  synchronized @Nullable Long get(int account, Command.Open open) {
-    Quoted quoted = quotes.isEmpty() ? null : quotes.get(new Key(account, open));
-    return quoted == null || System.nanoTime() - quoted.atNanos > STANDS_FOR.toNanos()
-        ? null
-        : quoted.ratePpm;
+  @Nullable Long get(Caller caller, int account, Command.Open open) {
+    Map<Blob, Quoted> quotes = of(account);
+    if (quotes.isEmpty()) {
+      return null;
+    }
+    String token = caller.token().getId();
+    long height = host.health().height();
+    Quoted own = standing(quotes, idOf(token, open), height);
+    Quoted quoted = own != null ? own : standing(quotes, floorOf(token), height);
+    return quoted == null ? null : quoted.ratePpm;
   }
 
-  Command.Open hold(int account, Command.Open open) {
+  Command.Open hold(Caller caller, int account, Command.Open open) {
     Ask.Scope scope = open.scope();
-    Long ratePpm = scope.ratePpm() == null ? get(account, open) : null;
+    Long ratePpm = scope.ratePpm() == null ? get(caller, account, open) : null;
     return ratePpm == null
         ? open
         : new Command.Open(
@@ -52,5 +101,69 @@ final class QuotedRates {
             open.route(),
             new Ask.Scope(scope.seenVersion(), scope.lifetimeMs(), ratePpm),
             open.confirmed());
+  }
+
+  /**
+   * Deletes what has lapsed. If the party is still full, its oldest quote joins that token's floor,
+   * which holds every open that has no quote of its own.
+   */
+  private Map<Blob, Blob> makeRoom(Map<Blob, Quoted> quotes, Blob id, long height) {
+    Map<Blob, Blob> changes = new HashMap<>();
+    quotes.forEach(
+        (key, quoted) -> {
+          if (quoted.until < height) {
+            changes.put(key, Blob.EMPTY);
+          }
+        });
+    if (changes.isEmpty() && quotes.size() >= mostPerParty && !quotes.containsKey(id)) {
+      quotes.entrySet().stream()
+          .filter(entry -> !entry.getKey().equals(floorOf(entry.getValue().token)))
+          .min(Comparator.comparingLong(entry -> entry.getValue().until))
+          .ifPresent(
+              oldest -> {
+                Blob floor = floorOf(oldest.getValue().token);
+                changes.put(oldest.getKey(), Blob.EMPTY);
+                changes.put(floor, new Blob(oldest.getValue().and(quotes.get(floor)).encode()));
+              });
+    }
+    return changes;
+  }
+
+  private Map<Blob, Quoted> of(int account) {
+    return byAccount.computeIfAbsent(
+        account,
+        _ -> {
+          Map<Blob, Quoted> quotes = new ConcurrentHashMap<>();
+          new Notes(host, account)
+              .quotes(
+                  (id, note) -> {
+                    keep(quotes, id, note);
+                    return true;
+                  });
+          return quotes;
+        });
+  }
+
+  private static void keep(Map<Blob, Quoted> quotes, Blob id, Blob note) {
+    if (note.size() > 0) {
+      quotes.put(id, In.decode(note.bytes(), Quoted::read));
+    }
+  }
+
+  private static @Nullable Quoted standing(Map<Blob, Quoted> quotes, Blob id, long height) {
+    Quoted quoted = quotes.get(id);
+    return quoted == null || quoted.until < height ? null : quoted;
+  }
+
+  private static Blob floorOf(String token) {
+    return new Blob(new Out().u8(Notes.QUOTE).text(token).toBytes());
+  }
+
+  /** It has all that decides a quote's path. */
+  private static Blob idOf(String token, Command.Open open) {
+    Out id = new Out().u8(Notes.QUOTE).text(token).count(open.peer());
+    id.put(TermsMapping.stakesOf(open));
+    open.route().via().forEach(id::count);
+    return new Blob(id.toBytes());
   }
 }

@@ -22,7 +22,7 @@ import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
 
 /** What a contract would cost, from the directory alone. Nothing is signed or reserved. */
-record Quotes(Host host, Names names, QuotedRates quoted) {
+record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) {
   /** One transaction hands off, one shows the lease's signatures, and one pays the pot. */
   private static final int HAND_OFF_TRANSACTIONS = 3;
 
@@ -72,10 +72,10 @@ record Quotes(Host host, Names names, QuotedRates quoted) {
     }
     long priceNow = quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();
     if (!query.getKeepEarlier()) {
-      quoted.put(account, open, priceNow);
+      quoted.put(caller, account, open, priceNow);
     }
     quote.setAcceptRatePpm(
-        Math.min(priceNow, requireNonNullElse(quoted.get(account, open), priceNow)));
+        Math.min(priceNow, requireNonNullElse(quoted.get(caller, account, open), priceNow)));
     if (forward != null) {
       quote.setWarning(
           new ForwardReport(forward, host.directory().fixings())

@@ -52,7 +52,8 @@ final class Tokens {
   private final Hash operatorHash;
   private final Caller operator =
       new Caller(AccessToken.newBuilder().setId("operator").setRole(Role.OPERATOR).build());
-  private volatile Map<Hash, Caller> issued;
+  private volatile Map<Hash, Caller> issued = Map.of();
+  private volatile Map<String, Caller> byId = Map.of();
 
   Tokens(Path file) {
     this.file = file;
@@ -65,7 +66,7 @@ final class Tokens {
       throw new ConfigException(operatorFile, "a token is at least 32 characters");
     }
     operatorHash = hashOf(secret);
-    issued = Files.notExists(file) ? Map.of() : read(file);
+    use(Files.notExists(file) ? Map.of() : read(file));
   }
 
   /** Takes the value of an {@code Authorization} header. */
@@ -142,7 +143,7 @@ final class Tokens {
   }
 
   private Caller find(String id) {
-    Caller caller = byId().get(id);
+    Caller caller = withId(id);
     if (caller == null) {
       throw new ApiError(ErrorCode.NOT_FOUND, "no token has id " + Inputs.quoted(id));
     }
@@ -162,9 +163,19 @@ final class Tokens {
     return issued.values().stream().map(Caller::show).toList();
   }
 
+  /** Null for the operator's, and for one that is revoked. */
+  @Nullable Caller withId(String id) {
+    return byId.get(id);
+  }
+
   Map<String, Caller> byId() {
-    return issued.values().stream()
-        .collect(toMap(one -> one.token().getId(), one -> one, (a, _) -> a));
+    return byId;
+  }
+
+  private void use(Map<Hash, Caller> next) {
+    issued = next;
+    byId =
+        next.values().stream().collect(toMap(one -> one.token().getId(), one -> one, (a, _) -> a));
   }
 
   /** It says nothing of a token's last day, so that short-lived ones raise no alert. */
@@ -197,7 +208,7 @@ final class Tokens {
                       token.getLabel()));
         });
     PrivateFiles.write(file, text.toString());
-    issued = next;
+    use(next);
   }
 
   private static Map<Hash, Caller> read(Path file) {

@@ -124,8 +124,9 @@ final class TradeImport {
     if (matching.isOver(entered.trade())) {
       throw TradeFile.problem(row, "the month " + entered.trade().period().first() + " is over");
     }
-    return matching.start(
-        entered.with(State.ENTERED, known == null ? Hash.ZERO : known.contract(), ""), lifetimeMs);
+    return known == null
+        ? matching.start(entered.with(State.ENTERED, Hash.ZERO, ""), lifetimeMs)
+        : matching.amend(known, entered.with(State.ENTERED, known.contract(), ""), lifetimeMs);
   }
 
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {

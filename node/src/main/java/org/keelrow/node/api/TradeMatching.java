@@ -94,6 +94,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     return note.standing(clock.height(), clock.height() + Math.ceilDiv(ms, clock.blockMs()));
   }
 
+  /** The same for new terms. Unless told to, they stand no longer than the old ones did. */
+  TradeNote amend(TradeNote known, TradeNote amended, long lifetimeMs) {
+    long earlierMs = (known.until() - known.pricedAt()) * clock.blockMs();
+    return start(
+        amended, lifetimeMs > 0 ? lifetimeMs : Math.min(earlierMs, USUAL_LIFETIME.toMillis()));
+  }
+
   boolean hasLapsed(TradeNote note) {
     return note.until() > 0 && clock.height() > note.until();
   }

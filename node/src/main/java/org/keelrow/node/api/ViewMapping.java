@@ -196,6 +196,8 @@ record ViewMapping(Host host, Names names) {
     Profile.Offer offer = host.directory().offer(account);
     if (offer != null) {
       shown.setOffer(PolicyMapping.show(offer));
+    } else if (summary.withdrawnOffer() != null) {
+      shown.setWithdrawnOffer(PolicyMapping.show(summary.withdrawnOffer()));
     }
     return shown.build();
   }

@@ -243,6 +243,15 @@ class BlotterImportTest extends ScriptedApiTestBase {
     assertThat(after(30).next(renewed, List.of()).offer()).isFalse();
   }
 
+  @Test
+  void anAmendedRowStandsNoLongerThanItsOwnerChose() {
+    TradeNote row = imported(upload(HEADER + GOOD).setLifetimeMs(3 * 3_600_000), null, 0);
+    TradeNote amended = imported(upload(HEADER + GOOD.replace("2099-03", "2099-04")), row, 1);
+    assertThat(amended.trade()).isNotEqualTo(row.trade());
+    assertThat(after(4).next(amended, List.of()).offer()).isTrue();
+    assertThat(after(5).next(amended, List.of()).offer()).isFalse();
+  }
+
   private TradeNote imported(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
     TradeFile file = new TradeFile(0, new Names(host.directory()), upload.build());
     List<TradeNote> changes =

@@ -131,7 +131,8 @@ final class ScriptedHost implements Host {
             0,
             0,
             0,
-            0)
+            0,
+            null)
         : Reply.Done.with(1);
   }
 

@@ -233,10 +233,21 @@ public sealed interface Command {
     }
   }
 
-  /** Publishes a new address, node or offer. Done when it is in a block. */
-  record Publish(Profile profile, Blob asked) implements Derived {
+  /**
+   * Publishes a new address, node or offer. Done when it is in a block.
+   *
+   * @param basis the revision of the listing that it was worked out from, so that it undoes no
+   *     later one; or {@link #ANY}
+   */
+  record Publish(Profile profile, Blob asked, long basis) implements Derived {
+    public static final long ANY = -1;
+
     public Publish(Profile profile) {
-      this(profile, new Blob(profile.encode()));
+      this(profile, ANY);
+    }
+
+    public Publish(Profile profile, long basis) {
+      this(profile, new Blob(profile.encode()), basis);
     }
   }
 

@@ -1,6 +1,8 @@
 package org.keelrow.protocol.command;
 
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 
 /**
@@ -23,6 +25,7 @@ import org.keelrow.protocol.chain.Status;
  * @param inPots an end's stakes in handed-off leases whose pots have not paid
  * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet
  * @param potBonds its bonds on those of them that it handed off
+ * @param withdrawnOffer the last that it withdrew, even if it has since published another
  */
 public record Summary(
     long height,
@@ -49,5 +52,6 @@ public record Summary(
     long owed,
     long inPots,
     int unjudgedPots,
-    long potBonds)
+    long potBonds,
+    Profile.@Nullable Offer withdrawnOffer)
     implements Reply {}

@@ -73,8 +73,7 @@ final class Commands {
       case Command.PostFixings post -> onLedger(id, post, () -> account.onPostFixings(id, post));
       case Command.Sponsor sponsor ->
           onLedger(id, sponsor, () -> account.onSponsor(id, sponsor.registration()));
-      case Command.Publish publish ->
-          onLedger(id, publish, () -> account.onPublish(id, publish.profile()));
+      case Command.Publish publish -> onLedger(id, publish, () -> account.onPublish(id, publish));
       case Command.SetPolicy set -> c.requests.atOnce(id, set, () -> setPolicy(set.policy()));
       case Command.Refuse refuse ->
           c.requests.atOnce(

@@ -94,6 +94,7 @@ final class Summaries {
         owed,
         leases.inPots(),
         leases.unjudgedPots(),
-        leases.potBonds());
+        leases.potBonds(),
+        c.self.withdrawnOffer());
   }
 }

@@ -8,15 +8,20 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ChannelView;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.channel.ChannelRecord;
 import org.keelrow.protocol.party.contract.ContractRecord;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.core.RequestState;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.lease.LeaseViews;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
@@ -47,6 +52,43 @@ public final class Views {
   public @Nullable ContractView contract(Hash address) {
     byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
     return value == null ? null : contractIn(address, value);
+  }
+
+  /** What {@link #outcome} knows a command by. */
+  public static long digestOf(Command.Once command) {
+    return Requests.digestOf(command);
+  }
+
+  /**
+   * How a request other than a mark stands. Unlike a repeat, this can start nothing.
+   *
+   * @param contract the one that it opens or acts on, or zero
+   * @return null if the party has not taken that command under this id
+   */
+  public @Nullable Reply outcome(String requestId, long digest, Hash contract) {
+    long id = Requests.idOf(account, requestId);
+    byte[] value = store.get(Records.key(account, Records.Kind.REQUEST, id));
+    RequestState request = value == null ? null : RequestState.decode(id, value);
+    if (request == null || request.command != digest) {
+      return null;
+    }
+    ContractView view = contract.isZero() ? null : contract(contract);
+    Reply.Done done = request.done();
+    // A contract's nonce follows from the id of its open, whose success has no record of its own.
+    if (done == null && view != null && view.isOpened() && view.terms().nonce().w0() == id) {
+      done = new Reply.Done(contract, 1, null);
+    }
+    boolean disputed = view != null && view.phase() == ContractView.Phase.DISPUTED;
+    if (disputed || (done == null && request.failed() == null)) {
+      return new Reply.Pending(disputed ? "the end of a dispute" : "its outcome");
+    }
+    if (view != null
+        && done != null
+        && done.version() != null
+        && done.number() > view.version().number()) {
+      return new Reply.Failed(Refusal.DISPUTED, "the contract froze at an earlier version");
+    }
+    return done != null ? done : request.failed();
   }
 
   /** A note that {@code Command.PutNotes} saved. */

@@ -2,7 +2,6 @@ package org.keelrow.protocol.party.account;
 
 import java.util.List;
 import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
@@ -79,8 +78,8 @@ public final class Account {
     LedgerRequests.sponsor(c, id, registration);
   }
 
-  public void onPublish(long id, Profile profile) {
-    LedgerRequests.publish(c, id, profile);
+  public void onPublish(long id, Command.Publish publish) {
+    LedgerRequests.publish(c, id, publish);
   }
 
   /** Spending down to the reserve would leave the party unable to take another lease. */

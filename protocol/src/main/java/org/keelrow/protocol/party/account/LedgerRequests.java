@@ -70,16 +70,22 @@ final class LedgerRequests {
     start(c, id, List.of(registration));
   }
 
-  static void publish(AccountContext c, long id, Profile profile) {
+  static void publish(AccountContext c, long id, Command.Publish publish) {
+    Profile profile = publish.profile();
     Status.Listing listing = requireNonNull(c.directory.listing(c.account));
     Refusal.INVALID.unless(profile.name().equals(listing.profile().name()), "a name never changes");
     Refusal.OVERLOADED.unless(
         !any(c, Item.Publish.class::isInstance), "another change is under way");
+    Refusal.OVERLOADED.unless(
+        publish.basis() == Command.Publish.ANY || publish.basis() == listing.revision(),
+        "another change has just been made");
     start(c, id, List.of(new Item.Publish(listing.revision() + 1, profile)));
     Profile.Offer before = listing.profile().offer();
     if (profile.offer() != null
         && (before == null || profile.offer().ratePpm() < before.ratePpm())) {
       c.self.lowersItsPrice(c.height());
+    } else if (profile.offer() == null && before != null) {
+      c.self.withdraws(before);
     }
   }
 

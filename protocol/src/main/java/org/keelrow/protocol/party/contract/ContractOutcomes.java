@@ -169,7 +169,7 @@ final class ContractOutcomes {
           c.journal.note(Event.Kind.CONTRACT_UPDATED, contract.address, version.number(), "");
       case MOVE -> {
         contract.routing.finish();
-        HubPrices.onMoved(c, contract, ContractMoves.isOwnersChoice(step));
+        HubPrices.onMoved(c, contract, step, open);
         if (open) {
           c.book(Event.Kind.CONTRACT_OPENED, contract, version.number(), "");
         } else {

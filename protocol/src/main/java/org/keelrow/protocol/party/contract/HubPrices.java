@@ -49,6 +49,8 @@ final class HubPrices {
     Long named = scope.ratePpm();
     if (named != null && !contract.isOpened()) {
       contract.routing.setPrice(new HubPrice(named, 0));
+    } else if (scope.pricedAt() == Ask.Scope.KEEP_PRICE) {
+      contract.routing.acceptNoNewRates();
     } else {
       contract.routing.acceptRatesOf(scope.pricedAt() > 0 ? scope.pricedAt() : c.height());
     }
@@ -56,7 +58,8 @@ final class HubPrices {
 
   /** The most that this move's path may cost. */
   static long limit(ContractContext c, ContractState contract, Step move) {
-    if (!ContractMoves.isOwnersChoice(move)) {
+    if (!ContractMoves.isOwnersChoice(move)
+        || (contract.isOpened() && contract.routing.pricedAt().isEmpty())) {
       return limit(c, contract);
     }
     HubPrice named = contract.isOpened() ? null : contract.routing.price();
@@ -105,9 +108,14 @@ final class HubPrices {
     }
   }
 
-  /** The contract is on a new lease. If its owner chose that, it has accepted the price. */
-  static void onMoved(ContractContext c, ContractState contract, boolean chosen) {
+  /**
+   * The contract is on a new lease. An owner that asked for it at the rates of the day has accepted
+   * its price.
+   */
+  static void onMoved(ContractContext c, ContractState contract, Step move, boolean open) {
     if (contract.side == Side.FIRST) {
+      boolean chosen =
+          ContractMoves.isOwnersChoice(move) && (open || contract.routing.pricedAt().isPresent());
       long rate = c.lease(contract.versions.held().lease()).ratePpm();
       HubPrice before = contract.routing.price();
       contract.routing.setPrice(

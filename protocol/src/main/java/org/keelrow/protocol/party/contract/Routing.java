@@ -57,7 +57,7 @@ final class Routing extends Stored.Part {
     return price;
   }
 
-  /** When the owner last asked for a path at the rates of then. */
+  /** When the owner last asked for a path at the rates of then; empty if it kept to its price. */
   OptionalLong pricedAt() {
     return pricedAt;
   }
@@ -83,6 +83,11 @@ final class Routing extends Stored.Part {
 
   void setPrice(HubPrice next) {
     price = next;
+    save();
+  }
+
+  void acceptNoNewRates() {
+    pricedAt = OptionalLong.empty();
     save();
   }
 

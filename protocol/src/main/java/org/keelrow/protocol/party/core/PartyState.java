@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -35,6 +36,7 @@ public final class PartyState extends Stored {
   private List<LedgerRequest> ledgerRequests = List.of();
   private long cheaperFrom;
   private long trustLost;
+  private Profile.@Nullable Offer withdrawnOffer;
 
   private PartyState(int account) {
     balance = new Status.Balance(account, 0, 0, 0, 0, 0);
@@ -48,6 +50,7 @@ public final class PartyState extends Stored {
     ledgerRequests = List.copyOf(in.list(Integer.MAX_VALUE, LedgerRequest::read));
     cheaperFrom = in.isDone() ? 0 : in.count();
     trustLost = in.isDone() ? 0 : in.cents();
+    withdrawnOffer = in.isDone() ? null : Profile.Offer.read(in);
   }
 
   public static PartyState load(Store store, int account) {
@@ -71,6 +74,16 @@ public final class PartyState extends Stored {
   /** What approvals by trust have cost it in all. */
   public long trustLost() {
     return trustLost;
+  }
+
+  /** The offer that it last withdrew, whose sizes hold when it lends again. */
+  public Profile.@Nullable Offer withdrawnOffer() {
+    return withdrawnOffer;
+  }
+
+  public void withdraws(Profile.Offer offer) {
+    withdrawnOffer = offer;
+    save();
   }
 
   public void onLedger(Status.Balance next) {
@@ -117,7 +130,8 @@ public final class PartyState extends Stored {
   public byte[] encode() {
     Out out =
         Records.begin(null).put(balance).maybe(policy).count(eventsNoted).list(ledgerRequests);
-    return out.count(cheaperFrom).count(trustLost).toBytes();
+    out.count(cheaperFrom).count(trustLost);
+    return (withdrawnOffer == null ? out : out.put(withdrawnOffer)).toBytes();
   }
 
   Policy policyOr(Policy fallback) {

@@ -25,7 +25,7 @@ public final class RequestState extends Stored {
   private static final int MARK = 3;
 
   final long id;
-  final long command;
+  public final long command;
   public final long height;
   private Reply.@Nullable Done done;
   private Reply.@Nullable Failed failed;

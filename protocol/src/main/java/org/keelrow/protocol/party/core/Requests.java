@@ -111,7 +111,7 @@ public final class Requests {
     }
   }
 
-  static long digestOf(Command.Once command) {
+  public static long digestOf(Command.Once command) {
     return Domain.REQUEST.address(command).w0();
   }
 

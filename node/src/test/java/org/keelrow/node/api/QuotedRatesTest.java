@@ -1,0 +1,49 @@
+package org.keelrow.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.node.api.ScriptedHost.ALICE;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.AccessToken;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
+
+class QuotedRatesTest {
+  private static final Caller DESK = caller("desk");
+  private static final long HOUR = 1800;
+
+  @TempDir Path folder;
+
+  @Test
+  void aQuoteThatFindsNoRoomStillHoldsItsOpenForItsHour() {
+    ScriptedHost host = new ScriptedHost(folder);
+    QuotedRates quoted = new QuotedRates(host, 2);
+    for (int n = 1; n <= 4; n++) {
+      host.height = n;
+      quoted.put(DESK, ALICE, open(n), 100 * n);
+    }
+    assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(100);
+    assertThat(quoted.get(DESK, ALICE, open(2))).isEqualTo(100);
+    assertThat(quoted.get(DESK, ALICE, open(4))).isEqualTo(400);
+    assertThat(quoted.get(caller("other"), ALICE, open(1))).isNull();
+    host.height = 4 + HOUR;
+    assertThat(quoted.get(DESK, ALICE, open(1))).isNull();
+    assertThat(quoted.get(DESK, ALICE, open(4))).isEqualTo(400);
+    host.height++;
+    assertThat(quoted.get(DESK, ALICE, open(4))).isNull();
+  }
+
+  private static Caller caller(String id) {
+    return new Caller(AccessToken.newBuilder().setId(id).setRole(AccessToken.Role.TRADING).build());
+  }
+
+  private static Command.Open open(long stake) {
+    var terms = new BalanceTerms(new Amounts(stake, stake), 1000);
+    return new Command.Open(1, BalanceRules.NAME, terms.toBlob(), "", Route.ANY);
+  }
+}
