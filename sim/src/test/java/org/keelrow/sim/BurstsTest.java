@@ -31,13 +31,12 @@ class BurstsTest {
 
   @Test
   void maturedContractsSettleAtTheOtherEndsPaceAndNoneGoesToTheLedger() {
-
     open(CONTRACTS, 18);
     int before = scene.transactions();
     scene.world.host(BOB).workTicks = 2;
     int[] proposed = countFromAlice(ContractMessage.Propose.class);
     scene.world.runUntil(Scene.LEASE, () -> proposed[0] > 0);
-    assertThat(proposed[0]).isLessThan(CONTRACTS);
+    assertThat(proposed[0]).isBetween(100, 300);
     scene.world.run(3 * Scene.WINDOW);
     assertThat(proposed[0]).isLessThanOrEqualTo(CONTRACTS);
     scene.world.host(BOB).workTicks = 0;
@@ -54,7 +53,8 @@ class BurstsTest {
     int[] offered = countFromAlice(LeaseMessage.Offer.class);
     scene.world.runUntil(3 * Scene.LEASE, () -> count(ContractView.Phase.ENDED) == CONTRACTS);
     assertThat(count(ContractView.Phase.ENDED)).isEqualTo(CONTRACTS);
-    assertThat(offered[0]).isLessThan(CONTRACTS * 3 / 2);
+    assertThat(offered[0]).isBetween(CONTRACTS, CONTRACTS * 11 / 10);
+    scene.audit();
   }
 
   @Test
@@ -69,7 +69,9 @@ class BurstsTest {
     scene.world.host(PATH.getLast()).workTicks = 3;
     int[] offered = countFromAlice(LeaseMessage.Offer.class);
     scene.world.host(ALICE).start();
-    scene.world.run(2 * Scene.WINDOW);
+    scene.world.run(1);
+    assertThat(offered[0]).isBetween(100, 450);
+    scene.world.run(Scene.WINDOW);
     assertThat(offered[0]).isBetween(CONTRACTS, CONTRACTS * 5 / 4);
     assertThat(renewed()).isEqualTo(CONTRACTS);
     assertThat(scene.transactions()).isEqualTo(before);
@@ -106,7 +108,9 @@ class BurstsTest {
     scene.world.run(12);
     assertThat(scene.world.host(hub).leases())
         .noneMatch(each -> each.stage() == LeaseView.Stage.ACTIVE);
-    assertThat(scene.transactions()).isLessThanOrEqualTo(before + 1);
+    assertThat(events(ALICE, Event.Kind.CONTRACT_MOVED)).isEqualTo(CONTRACTS);
+    assertThat(offered[0]).as("one to open and one to close").isEqualTo(2 * CONTRACTS);
+    assertThat(scene.transactions()).isEqualTo(before);
   }
 
   private int[] countFromAlice(Class<? extends Message> kind) {

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.party.lease.SavedLeases;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -60,6 +61,20 @@ final class Keepers {
       if (answer != null) {
         world.defences.onSaved(account, answer);
       }
+      checkLease(write);
+    }
+  }
+
+  /** A lease's own invariants spare a record that holds a term it never signed. Only cheats may. */
+  private void checkLease(Write write) {
+    byte[] value = write.value();
+    if (value != null
+        && write.key()[Integer.BYTES] == Records.Kind.LEASE.ordinal()
+        && world.plan.isHonest(account)) {
+      Check.SIGNS_ONCE.that(
+          SavedLeases.knowsOfItsSignature(write.key(), value, world.plan.params()),
+          "%s saved a term that it does not remember signing",
+          world.plan.nameOf(account));
     }
   }
 

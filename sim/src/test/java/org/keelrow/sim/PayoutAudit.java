@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Step;
@@ -19,6 +22,7 @@ import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardRules;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.StripOperation;
+import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
 
 /** Promise 9: a forward pays a gain that was asked for, or the one that its publisher set. */
@@ -54,7 +58,7 @@ final class PayoutAudit {
               && ends.stream().anyMatch(end -> world.archive.hasSigned(end, version))) {
             checkSettlement(model, version);
           } else if (ends.stream().anyMatch(end -> world.archive.hasSigned(end, version))) {
-            checkEndedMonth(model, version);
+            checkEndedMonth(model, version, ends);
           }
         }
         checkPot(model, terms.address());
@@ -73,21 +77,48 @@ final class PayoutAudit {
         due);
   }
 
-  /** Steps are not signed, so it is enough that one of a version's proposals is in order. */
-  private void checkEndedMonth(StripModel model, ContractVersion version) {
+  /** Steps are not signed, so one proposal must be in order that really makes this version. */
+  private void checkEndedMonth(StripModel model, ContractVersion version, List<Integer> ends) {
     Collection<List<Step>> proposals = world.archive.steps.get(version);
-    if (model.terms().isStrip() && proposals != null) {
+    if (model.terms().isStrip() && proposals != null && version.state().size() > 0) {
       Check.PAYOUT_SET.that(
           proposals.stream()
-              .anyMatch(steps -> steps.stream().allMatch(step -> isInOrder(model, step))),
+              .filter(steps -> steps.stream().allMatch(step -> isInOrder(model, version, step)))
+              .anyMatch(steps -> leadTo(steps, model, version, ends)),
           "%s unwound a month unasked, and not at its fixings' price",
           proposals);
     }
   }
 
+  /** Whether the steps give its state from the opening one, or one that an honest end signed. */
+  private boolean leadTo(
+      List<Step> steps, StripModel model, ContractVersion version, List<Integer> ends) {
+    Stream<Blob> signed =
+        world.archive.versionsOfContract(version.contract()).stream()
+            .filter(earlier -> earlier.number() < version.number() && earlier.state().size() > 0)
+            .filter(earlier -> ends.stream().anyMatch(end -> world.archive.hasSigned(end, earlier)))
+            .map(ContractVersion::state);
+    return Stream.concat(Stream.of(model.terms().opening().toBlob()), signed)
+        .anyMatch(state -> version.state().equals(after(steps, model, state)));
+  }
+
+  private static @Nullable Blob after(List<Step> steps, StripModel model, Blob before) {
+    try {
+      StripState state = StripState.of(before);
+      for (Step step : steps) {
+        if (step.operation().size() > 0) {
+          state = state.after(model.terms(), StripOperation.of(step.operation()));
+        }
+      }
+      return state.toBlob();
+    } catch (Malformed | Refused _) {
+      return null;
+    }
+  }
+
   /** An unwind that no owner asked for must be of an ended month, at the publisher's price. */
-  private boolean isInOrder(StripModel model, Step step) {
-    if (step.kind() != Step.Kind.APPLY || isAnOwners(step)) {
+  private boolean isInOrder(StripModel model, ContractVersion version, Step step) {
+    if (step.operation().size() == 0 || isAnOwners(version.contract(), step)) {
       return true;
     }
     StripOperation asked;
@@ -104,11 +135,12 @@ final class PayoutAudit {
                     unwind.price() == new ForwardModel(world, month).price().orElse(month.price()));
   }
 
-  private boolean isAnOwners(Step step) {
+  private boolean isAnOwners(Hash contract, Step step) {
     return clients.requests.stream()
         .anyMatch(
             request ->
                 request.command instanceof Command.Update update
+                    && update.contract().equals(contract)
                     && update.operation().equals(step.operation()));
   }
 

@@ -56,9 +56,12 @@ class FastHandOffsTest {
     LeaseTerms young =
         new LeaseTerms(
             lease.contract(), lease.parties(), lease.channels(), lease.stakes(), WINDOW, 0);
-    m.until(m.genesis.params().lastJoin(young.armBy()) - 1);
+    // Parties join for half a window, and for four blocks at least.
+    long lastJoin = 4;
+    assertThat(Params.DEFAULT.lastJoin(1030)).isEqualTo(1015);
+    m.until(lastJoin - 1);
     assertThat(m.send(H1, new Item.FastHandOff(young, 0))).isEqualTo(Refusal.NOT_READY);
-    m.until(m.genesis.params().lastJoin(young.armBy()));
+    m.until(lastJoin);
     m.run(H1, new Item.FastHandOff(young, 0));
     assertThat(requireNonNull(m.status(young).pot()).height()).isLessThan(young.armBy());
   }
