@@ -26,6 +26,10 @@ public final class Problems {
       why +=
           ". To pay more, give --accept-rate to 'contract open' or 'reroute', or run 'contract accept-rate'.";
     }
+    if (code == ErrorCode.UNAUTHENTICATED) {
+      why +=
+          ". Each node has its own tokens, and --token-file or $KEELROW_TOKEN is used if it is set.";
+    }
     return Errors.isTransient(code)
         ? new Failure(Exit.UNAVAILABLE, "Try again shortly (%s): %s".formatted(code, why))
         : Failure.refused("Refused (%s): %s".formatted(code, why));
