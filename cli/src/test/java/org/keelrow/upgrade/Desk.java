@@ -1,5 +1,6 @@
 package org.keelrow.upgrade;
 
+import org.keelrow.api.v1.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -75,6 +76,16 @@ record Desk(String name, Home node, KeelrowClient client) {
   }
 
   Contract contract(String id) {
-    return ask(node -> node.getContract(ObjectQuery.newBuilder().setParty(name).setId(id).build()));
+    return ask(node -> node.getContract(query(id)));
+  }
+
+  /** The newest lease of a contract. */
+  Lease leaseOf(String contract) {
+    String id = contract(contract).getLeasesList().getLast();
+    return ask(node -> node.getLease(query(id)));
+  }
+
+  private ObjectQuery query(String id) {
+    return ObjectQuery.newBuilder().setParty(name).setId(id).build();
   }
 }

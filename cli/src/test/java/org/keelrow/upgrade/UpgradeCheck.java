@@ -1,5 +1,8 @@
 package org.keelrow.upgrade;
 
+import org.keelrow.api.v1.Lease;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.upgrade.Machines.await;
@@ -38,6 +41,9 @@ public final class UpgradeCheck {
 
   /** Few enough that their hand-offs keep the brief form. */
   private static final int FEW = 30;
+
+  /** Enough at once that a new node asks an old one for credit, which drops their connection. */
+  private static final int BURST = 200;
 
   private static final List<String> EVERYTHING =
       List.of("mark", "pay", "open balance", "open forward", "settle");
@@ -84,6 +90,7 @@ public final class UpgradeCheck {
     everyone.forEach(desk -> before.put(desk, worth(desk.summary())));
     long supply = sum(ledger.totals().join().totals());
     List<Stale> stale = startTrading();
+    List<Deal> burst = openAtOnce();
     tradeIn(EVERYTHING);
 
     trading.stage = "1 keepers";
@@ -99,6 +106,7 @@ public final class UpgradeCheck {
     machines.upgradeNode(machines.nodeOf(OTHER_HUB));
     machines.upgradeNode(traders.get(1).node());
     trading.settle(trading.open(traders.get(6), traders.get(7), false, ""));
+    crowdsCrossOldNodes(burst);
     tradeIn(List.of("mark", "pay at home", "open balance at home", "settle at home"));
     assertThat(trading.hasHeard("upgrade your node")).isTrue();
 
@@ -156,6 +164,36 @@ public final class UpgradeCheck {
       }
     }
     return stale;
+  }
+
+  /** From the trader whose node is upgraded first, through the hub whose node is last. */
+  private List<Deal> openAtOnce() {
+    Queue<Deal> opened = new ConcurrentLinkedQueue<>();
+    inParallel(
+        IntStream.range(0, BURST).boxed().toList(),
+        _ -> opened.add(trading.open(traders.get(1), traders.get(0), false, quoted(HUB))));
+    return List.copyOf(opened);
+  }
+
+  /** A new node opens a crowd, and renews that and an older one, through old nodes. */
+  private void crowdsCrossOldNodes(List<Deal> older) {
+    Map<Deal, Lease> then = new HashMap<>();
+    older.forEach(deal -> then.put(deal, deal.first.leaseOf(deal.id)));
+    long from = disputes.height;
+    List<Deal> opened = openAtOnce();
+    log("%d opens crossed old nodes in %d blocks".formatted(BURST, disputes.height - from));
+    opened.forEach(deal -> then.put(deal, deal.first.leaseOf(deal.id)));
+    then.forEach(
+        (deal, first) ->
+            await(
+                "the renewal of " + first.getId(),
+                () -> {
+                  Lease now = deal.first.leaseOf(deal.id);
+                  assertThat(now.getId()).isEqualTo(first.getId());
+                  assertThat(now.getStage()).as("%s", now).isEqualTo(Lease.Stage.ACTIVE);
+                  return now.getDeadline() > first.getDeadline();
+                }));
+    log("%d leases were renewed through old nodes".formatted(then.size()));
   }
 
   /** Waits until this stage has done more of these commands, and renewed a lease. */
