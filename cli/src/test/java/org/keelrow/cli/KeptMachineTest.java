@@ -58,9 +58,7 @@ class KeptMachineTest extends OnAMachineTestBase {
                       .containsAll(List.of(cells.get(3), cells.get(7), cells.get(9))));
     }
     assertThat(keelrow("contract show SETTLED --as charterer").done()).contains("+$30,000.00");
-    assertThat(keelrow("blotter list --as charterer").done())
-        .containsPattern("FFA-1002 .* opened")
-        .containsPattern("FFA-1004 .* waiting");
+    assertThat(keelrow("blotter list --as charterer").done()).containsPattern("FFA-1002 .* opened");
   }
 
   private void policiesAndTokensHold() {
@@ -89,6 +87,9 @@ class KeptMachineTest extends OnAMachineTestBase {
 
   private void newForwardsWaitForTheNewRules() throws Exception {
     assertThat(keelrow(NEW_TRADE).failed(1)).contains("until its operator upgrades it");
+    awaitOutput("blotter list --as charterer", 0, "until its operator upgrades it");
+    assertThat(keelrow("blotter list --as charterer").done())
+        .containsPattern("FFA-1004 .* retrying");
     Path row =
         Files.writeString(
             folder.resolve("pool.csv"),
