@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.net.Version;
 
 /** The release archive, unpacked away from the checkout. */
 class ReleaseIT {
@@ -53,6 +54,30 @@ class ReleaseIT {
     assertThat(elsewhere).isEmptyDirectory();
     assertThat(ProcessHandle.allProcesses().flatMap(other -> other.info().commandLine().stream()))
         .noneMatch(line -> line.contains(unpacked.toString()));
+  }
+
+  @Test
+  void itsProcessesShowItsVersionAndItsCommandsCacheSuitsAnyProcessor() throws Exception {
+    run(folder, "tar", "xzf", System.getProperty("archive"), "--strip-components=1");
+    assertThat(System.getProperty("archive")).contains("keelrow-" + Version.CURRENT + "-");
+    assertThat(run(folder, "./keelrow", "--version")).contains("keelrow " + Version.CURRENT);
+    try {
+      assertThat(run(folder, "./keelrow", "up", "--fast").lines())
+          .filteredOn(line -> line.contains(" " + Version.CURRENT))
+          .hasSize(9);
+      run(folder, "./keelrow", "money", "--as", "miller");
+    } finally {
+      run(folder, "./keelrow", "down");
+    }
+
+    String[] loadTheCache = {
+      "bash",
+      "-c",
+      "$JAVA_HOME/bin/java --enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -XX:AOTCache=$(echo lib/start-*.aot)"
+          + " -Xlog:aot+codecache+init -cp 'lib/*:lib/tools/*' -version"
+    };
+    OnAMachineTestBase.await("the cache", () -> run(folder, loadTheCache).contains("Code Cache"));
+    assertThat(run(folder, loadTheCache)).contains("AOT Code Cache is empty");
   }
 
   /** It takes minutes on two cores. */
