@@ -141,6 +141,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [drill-load](drill-load.md): How the drill offers load.
 - [drill-proxy](drill-proxy.md): How the drill cuts and delays traffic.
 - [rig](rig.md): One way for the drill and the check to start and break a network.
-- [review](review.md): A model's review before the first release.
+- [review](review.md): Models' reviews of each release's code, also against the libraries that it uses.
 - [review-of-deals](review-of-deals.md): A model's review of promises 8 to 10.
 - [review-of-storage](review-of-storage.md): A model's review of the ledger's log, the keepers and the transport.

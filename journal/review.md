@@ -249,3 +249,32 @@ The rest are arguments from reading.
 
 A test of a replica's unwritable log failed on two cores while it set up its fault, because a second election had already made a file that it meant to block. It now leaves that
 file alone. Another model read the change, and found the test wrong before and as strict now.
+
+# Libraries in the code that is new in 0.5.0
+
+A model that wrote none of that code read the parts that call a library or the file system.
+
+## Fixed
+
+| what could happen | fix | evidence |
+|---|---|---|
+| The launcher's ahead-of-time cache held machine code, which JDK 25 does not check against the processor (JDK-8388703). A copy of `lib` on an older processor could crash every command, `keelrow run` too. The servers' cache already left it out. | `-XX:-AOTAdapterCaching`, and a sync before the file is named. | The JVM's log showed 378 adapters, and now none; `ReleaseIT`. The crash is from others' reports. |
+| A node deleted its spooled full copy while RocksDB had the records unsynced. A power cut then left its disk empty, and only the keepers had them. | `Cache.sync` comes first. | by reading; `RestoreTest` |
+| Protobuf's `parseDelimitedFrom` takes zeros for empty messages, and one that is cut between two fields for whole. After a power cut the audit trail could show part of an entry. | An entry is read by its length, or not at all. | reproduced; `AuditLogTest` |
+| New data folders were not synced in their parents, so a file system could lose one with its synced files. | `PlainFiles.createFolder` makes them all. | by reading; no test |
+
+## Found sound
+
+| library | what was checked | against |
+|---|---|---|
+| The JDK's ciphers | Sealing has separate HKDF keys, an unambiguous tag input, a constant-time comparison and a cipher for each thread. Encrypted keys get a new salt and nonce at each write. LtHash has the published sizes. | The constructions, and part of `KeyWrapCipher`'s source |
+| RocksDB | Options, iterators and writers are closed, iterators' statuses are read, no call follows a close, and a merge takes neighbouring files of level 0. | The file writer's JNI source, of an unknown version, and maintainers' threads on `CompactFiles` |
+| Ratis | Snapshots and their names are synced before the log is purged. | Our side only; [ratis-faults](ratis-faults.md) read its source |
+| Netty, Armeria and gRPC | Buffers are released on failure, and the budget's two locks are taken in one order. Streams are used from one thread at a time. | Our side only |
+| Bouncy Castle, FastCSV, Jackson and picocli | Identities, strict CSV, TOML and JSON, and the new key and bulk commands. | Our side only |
+
+## Left
+
+- Sealing is SIV built from HMAC and AES-CTR, and not a library's AES-SIV, since the JDK has none and a record has a part in clear.
+- A keeper or cache that fails to open leaves its native options unclosed. The process then stops.
+- The drill, the check and most commands were not read.

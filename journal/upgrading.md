@@ -44,3 +44,27 @@ and only a hosted party can publish a listing. That rule stops two nodes from si
 
 The jars are in the machine's folder and not in the release's `lib`, so that an upgrade cannot leave them behind. Taking one away from a node with such a contract showed that the node
 still called itself ready, and refused every call about the contract. It now has the fault `rules_missing`.
+
+## After the party's rebuild
+
+The party then moved to one engine with credits between peers, and the keeper's layout became 3. The check passed unchanged, with 4,036 contracts and 206 hand-offs of the old forms in
+their windows at the replicas' stop.
+
+That pass said nothing about the known hazard, which is that 0.4.0 drops a connection when it is asked for credit. The old nodes' logs had no such drop, since no upgraded first end had 32 rounds under way.
+The check now has one open 200 contracts at once through an old hub to an old end, and renew those and 200 older ones.
+
+| option | verdict |
+|---|---|
+| Learn each peer's release, and ask only new ones | Not built. It is code that only 0.4.0 would ever need. |
+| Leave it | Chosen. A lost ask leaves 64 places, every round begins at its last height anyway, and lost mail is repeated. |
+
+The old node logged the unknown message and dropped the connection. The 200 opens still took one block, and all 400 leases were renewed with none moved or handed off. Crowds of thousands were not tried across releases.
+
+## Kept machines
+
+A node archives events only after 90 days, so `write-machine` has the release's own `ArchiveFiles` copy them early. The other way was a second network with a very fast clock, which would have doubled the test and made it depend on timing.
+
+A fast hand-off needs 49 leases in one channel, and the keepers' logs of their opens made the zip file 2.7 MB. The script therefore empties the keepers once, and the nodes refill them with full copies.
+
+The test of 0.4.0's machine once failed under load. It expected a blotter's row to be `waiting`, as it was saved, but the new node had already offered it again and been told to wait for the new rules.
+The product was right, and the test had raced it. It now waits for that refusal.
