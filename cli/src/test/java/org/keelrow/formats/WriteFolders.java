@@ -185,7 +185,14 @@ public final class WriteFolders {
     for (Sample sample : Sample.values()) {
       ask(node, ALICE, sample.name(), sample.open());
     }
-    History.BALANCES.forEach(balance -> ask(node, ALICE, balance, Sample.HANDED_OFF.open()));
+    Command.Open like = Sample.HANDED_OFF.open();
+    for (String balance : History.BALANCES) {
+      ask(
+          node,
+          ALICE,
+          balance,
+          new Command.Open(BOB, like.rules(), like.params(), balance, like.route()));
+    }
     for (int number = 1; number <= History.UPDATES; number++) {
       for (History.Request update : List.of(History.mark(number), History.payment(number))) {
         ask(node, ALICE, update.id(), update.command());
@@ -223,7 +230,20 @@ public final class WriteFolders {
 
   private static Blueprint blueprint(Ports ports) {
     List<String> keepers = List.of("keeper-0", "keeper-1", "keeper-2");
-    Map<String, Object> trusting = Map.of("trading", Map.of("trust_anyone", true));
+    Map<String, Object> trusting =
+        Map.of(
+            "trading",
+            Map.of("trust_anyone", true),
+            "trust_limits",
+            Map.of(
+                "limit",
+                FUNDS,
+                "publishers",
+                List.of(HUBS.getFirst()),
+                "days",
+                Integer.MAX_VALUE,
+                "any_price",
+                true));
     Profile.Offer offer = new Profile.Offer(80_000, 1, FUNDS);
     return new Blueprint(
         PARAMS,
