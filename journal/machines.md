@@ -88,6 +88,7 @@ The 67 mutations of the party, other than those of fast hand-offs, were each sou
 
 The three tests were written because 6,000 seeds missed those mutations. They show the forbidden signature or acceptance, and not a loss.
 I expected `aHubWhoseFeedIsFrozenSignsNothing` to catch `r7-stale`, and it did not. An offer names its height, so a hub that is behind keeps it unread for that reason alone. A payment names none.
+`p10-spare-kept`, one of the 52, is no longer caught by seeds below 1,500, and now names a test in `OptionsTest` too.
 
 During the rebuild, all of the 15 but `r7-stale`, whose edit is unchanged, were run on 300 seeds before and after the step that rebuilt their machine. Ten changed the same seeds in the same way.
 `r3-overtaken` did so but for seed 133, which I did not look into. `r6-highest`, `torn-renewal` and `p9-stale-outcome` changed no seed on either side, so that says nothing of them.

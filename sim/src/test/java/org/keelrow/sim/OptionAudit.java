@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
@@ -47,6 +48,9 @@ final class OptionAudit {
   private final Set<Long> routedMoves = new HashSet<>();
   private final Set<Hash> onceNamed = new HashSet<>();
   private final Set<Hash> offered = new HashSet<>();
+
+  /** By end and contract, the highest version that was saved at the last look. */
+  private final Map<List<Object>, Long> lastSeen = new HashMap<>();
 
   /** By contract, the dearest path that was drafted while its owner asked for one. */
   private final Map<Hash, Long> chosen = new HashMap<>();
@@ -153,6 +157,7 @@ final class OptionAudit {
   }
 
   private void checkSpares(Host host, ContractView contract) {
+    forgetThoseNamedMeanwhile(host, contract.terms().address());
     List<LeaseView> spares = spares(host, contract);
     // A new lease is admitted beside one spare, and then replaces the backing one.
     Check.NO_IDLE_STAKE.that(
@@ -183,6 +188,23 @@ final class OptionAudit {
       onceNamed.add(contract.version().lease());
       spareSince.remove(new Spare(host.account, contract.version().lease()));
       idleSince.remove(new Spare(host.account, contract.version().lease()));
+    }
+  }
+
+  /** A lease may have backed the contract, and been left again, since the last look. */
+  private void forgetThoseNamedMeanwhile(Host host, Hash contract) {
+    Long seen =
+        lastSeen.put(
+            List.of(host.account, contract), world.defences.highest(host.account, contract));
+    for (Answer saved :
+        world
+            .defences
+            .of(host.account, contract)
+            .tailMap(seen == null ? 0 : seen, false)
+            .values()) {
+      Spare key = new Spare(host.account, ((Answer.OnContract) saved).version().body().lease());
+      spareSince.remove(key);
+      idleSince.remove(key);
     }
   }
 

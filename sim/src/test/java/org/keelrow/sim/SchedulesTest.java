@@ -90,6 +90,12 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(50120534), null)::run).doesNotThrowAnyException();
   }
 
+  /** A cheat names a spare lease, and moves off it three blocks later, between two looks. */
+  @Test
+  void aLeaseThatBackedItsContractBrieflyIsIdleOnlyFromThen() {
+    assertThatCode(new Schedule(Plan.of(70057886), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();
