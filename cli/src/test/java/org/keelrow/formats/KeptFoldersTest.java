@@ -56,6 +56,7 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.ledger.Totals;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.rules.BalanceState;
 import org.keelrow.rules.ForwardState;
@@ -147,6 +148,26 @@ class KeptFoldersTest {
         History.Request failed = History.TOO_EARLY;
         assertFailed(alice.repeat(failed.id(), failed.command()), Refusal.NOT_FOUND);
       }
+    }
+  }
+
+  @Test
+  void aContractsNextWriteMovesItsTermsOutAndLosesNothing() {
+    Hash address = Sample.LIVE.address();
+    byte[] terms = Records.key(ALICE, Records.Kind.TERMS, address);
+    try (RocksCache cache = new RocksCache(folder.resolve("node/records"))) {
+      Views alice = new Views(ALICE, network, cache);
+      ContractView before = requireNonNull(alice.contract(address));
+      assertThat(cache.get(terms)).isNull();
+
+      var party = new ReopenedParty(genesis, ALICE, cache);
+      cache.apply(party.writesOf("new", Sample.LIVE.update()), requireNonNull(cache.watermark()));
+
+      assertThat(cache.get(terms)).isNotNull();
+      ContractView after = requireNonNull(alice.contract(address));
+      assertThat(after.pending()).isTrue();
+      assertThat(after).usingRecursiveComparison().ignoringFields("pending").isEqualTo(before);
+      assertRecords(cache);
     }
   }
 

@@ -14,6 +14,7 @@ import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.StandardRules;
 
 /**
@@ -44,6 +45,12 @@ final class ReopenedParty {
               return true;
             });
     party.onBlock(height, List.of());
+  }
+
+  /** What it would save for a new request. */
+  List<Write> writesOf(String id, Command command) {
+    party.onCommand(0, id, command);
+    return party.flush(true, 512, 32).writes();
   }
 
   Reply repeat(String id, Command command) {

@@ -140,7 +140,7 @@ class WatchTest {
     return server.vault().replica(keepers.node.fingerprint()).stored().tail().stream()
         .flatMap(entry -> Writes.decode(entry.writes()).stream())
         .filter(write -> !Seal.isKey(write.key()))
-        .map(write -> (Answer.OnChannel) Records.answer(requireNonNull(write.value())))
+        .map(write -> (Answer.OnChannel) Records.answer(write.key(), requireNonNull(write.value())))
         .map(answer -> requireNonNull(answer).version().body().number())
         .toList();
   }

@@ -57,7 +57,7 @@ final class Keepers {
     disk.apply(writes);
     lookout.onSave(writes);
     for (Write write : writes) {
-      Answer answer = write.value() == null ? null : Records.answer(write.value());
+      Answer answer = write.value() == null ? null : Records.answer(write.key(), write.value());
       if (answer != null) {
         world.defences.onSaved(account, answer);
       }

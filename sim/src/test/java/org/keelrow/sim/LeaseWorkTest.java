@@ -45,7 +45,7 @@ class LeaseWorkTest {
     open("open", 100_00, Route.via(HUBS));
     network.run();
 
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 14, "writes", 41));
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 14, "writes", 43));
     assertThat(work.get("bytes")).isLessThan(11_800);
     assertThat(network.confirmedAfter()).isEqualTo(21);
   }

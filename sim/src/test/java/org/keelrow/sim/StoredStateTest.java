@@ -33,8 +33,9 @@ class StoredStateTest {
               new byte[0],
               (key, value) -> {
                 seen.add(RecordCodecs.kindOf(key));
-                assertThat(RecordCodecs.recode(key, value, world.plan.params())).isEqualTo(value);
-                fuzz(value, mutant -> RecordCodecs.recode(key, mutant, world.plan.params()));
+                assertThat(RecordCodecs.recode(disk, key, value, world.plan.params()))
+                    .isEqualTo(value);
+                fuzz(value, mutant -> RecordCodecs.recode(disk, key, mutant, world.plan.params()));
                 return true;
               });
         });

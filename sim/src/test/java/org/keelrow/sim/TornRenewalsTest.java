@@ -100,7 +100,7 @@ class TornRenewalsTest {
           RecordCodecs.withUndatedProxies(key, requireNonNull(disk.get(key)), world.plan.params());
       byte[] before = RecordCodecs.withoutUnfinishedRenewals(key, now, world.plan.params());
       assertThat(before.length).isLessThan(now.length);
-      assertThat(RecordCodecs.recode(key, before, world.plan.params())).isEqualTo(now);
+      assertThat(RecordCodecs.recode(disk, key, before, world.plan.params())).isEqualTo(now);
       disk.apply(List.of(new Write(key, before)));
     }
     world.host(HUB).start();

@@ -114,7 +114,7 @@ public final class RecordCipher {
   }
 
   private byte[] sealValue(byte[] key, byte[] value) throws GeneralSecurityException {
-    int clear = Records.mayHoldAnswer(key) ? Records.answerLength(value) : 0;
+    int clear = Records.mayHoldAnswer(key) ? Records.answerLength(key, value) : 0;
     byte[] tag = tag(key, clear, value);
     byte[] sealed = new byte[value.length + TRAILER];
     crypt(tag, value, clear, value.length, sealed);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.chain.Answer;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -40,7 +41,7 @@ class RecordCipherTest {
     byte[] value = requireNonNull(sealed.value());
 
     assertThat(sealed.key()).isEqualTo(CHANNEL.key());
-    assertThat(requireNonNull(Records.answer(value)).encode()).isEqualTo(ANSWER.encode());
+    assertThat(requireNonNull(Records.answer(new In(value))).encode()).isEqualTo(ANSWER.encode());
     assertThat(new String(value, ISO_8859_1)).doesNotContain("secret");
   }
 

@@ -13,9 +13,9 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /**
- * The last value of each record of one kind, a lease or a contract, that there is room for. Values
- * lie in large arrays and are rewritten in place, so the collector has nothing to copy. Any thread
- * may call it.
+ * The last value of each record of one kind, whose ids are addresses, that there is room for.
+ * Values lie in large arrays and are rewritten in place, so the collector has nothing to copy. Any
+ * thread may call it.
  */
 final class HotRecords {
   private static final int PARTS = 64;
@@ -27,7 +27,7 @@ final class HotRecords {
   private static final int VALUE = KEY + KEY_BYTES;
 
   /** Entries are multiples of this, so a record can grow a little where it is. */
-  private static final int GRAIN_BYTES = 256;
+  private static final int GRAIN_BYTES = 64;
 
   private static final int LONGEST_VALUE = 8 << 10;
   private static final int ABSENT = -1;

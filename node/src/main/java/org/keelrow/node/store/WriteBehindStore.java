@@ -33,6 +33,9 @@ public final class WriteBehindStore implements Store, AutoCloseable {
   /** An update reads a contract at each end. */
   private final HotRecords contracts;
 
+  /** Those reads need the contract's terms too, which are written only once. */
+  private final HotRecords terms;
+
   /** A lease that has been read is soon written, and sealing then needs its old value. */
   private final HotRecords leases;
 
@@ -67,7 +70,8 @@ public final class WriteBehindStore implements Store, AutoCloseable {
    */
   public WriteBehindStore(RocksCache disk, Duration interval, long hotBytes) {
     this.disk = disk;
-    this.contracts = new HotRecords(Records.Kind.CONTRACT, hotBytes);
+    this.contracts = new HotRecords(Records.Kind.CONTRACT, hotBytes - hotBytes / 3);
+    this.terms = new HotRecords(Records.Kind.TERMS, hotBytes / 3);
     this.leases = new HotRecords(Records.Kind.LEASE, hotBytes / 8);
     this.keys = new KeyFilter(disk, KeyFilter.SMALLEST);
     this.interval = interval;
@@ -112,6 +116,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
       return write.value();
     }
     byte[] value = contracts.find(key);
+    value = value != null ? value : terms.find(key);
     value = value != null ? value : leases.find(key);
     return value != null || keys.isAbsent(key) ? value : readDisk(key, now);
   }
@@ -136,6 +141,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     boolean mayKeep = restored;
     byte[] value = disk.get(key);
     if (value != null && mayKeep) {
+      terms.offer(key, value, () -> layers.equals(searched));
       leases.offer(key, value, () -> layers.equals(searched));
     }
     return value;
@@ -213,6 +219,7 @@ public final class WriteBehindStore implements Store, AutoCloseable {
     writes.sort(Comparator.comparing(Write::key, Arrays::compareUnsigned)); // Cheaper to insert.
     disk.apply(writes, older.watermark);
     writes.forEach(contracts::put);
+    writes.forEach(terms::put);
     writes.forEach(leases::put);
     keys.onWritten(writes);
     synchronized (this) {

@@ -37,6 +37,24 @@ public record ContractVersion(
         Blob.read(in, MAX_STATE));
   }
 
+  /** Reads what {@link #writeBriefly} wrote. */
+  public static ContractVersion readBriefly(In in, Hash contract, Hash knownLease) {
+    return new ContractVersion(
+        contract,
+        in.count(),
+        in.count(),
+        in.flag() ? Hash.read(in) : knownLease,
+        in.flag(),
+        in.signedCents(),
+        Blob.read(in, MAX_STATE));
+  }
+
+  /** Leaves out the contract, and the lease if it is the one that the reader knows. */
+  public void writeBriefly(Out out, Hash knownLease) {
+    out.count(number).count(base).maybe(lease.equals(knownLease) ? null : lease);
+    out.flag(settled).signed(gain).put(state);
+  }
+
   @Override
   public Hash digest(Hash network) {
     return Domain.CONTRACT_VERSION.digest(network, this);

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.message;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -22,6 +23,11 @@ public record Proposal<V extends Cosigned.Version, C extends Writable>(
 
   @Override
   public void write(Out out) {
-    out.put(version).list(changes).put(signature);
+    write(out, Writable::write);
+  }
+
+  public void write(Out out, BiConsumer<V, Out> layout) {
+    layout.accept(version, out);
+    out.list(changes).put(signature);
   }
 }

@@ -120,7 +120,10 @@ public final class Views {
     scan(
         Records.Kind.CONTRACT,
         from.encode(),
-        (key, value) -> visitor.test(contractIn(address(key), value)));
+        (key, value) -> {
+          ContractView contract = contractIn(address(key), value);
+          return contract == null || visitor.test(contract);
+        });
   }
 
   /** Visits ids and notes. */
@@ -145,8 +148,9 @@ public final class Views {
     return Hash.read(new In(Records.id(key)));
   }
 
-  private ContractView contractIn(Hash address, byte[] value) {
-    return ContractRecord.view(account, address, value, backing -> leaseViews().facts(backing));
+  private @Nullable ContractView contractIn(Hash address, byte[] value) {
+    return ContractRecord.view(
+        store, account, address, value, backing -> leaseViews().facts(backing));
   }
 
   private LeaseViews leaseViews() {

@@ -9,6 +9,8 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
 
 /**
  * The layout that parties and keepers share. A key is a four-byte account, a kind and an id. A
@@ -17,6 +19,9 @@ import org.keelrow.protocol.crypto.Hash;
  */
 public final class Records {
   public static final int FORMAT = 1;
+
+  /** Of a contract's record that leaves out its address, and whatever is under {@code TERMS}. */
+  public static final int BRIEF_CONTRACT = 2;
 
   /** The longest key. */
   public static final int MAX_KEY = 256;
@@ -32,7 +37,8 @@ public final class Records {
     CONTRACT,
     REQUEST,
     EVENTS,
-    NOTE
+    NOTE,
+    TERMS
   }
 
   private Records() {}
@@ -87,10 +93,10 @@ public final class Records {
   }
 
   /** How much of a value {@link #answer} reads, which is all that keepers are shown of it. */
-  public static int answerLength(byte[] value) {
+  public static int answerLength(byte[] key, byte[] value) {
     try {
       In in = new In(value);
-      answer(in);
+      answer(key, in);
       return in.offset();
     } catch (Malformed noAnswer) {
       return 0;
@@ -102,18 +108,50 @@ public final class Records {
     return new Out(USUAL_BYTES).u8(FORMAT).maybe(answer);
   }
 
-  /** Reads the start of a value, and leaves the reader at the party's own state. */
+  /** Starts a contract's value. */
+  public static Out beginContract(@Nullable Cosigned<ContractVersion> complete) {
+    Out out = new Out(USUAL_BYTES).u8(BRIEF_CONTRACT).flag(complete != null);
+    if (complete != null) {
+      complete.body().writeBriefly(out, Hash.ZERO);
+      out.put(complete.first()).put(complete.second());
+    }
+    return out;
+  }
+
+  /** Reads the start of a contract's value, in either format. */
+  public static @Nullable Cosigned<ContractVersion> completeVersion(In value, Hash address) {
+    if (value.formatUpTo(BRIEF_CONTRACT) == BRIEF_CONTRACT) {
+      return value.flag()
+          ? Cosigned.read(value, in -> ContractVersion.readBriefly(in, address, Hash.ZERO))
+          : null;
+    }
+    Answer.OnContract answer = only(value.maybe(Answer::read), Answer.OnContract.class);
+    return answer == null ? null : answer.version();
+  }
+
+  /** Reads the start of any other value, and leaves the reader at the party's own state. */
   public static @Nullable Answer answer(In value) {
     return value.format(FORMAT).maybe(Answer::read);
   }
 
   public static <A extends Answer> @Nullable A answer(In value, Class<A> kind) {
-    Answer answer = answer(value);
-    Malformed.unless(answer == null || kind.isInstance(answer), "an answer of the wrong kind");
-    return kind.cast(answer);
+    return only(answer(value), kind);
   }
 
-  public static @Nullable Answer answer(byte[] value) {
-    return answer(new In(value));
+  public static @Nullable Answer answer(byte[] key, byte[] value) {
+    return answer(key, new In(value));
+  }
+
+  private static @Nullable Answer answer(byte[] key, In value) {
+    if (key[Integer.BYTES] != Kind.CONTRACT.ordinal()) {
+      return answer(value);
+    }
+    Cosigned<ContractVersion> complete = completeVersion(value, In.decode(id(key), Hash::read));
+    return complete == null ? null : new Answer.OnContract(complete);
+  }
+
+  private static <A extends Answer> @Nullable A only(@Nullable Answer answer, Class<A> kind) {
+    Malformed.unless(answer == null || kind.isInstance(answer), "an answer of the wrong kind");
+    return kind.cast(answer);
   }
 }

@@ -97,8 +97,7 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
   List<byte[]> keys() {
     List<byte[]> keys = new ArrayList<>(defenders.length);
     for (int account : defenders) {
-      ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + subject.size());
-      keys.add(key.putInt(account).put(subject.bytes()).array());
+      keys.add(keyOf(account));
     }
     return keys;
   }
@@ -121,12 +120,17 @@ record Watched(Blob subject, long shown, long end, long seenAt, int[] defenders,
   /** The record's answer, if it beats what is shown. */
   @Nullable Answer answerIn(byte[] record) {
     try {
-      Answer answer = Records.answer(record);
+      Answer answer = Records.answer(keyOf(0), record);
       return answer != null && answer.rank() > shown && subjectOf(answer).equals(subject)
           ? answer
           : null;
     } catch (Malformed notARecord) {
       return null; // One node's bad record must not stop the defence of the others.
     }
+  }
+
+  private byte[] keyOf(int account) {
+    ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + subject.size());
+    return key.putInt(account).put(subject.bytes()).array();
   }
 }

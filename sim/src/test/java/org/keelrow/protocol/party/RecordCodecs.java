@@ -18,13 +18,14 @@ public final class RecordCodecs {
   private RecordCodecs() {}
 
   /** Decodes a record and encodes it again. */
-  public static byte[] recode(byte[] key, byte[] value, Params params) {
+  public static byte[] recode(Store others, byte[] key, byte[] value, Params params) {
     int account = Records.account(key);
     return switch (kindOf(key)) {
       case PARTY -> PartyState.load(holding(value), account).encode();
       case CHANNEL -> ChannelCodec.recode(account, value);
       case LEASE -> LeaseCodec.recode(account, Views.address(key), value, params);
-      case CONTRACT -> ContractCodec.recode(account, Views.address(key), value);
+      case CONTRACT -> ContractCodec.recode(others, account, Views.address(key), value);
+      case TERMS -> ContractCodec.recodeTerms(value);
       case REQUEST ->
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
       case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();

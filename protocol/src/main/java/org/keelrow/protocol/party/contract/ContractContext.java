@@ -29,8 +29,8 @@ final class ContractContext extends MachineContext {
   final ContractPort port;
 
   final BooleanSupplier overQuota;
+  final Store store;
   private final RuleBook rules;
-  private final Store store;
 
   ContractContext(MachineContext shared, Setup setup, ContractPort port) {
     super(shared);

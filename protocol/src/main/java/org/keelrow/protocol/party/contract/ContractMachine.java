@@ -41,7 +41,7 @@ public final class ContractMachine extends Machine<ContractState> {
 
   /** Counts a stored contract at a start, and puts it on the agenda. */
   public void restore(Hash address, byte[] value) {
-    ContractState contract = ContractRecord.decode(c.account, address, value);
+    ContractState contract = ContractRecord.decode(c.store, c.account, address, value);
     c.totals.add(contract, 1);
     boolean atRest =
         contract.versions.pending().isEmpty()

@@ -4,20 +4,19 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Ask;
-import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.core.Heights;
@@ -28,20 +27,29 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
 /**
- * A contract's stored form. Later releases added fields at the end, and only this class knows what
- * a record without them means; docs/formats.md has the list.
+ * A contract's stored form, beside its {@link FixedFields}. In format 1 those are part of it, and
+ * later fields may be missing from its end. Only this class knows that; docs/formats.md has the
+ * list.
  */
 public final class ContractRecord {
   private ContractRecord() {}
 
   /**
-   * What its owner sees of a stored contract.
+   * What its owner sees of a stored contract. Null if it has been deleted since that value was
+   * read.
    *
    * @param leases is asked only for a record that has no price
    */
-  public static ContractView view(
-      int account, Hash address, byte[] value, Function<Hash, @Nullable LeaseFacts> leases) {
-    ContractState contract = decode(account, address, value);
+  public static @Nullable ContractView view(
+      Store store,
+      int account,
+      Hash address,
+      byte[] value,
+      Function<Hash, @Nullable LeaseFacts> leases) {
+    ContractState contract = join(store, account, address, value);
+    if (contract == null) {
+      return null;
+    }
     Funding funding = contract.funding;
     // After a freeze, a refund is known before it comes.
     boolean paid = !funding.has(contract.versions.held().lease());
@@ -65,20 +73,36 @@ public final class ContractRecord {
 
   static @Nullable ContractState load(Store store, int account, Hash address) {
     byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
-    return value == null ? null : decode(account, address, value);
+    return value == null ? null : decode(store, account, address, value);
   }
 
-  static ContractState decode(int account, Hash address, byte[] value) {
+  /** For the party itself, whose records nobody else deletes. */
+  static ContractState decode(Store store, int account, Hash address, byte[] value) {
+    ContractState contract = join(store, account, address, value);
+    if (contract == null) {
+      throw new Malformed("contract " + address + " is stored without its terms");
+    }
+    return contract;
+  }
+
+  private static @Nullable ContractState join(
+      Store store, int account, Hash address, byte[] value) {
     In in = new In(value);
-    Answer.OnContract answer = Records.answer(in, Answer.OnContract.class);
-    ContractTerms terms = ContractTerms.read(in);
-    String reference = in.text(Command.Open.MAX_REFERENCE);
+    Cosigned<ContractVersion> complete = Records.completeVersion(in, address);
+    boolean brief = value[0] == Records.BRIEF_CONTRACT;
+    FixedFields fixed = brief ? FixedFields.load(store, account, address) : FixedFields.read(in);
+    if (fixed == null) {
+      return null;
+    }
+    Hash knownLease = leaseOf(complete);
     Versions<ContractVersion, Step> versions =
         Versions.read(
             in,
-            terms.first() == account ? Side.FIRST : Side.SECOND,
-            answer == null ? null : answer.version(),
-            ContractVersion::read,
+            fixed.terms().first() == account ? Side.FIRST : Side.SECOND,
+            complete,
+            brief
+                ? i -> ContractVersion.readBriefly(i, address, knownLease)
+                : ContractVersion::read,
             Step::read);
     ContractVersion held = versions.held();
     Amounts stakes = Amounts.read(in);
@@ -114,8 +138,8 @@ public final class ContractRecord {
     ContractState contract =
         new ContractState(
             address,
-            terms,
-            reference,
+            fixed,
+            brief,
             versions,
             new Asks(asks),
             new RecentSteps(recent, overflowed),
@@ -139,8 +163,9 @@ public final class ContractRecord {
     Funding funding = contract.funding;
     Routing routing = contract.routing;
     Waits waits = contract.waits;
-    Out out = Records.begin(contract.answer()).put(contract.terms).text(contract.reference);
-    contract.versions.write(out);
+    Out out = Records.beginContract(contract.versions.complete());
+    Hash knownLease = leaseOf(contract.versions.complete());
+    contract.versions.write(out, (version, to) -> version.writeBriefly(to, knownLease));
     out.put(funding.stakes()).count(funding.leases().size());
     for (Hash lease : funding.leases()) {
       out.maybe(lease.equals(contract.versions.held().lease()) ? null : lease);
@@ -160,6 +185,10 @@ public final class ContractRecord {
     out.flag(waits.hasToldOfDelay()).count(contract.changedIn()).count(funding.trustStake());
     out.count(Heights.stored(routing.pricedAt())).count(Heights.stored(waits.settlingSince()));
     return out.toBytes();
+  }
+
+  private static Hash leaseOf(@Nullable Cosigned<ContractVersion> complete) {
+    return complete == null ? Hash.ZERO : complete.body().lease();
   }
 
   private static Phase readPhase(In in, ContractVersion held) {

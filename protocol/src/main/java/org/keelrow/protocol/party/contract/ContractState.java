@@ -25,6 +25,7 @@ import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.party.core.Stored;
 import org.keelrow.protocol.party.core.Versions;
 import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
 
 /**
  * One end's state of a contract: its {@link Phase}, its {@link Dispute}, and the parts that hold
@@ -52,10 +53,13 @@ final class ContractState extends Stored {
   private long changedIn;
   private String reason;
 
+  /** Whether its {@link FixedFields} have been written as a record of their own. */
+  private transient boolean termsWritten;
+
   ContractState(
       Hash address,
-      ContractTerms terms,
-      String reference,
+      FixedFields fixed,
+      boolean termsWritten,
       Versions<ContractVersion, Step> versions,
       Asks asks,
       RecentSteps recent,
@@ -68,8 +72,9 @@ final class ContractState extends Stored {
       long changedIn,
       String reason) {
     this.address = address;
-    this.terms = terms;
-    this.reference = reference;
+    this.terms = fixed.terms();
+    this.reference = fixed.reference();
+    this.termsWritten = termsWritten;
     this.versions = own(versions);
     this.asks = own(asks);
     this.recent = own(recent);
@@ -89,8 +94,8 @@ final class ContractState extends Stored {
     OptionalLong never = OptionalLong.empty();
     return new ContractState(
         address,
-        terms,
-        reference,
+        new FixedFields(terms, reference),
+        false,
         new Versions<>(side, ContractVersion.initial(address), null),
         new Asks(List.of()),
         new RecentSteps(new ArrayList<>(), false),
@@ -309,6 +314,21 @@ final class ContractState extends Stored {
     assert inFlight.queue.keySet().containsAll(inFlight.givenUp.keySet())
         : "a step that is given up waits for the version that kills it";
     assert phase.endedAt().isEmpty() || funding.trustStake() == 0 : "trust is free once it ends";
+  }
+
+  /** Its terms are written before it and deleted after it, so a reader never misses them. */
+  @Override
+  protected List<Write> takeWrites(int account) {
+    List<Write> own = super.takeWrites(account);
+    boolean needsTerms = !isDeleted();
+    if (termsWritten == needsTerms) {
+      return own;
+    }
+    termsWritten = needsTerms;
+    byte[] key = FixedFields.key(account, address);
+    return needsTerms
+        ? List.of(new Write(key, new FixedFields(terms, reference).encode()), own.getFirst())
+        : List.of(own.getFirst(), new Write(key, null));
   }
 
   @Override

@@ -76,6 +76,11 @@ public abstract class Stored {
    */
   protected void checkInvariants() {}
 
+  /** What saves it, or deletes it. */
+  protected List<Write> takeWrites(int account) {
+    return List.of(new Write(key(account), deleted ? null : encode()));
+  }
+
   /** Rule 3: whether its newest complete version is on the keepers' disks. */
   public final boolean isSaved() {
     return table == null || table.batches.isSaved(completedIn);
@@ -142,7 +147,7 @@ public abstract class Stored {
   public final void flush(int account, List<Write> writes) {
     if (dirty) {
       checkInvariants();
-      writes.add(new Write(key(account), deleted ? null : encode()));
+      writes.addAll(takeWrites(account));
       dirty = false;
       deferred = false;
     }

@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.core;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -86,10 +87,17 @@ public final class Versions<V extends Cosigned.Version, C extends Writable> exte
 
   /** Leaves out the complete version, which starts the record as its answer. */
   public void write(Out out) {
+    write(out, Writable::write);
+  }
+
+  /** The same with another layout for each version. */
+  public void write(Out out, BiConsumer<V, Out> layout) {
     if (complete == null) {
-      out.put(held);
+      layout.accept(held, out);
     }
-    out.list(pending).flag(awaiting).count(refused);
+    out.count(pending.size());
+    pending.forEach(proposal -> proposal.write(out, layout));
+    out.flag(awaiting).count(refused);
   }
 
   public V held() {
