@@ -25,6 +25,11 @@ import org.keelrow.protocol.store.Write;
 public final class StateDigest {
   private static final int LANES = 1024;
   private static final int BYTES = LANES * Short.BYTES;
+  private static final int WORDS = BYTES / Long.BYTES;
+
+  /** The top bit of each lane of a word. It is summed apart, so that no carry leaves its lane. */
+  private static final long TOPS = 0x8000_8000_8000_8000L;
+
   private static final ThreadLocal<Stretcher> STRETCHERS = ThreadLocal.withInitial(Stretcher::new);
 
   /** What a {@link Seal} says of the whole state. */
@@ -47,7 +52,12 @@ public final class StateDigest {
     }
   }
 
-  private final short[] sums = new short[LANES];
+  /**
+   * Four lanes to a word. With the servers' compiler settings a loop over shorts is not vectorised,
+   * and takes five times as long.
+   */
+  private final long[] sums = new long[WORDS];
+
   private long records;
   private long bytes;
 
@@ -55,7 +65,7 @@ public final class StateDigest {
     StateDigest digest = new StateDigest();
     digest.records = in.count();
     digest.bytes = in.count();
-    littleEndian(in.raw(BYTES)).asShortBuffer().get(digest.sums);
+    littleEndian(in.raw(BYTES)).asLongBuffer().get(digest.sums);
     return digest;
   }
 
@@ -94,23 +104,23 @@ public final class StateDigest {
   }
 
   void remove(Member member) {
-    short[] lanes = STRETCHERS.get().stretch(member.hash());
-    for (int i = 0; i < LANES; i++) {
-      sums[i] = (short) (sums[i] - lanes[i]);
+    long[] lanes = STRETCHERS.get().stretch(member.hash());
+    for (int i = 0; i < WORDS; i++) {
+      sums[i] = ((sums[i] | TOPS) - (lanes[i] & ~TOPS)) ^ (~(sums[i] ^ lanes[i]) & TOPS);
     }
     records--;
     bytes -= member.bytes();
   }
 
-  private void add(short[] lanes) {
-    for (int i = 0; i < LANES; i++) {
-      sums[i] = (short) (sums[i] + lanes[i]);
+  private void add(long[] lanes) {
+    for (int i = 0; i < WORDS; i++) {
+      sums[i] = ((sums[i] & ~TOPS) + (lanes[i] & ~TOPS)) ^ ((sums[i] ^ lanes[i]) & TOPS);
     }
   }
 
   private byte[] packed() {
     byte[] packed = new byte[BYTES];
-    littleEndian(packed).asShortBuffer().put(sums);
+    littleEndian(packed).asLongBuffer().put(sums);
     return packed;
   }
 
@@ -123,7 +133,7 @@ public final class StateDigest {
     private static final IvParameterSpec FROM_ZERO = new IvParameterSpec(new byte[16]);
 
     private final byte[] stream = new byte[BYTES];
-    private final short[] lanes = new short[LANES];
+    private final long[] lanes = new long[WORDS];
     private final Cipher cipher;
 
     Stretcher() {
@@ -135,14 +145,14 @@ public final class StateDigest {
     }
 
     /** The result lasts until the next call. */
-    short[] stretch(Hash hash) {
+    long[] stretch(Hash hash) {
       try {
         cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(hash.encode(), "AES"), FROM_ZERO);
         cipher.update(ZEROS, 0, BYTES, stream);
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("cannot use AES", e);
       }
-      littleEndian(stream).asShortBuffer().get(lanes);
+      littleEndian(stream).asLongBuffer().get(lanes);
       return lanes;
     }
   }
