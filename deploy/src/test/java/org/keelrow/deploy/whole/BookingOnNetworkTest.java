@@ -27,15 +27,26 @@ import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
 import org.keelrow.api.v1.StatementQuery;
 
-/** Three trades, booked from the statement alone: one agreed, one handed off and one matured. */
+/** Four trades, booked from the statement alone: agreed, handed off, matured and wholly lost. */
 class BookingOnNetworkTest extends ApiOnNetworkTestBase {
   private static final int MATURES_IN = 100;
   private static final List<String> PARTS =
       List.of("principal", "gain", "interest", "reserve", "fees", "bonds", "transfer");
 
-  /** Alice's: 10 lots unwound $1,250 up and 20 settled $1,000 down; as agreed; 30 lots $150 up. */
+  /**
+   * Alice's: 10 lots unwound $1,250 up and 20 settled $1,000 down; as agreed; 30 lots $150 up;
+   * Bob's stake.
+   */
   private static final Map<String, Long> GAINS =
-      Map.of("Agreed, early", -750_000L, "Handed-Off", 4321L, "Matured", 450_000L);
+      Map.of(
+          "Agreed, early",
+          -750_000L,
+          "Handed-Off",
+          4321L,
+          "Matured",
+          450_000L,
+          "Wiped out",
+          20_000_000L);
 
   @BeforeAll
   static void trade() throws Exception {
@@ -53,6 +64,10 @@ class BookingOnNetworkTest extends ApiOnNetworkTestBase {
     done("alice", "seen_version: %d settle { contract: '%s' gain: -750000 }", seen, agreed);
     done("alice", "hand_off { id: '%s' }", handedOff);
     done("alice", "settle { contract: '%s' gain: 4321 }", handedOff);
+    done(
+        "alice",
+        "settle { contract: '%s' gain: 20000000 }",
+        open("Wiped out", FORWARD.formatted("C")));
     long cutOff =
         calls("alice").getLedger(LedgerQuery.getDefaultInstance()).getHeight() + MATURES_IN;
     // So much collateral earns the hubs whole cents in a few seconds.
@@ -123,7 +138,7 @@ class BookingOnNetworkTest extends ApiOnNetworkTestBase {
         calls("alice").listProfit(query.setPageToken(first.getNextPageToken()).build());
     assertThat(second.getNextPageToken()).isEmpty();
     assertThat(first.toBuilder().mergeFrom(second).getTradesList())
-        .hasSize(3)
+        .hasSize(4)
         .allSatisfy(
             trade -> {
               assertThat(trade.getProfit().getGain()).isEqualTo(GAINS.get(trade.getReference()));
@@ -216,7 +231,7 @@ class BookingOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(contracts("alice", id.substring(0, 8)))
         .extracting(Contract::getId)
         .containsExactly(id);
-    assertThat(contracts("alice", "BO")).hasSize(3);
+    assertThat(contracts("alice", "BO")).hasSize(4);
     List<Lease> found =
         calls("alice")
             .listLeases(LeaseQuery.newBuilder().setContractPrefix(id.substring(0, 7)).build())

@@ -12,6 +12,10 @@ import org.keelrow.protocol.command.LedgerCharges;
  * @param transfer moved between accounts; those between a party's own add up to nothing
  */
 record RowParts(long principal, long gain, long reserve, long fees, long bonds, long transfer) {
+  boolean isNothing() {
+    return (principal | gain | reserve | fees | bonds | transfer) == 0;
+  }
+
   static RowParts of(Event event) {
     Booking booking = event.booking();
     long gain = booking == null ? 0 : booking.gain();

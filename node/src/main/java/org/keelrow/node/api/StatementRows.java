@@ -36,11 +36,14 @@ final class StatementRows {
     csv.append(HEADER).append(END);
   }
 
-  /** Adds nothing for an event that moved no money. */
+  /**
+   * Adds nothing for an event that books nothing. Parts can cancel, as when a whole stake is lost.
+   */
   void addEvent(Event event, long balance) {
     boolean paidToLedger =
         event.kind() == Event.Kind.PROXY_PAID || event.kind() == Event.Kind.POT_PAID;
-    if (event.change() == 0 && event.interest() == 0 && !paidToLedger) {
+    RowParts parts = RowParts.of(event);
+    if (event.change() == 0 && event.interest() == 0 && parts.isNothing() && !paidToLedger) {
       return;
     }
     csv.append(event.number()).append(',').append(event.height()).append(',');
@@ -53,7 +56,6 @@ final class StatementRows {
     addDollars(balance);
     csv.append(event.text().isEmpty() ? "" : asText(event.text())).append(',');
     addTrade(event.booking());
-    RowParts parts = RowParts.of(event);
     addDollars(parts.principal());
     addDollars(parts.gain());
     addDollars(parts.reserve());
