@@ -1,23 +1,30 @@
 package org.keelrow.node.api;
 
 import com.google.common.collect.MapMaker;
+import com.google.common.util.concurrent.RateLimiter;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.netty.util.AttributeKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.reactivestreams.Publisher;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks every request's token, size and share before any of its body is read. */
 final class Gate implements DecoratingHttpServiceFunction {
@@ -26,10 +33,13 @@ final class Gate implements DecoratingHttpServiceFunction {
   private static final int LARGEST_COMMAND = 1 << 20;
   private static final int LARGEST_QUERY = 16 << 10;
   private static final int FRAME_HEADER = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
+  private static final double WARNINGS_A_SECOND = 0.1;
   private static final String CALLS = "/keelrow.v1.Keelrow/";
   private static final List<String> PUBLIC = List.of("/", "/health", "/ready", "/docs", "/console");
   private static final AttributeKey<AtomicLong> BODY = AttributeKey.valueOf(Gate.class, "body");
 
+  private final RateLimiter warnings = RateLimiter.create(WARNINGS_A_SECOND);
   private final Tokens tokens;
   private final Connections connections;
   private final long heapBytes;
@@ -94,8 +104,33 @@ final class Gate implements DecoratingHttpServiceFunction {
       var _ = request.subscribe();
       return service.serve(context, request);
     }
+    logOnlyFaults(context);
     context.updateRequest(counted);
     return service.serve(context, counted);
+  }
+
+  /**
+   * Armeria would warn of every call that ends with an exception, as a cancel or a refusal does.
+   */
+  private void logOnlyFaults(ServiceRequestContext context) {
+    context.setShouldReportUnloggedExceptions(false);
+    var _ =
+        context
+            .log()
+            .whenComplete()
+            .thenAccept(
+                log -> {
+                  Throwable cause = log.responseCause();
+                  if (cause != null && isFault(cause) && warnings.tryAcquire()) {
+                    LOG.warn("A call to {} failed", context.path(), cause);
+                  }
+                });
+  }
+
+  static boolean isFault(Throwable cause) {
+    return cause instanceof StatusRuntimeException end
+        ? Set.of(Status.Code.UNKNOWN, Status.Code.INTERNAL).contains(end.getStatus().getCode())
+        : !Exceptions.isExpected(cause) && !Exceptions.isStreamCancelling(cause);
   }
 
   private HttpRequest admit(ServiceRequestContext context, HttpRequest request) {
