@@ -32,6 +32,9 @@ waiting for approval, since the node had forgotten who had raised a rate. A full
 | quotes | For that hour, refuse opens that name no rate | It stops programs that never ask for a quote. |
 | quotes | **Save each quote with the party's records before it is shown** | Chosen. It costs a quote one save at the keepers, and an open nothing after its party's first. |
 
+Saving the new rate was at first all that a quote did. With the ledger paused, a dearer quote timed out and was still queued, so a restart could have
+loaded a rate that nobody saw. The save that a quote waits for now keeps the lower rate, and the higher one is saved as the quote is shown.
+
 The command that `contract open` prints for a repeat now has the rate in it, since a first try that was lost had bound nothing.
 
 ## Other limits that a command widened

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -60,6 +61,9 @@ final class QuotedRates {
     if (caller.token().getRole() == Role.READ_ONLY) {
       return;
     }
+    if (!host.health().isReady()) {
+      throw new ApiError(ErrorCode.NOT_READY, "the node cannot save a quote, or open, just now");
+    }
     String token = caller.token().getId();
     Map<Blob, Quoted> quotes = of(account);
     synchronized (quotes) {
@@ -67,12 +71,20 @@ final class QuotedRates {
       long until = height + Math.ceilDiv(STANDS_FOR.toMillis(), host.network().params().blockMs());
       Blob id = idOf(token, open);
       Map<Blob, Blob> changes = makeRoom(quotes, id, height);
-      changes.put(id, new Blob(new Quoted(ratePpm, until, token).encode()));
-      new Notes(host, account).put(changes);
+      Quoted fresh = new Quoted(ratePpm, until, token);
+      // A quote that fails is not shown, though it may yet be saved. So this save loosens nothing.
+      Quoted strictest = fresh.and(holding(quotes, token, id, height));
+      changes.put(id, new Blob(strictest.encode()));
+      Notes notes = new Notes(host, account);
+      notes.put(changes);
       // What is added comes first, so that no open finds neither a quote nor the floor that has it.
       changes.forEach((key, note) -> keep(quotes, key, note));
       changes.forEach(
           (key, note) -> quotes.compute(key, (_, now) -> note.size() == 0 ? null : now));
+      if (ratePpm > strictest.ratePpm) {
+        quotes.put(id, fresh);
+        notes.putLater(Map.of(id, new Blob(fresh.encode())));
+      }
     }
   }
 
@@ -82,9 +94,7 @@ final class QuotedRates {
       return null;
     }
     String token = caller.token().getId();
-    long height = host.health().height();
-    Quoted own = standing(quotes, idOf(token, open), height);
-    Quoted quoted = own != null ? own : standing(quotes, floorOf(token), height);
+    Quoted quoted = holding(quotes, token, idOf(token, open), host.health().height());
     return quoted == null ? null : quoted.ratePpm;
   }
 
@@ -148,6 +158,12 @@ final class QuotedRates {
     if (note.size() > 0) {
       quotes.put(id, In.decode(note.bytes(), Quoted::read));
     }
+  }
+
+  private static @Nullable Quoted holding(
+      Map<Blob, Quoted> quotes, String token, Blob id, long height) {
+    Quoted own = standing(quotes, id, height);
+    return own != null ? own : standing(quotes, floorOf(token), height);
   }
 
   private static @Nullable Quoted standing(Map<Blob, Quoted> quotes, Blob id, long height) {

@@ -1,6 +1,7 @@
 package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.node.api.ScriptedHost.ALICE;
 
 import java.nio.file.Path;
@@ -8,8 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
@@ -36,6 +40,22 @@ class QuotedRatesTest {
     assertThat(quoted.get(DESK, ALICE, open(4))).isEqualTo(400);
     host.height++;
     assertThat(quoted.get(DESK, ALICE, open(4))).isNull();
+  }
+
+  @Test
+  void aDearerQuoteThatWasNeverShownLoosensNothingEvenIfItIsSaved() {
+    ScriptedHost host = new ScriptedHost(folder);
+    QuotedRates quoted = new QuotedRates(host, 2);
+    quoted.put(DESK, ALICE, open(1), 100);
+    host.script = _ -> new Reply.Failed(Refusal.OVERLOADED, "stopping");
+    assertThatThrownBy(() -> quoted.put(DESK, ALICE, open(1), 200)).isInstanceOf(Refused.class);
+    assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(100);
+    assertThat(host.submitted.stream().map(ScriptedHost.Submitted::command).distinct()).hasSize(1);
+
+    host.script = _ -> Reply.Done.with(1);
+    quoted.put(DESK, ALICE, open(1), 200);
+    assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(200);
+    assertThat(host.submitted.stream().map(ScriptedHost.Submitted::command).distinct()).hasSize(2);
   }
 
   private static Caller caller(String id) {
