@@ -22,6 +22,9 @@ final class Hosting {
   private static final int MOST_TRADER_PROCESSES = 4;
   private static final int MOST_SHARED_HUB_PROCESSES = 3;
 
+  /** Left for the keepers, the ledger and the driver. */
+  private static final int SPARE_CORES = 2;
+
   /** An open, close or re-route costs about as much as this many updates. */
   private static final int UPDATES_AN_OPEN = 10;
 
@@ -74,7 +77,10 @@ final class Hosting {
 
   Resources node(String name) {
     long held = contracts.getOrDefault(name, 0L);
-    int threads = Math.clamp(Math.min(cores / 4, (int) (size / 2)), 1, 8);
+    // The traders do nearly all of an update's work, however few processes they have.
+    int sharers = name.startsWith(TRADERS) ? traderProcesses() : MOST_TRADER_PROCESSES;
+    int most = Math.max(cores / 4, (cores - SPARE_CORES) / sharers);
+    int threads = Math.clamp(Math.min(most, (int) (2 * size / sharers)), 1, 8);
     if (threads == 1) {
       return resources(threads, 896 + (int) (held / 1000));
     }
@@ -105,10 +111,13 @@ final class Hosting {
     }
   }
 
+  private int traderProcesses() {
+    return 2 * Math.clamp(Math.min(cores / 8, 1 + (int) (size / 2)), 1, MOST_TRADER_PROCESSES / 2);
+  }
+
   private void placeTraders() {
-    int pairs = Math.clamp(Math.min(cores / 8, 1 + (int) (size / 2)), 1, MOST_TRADER_PROCESSES / 2);
     for (int trader = 0; trader < market.roster().traders(); trader++) {
-      host(TRADERS + trader % (2 * pairs));
+      host(TRADERS + trader % traderProcesses());
     }
     hosts.add(hosts.getLast());
   }
