@@ -122,8 +122,10 @@ final class RunQueue<M extends RunQueue.Member> {
     long due = Math.min(backlogDue, began);
     work.run(party, true);
     long now = now();
+    // It competes with the oldest input, so that is what it may not fall far behind.
+    long oldest = input.isEmpty() ? began : Math.min(began, input.element().deadline);
     backlogDue =
-        Math.max(due, began - LONGEST_RUN_NANOS) + 3 * Math.min(now - began, LONGEST_RUN_NANOS);
+        Math.max(due, oldest - LONGEST_RUN_NANOS) + 3 * Math.min(now - began, LONGEST_RUN_NANOS);
     return now;
   }
 

@@ -78,6 +78,19 @@ class RunQueueTest {
   }
 
   @Test
+  void alsoWhenTheInputHasALongWait() {
+    Fake hub = withBacklog(1_000_000, true);
+    for (int i = 0; i < 2000; i++) {
+      withInput(1_000_000);
+      now += RUN_NANOS;
+    }
+    for (long end = now + 30_000 * MS; now < end; ) {
+      queue.turn(false);
+    }
+    assertThat(1_000_000 - hub.backlog).isBetween(97_000, 101_000);
+  }
+
+  @Test
   void workOnLeasesGoesFirstButDoesNotShutTheRestOut() {
     Fake sweeper = withBacklog(1, false);
     withBacklog(1_000_000, true);
