@@ -284,6 +284,23 @@ class OptionsTest {
             && offer.draft() instanceof LeaseVersion.Closed);
   }
 
+  @Test
+  void theNextMoveDoesNotTakeOverTheLeaseOfOneThatEnded() {
+    Hash contract = scene.openForward(LIFE);
+    List<Integer> chosen = List.of(PATH.getLast(), Scene.SPARE_HUB, PATH.getFirst());
+    withholdFromBob(ContractMessage.Propose.class);
+    askForAMove(contract, 7);
+    world.run(1);
+    scene.clients.ask(ALICE, new Command.Reroute(contract, Route.via(chosen)));
+    world.run(1);
+
+    overtakeWithAMark(contract, 7);
+    world.run(2);
+
+    assertThat(world.host(ALICE).leases())
+        .anyMatch(lease -> lease.terms().parties().containsAll(chosen));
+  }
+
   private void withholdFromBob(Class<? extends Message> kind) {
     world.wires.gates.add(letter -> letter.to() != BOB || !kind.isInstance(letter.message()));
   }

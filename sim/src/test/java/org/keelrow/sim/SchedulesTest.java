@@ -96,6 +96,12 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(70057886), null)::run).doesNotThrowAnyException();
   }
 
+  /** A cheat uses the ids of two moves for marks, while more moves wait behind them. */
+  @Test
+  void aMoveTakesOverNoOthersLease() {
+    assertThatCode(new Schedule(Plan.of(70135647), null)::run).doesNotThrowAnyException();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();

@@ -212,10 +212,7 @@ final class ContractAsks {
       return;
     }
     Step step = ask.step();
-    if (ask.equals(ContractMoves.current(contract))) {
-      contract.routing.finish();
-      contract.inFlight.leasesBehind = true;
-    }
+    ContractMoves.onEnding(contract, StepId.of(step));
     if (step.by() != contract.side) {
       if (ask.stage() == Ask.Stage.WAITING) {
         // 0.4.0 kept no record of what it showed.

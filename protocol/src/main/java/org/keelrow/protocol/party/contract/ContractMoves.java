@@ -49,6 +49,18 @@ final class ContractMoves {
     return null;
   }
 
+  /**
+   * Call it before a step's ask is removed. If that is the move under way, the next move must not
+   * take over a lease whose path and price were chosen for this one.
+   */
+  static void onEnding(ContractState contract, StepId step) {
+    Ask move = current(contract);
+    if (move != null && StepId.of(move.step()).equals(step)) {
+      contract.routing.finish();
+      contract.inFlight.leasesBehind = true;
+    }
+  }
+
   static void advance(ContractContext c, ContractState contract) {
     Ask move = current(contract);
     if (move == null && contract.routing.candidate() != null) {

@@ -143,6 +143,9 @@ final class ContractOutcomes {
       ContractContext c, ContractState contract, ContractVersion before, Step step) {
     ContractVersion version = contract.versions.held();
     StepId id = StepId.of(step);
+    if (step.kind() != Step.Kind.MOVE) {
+      ContractMoves.onEnding(contract, id); // The other end may use a move's id for another step.
+    }
     boolean asked = contract.asks.remove(id);
     contract.inFlight.queue.remove(id);
     contract.inFlight.givenUp.remove(id);
