@@ -13,9 +13,10 @@
 `ChannelVersions.consider` had already checked that the channel was usable, and went on to accept. That made the party's own claim stale. It now checks again before it signs, and so does `propose`.
 We first blamed the change that applies small versions late, because it was the newest. The traces showed the claim and the acceptance leaving together, which that change could not explain.
 
-**The invariant.** In each case the party held a version below the ledger's floor. In the one that we traced it had been started twice, and the old copy saw the new copy's withdrawal. Such a version cannot stand, so the invariant now leaves it out.
-That is wider than "fenced", and a party cannot know that it is fenced. So the simulator now checks from outside that no floor passes the version that an honest party has saved, which every copy that is not fenced holds.
-No random cheat asks for such a floor, so `FloorTest` does, and the mutation `any-floor` fails that check.
+**The invariant.** In each case the party held a version below the ledger's floor. In the one that we traced it had been started twice, and the old copy saw the new copy's withdrawal. We first had the invariant leave out any version below the floor.
+That was too wide, since it did not ask whether the copy was fenced. It was also too narrow: in seed 70174283 the old copy's version was not below the floor.
+A party cannot know that it is fenced, so the invariant has no exception now. The simulator stops a copy that fails it if it has started that copy's successor or the party is a cheat, as in 50129218, and otherwise fails the seed.
+It also checks that no floor passes the version that an honest party has saved, which every copy that is not fenced holds. No random cheat asks for such a floor, so `FloorTest` does, and the mutation `any-floor` fails that check.
 
 **The fees.** The last block had 208 statuses, and this party spends 0.3% of a block on each status and each record. It was in the middle of that work, with nothing saved yet, when the audit read its books.
 A longer fixed wait would also have passed a party that puts its booking off. The audit now reads after one block as before, unless an honest party is in a turn or waits for a save. It then waits for that alone, and fails after seven more blocks.

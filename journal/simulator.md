@@ -250,10 +250,11 @@ A party kept the id of an ask only if it had shown it to its owner. For one that
 
 Seeds 40,000,000 to 40,199,999 all held at d2f8060.
 
-**Seeds from 70,000,000** found three failures.
+**Seeds from 70,000,000** found four failures in the first 190,000.
 
 | seed | cause | state |
 |---|---|---|
 | 70012455 | A slow keeper's repeats crowded out its answers, and an end lost a confirmed version. | [Fixed](further-answers.md#repeats), and the seed passes. |
 | 70057886 | A cheat named a spare lease in block 59 and moved off it in block 62. `OptionAudit` looks once a window, and counted it as idle throughout. | The audit's fault. It has always restarted the count for a lease that it saw named, and now reads every version saved between two looks. |
 | 70135647 | A cheat used the id of a move for a mark. The move that waited behind it took over its lease, although that was on another path, and so skipped the limit on spare leases too. | Fixed. A move's lease ends with its ask, and not only when no move is left. |
+| 70174283 | A fenced copy heard of its successor's withdrawal, and failed the invariant against debt. | [The invariant's fault](claim-in-mid-step.md), and the seed passes. |

@@ -36,6 +36,8 @@ final class PartyProcess {
 
   private static final long NANOS_A_TICK = Plan.BLOCK_MS * 1_000_000L / Clock.BLOCK;
 
+  private static final String OWN_DEBT = "rule 2: it signs no debt of its own";
+
   final Directory directory;
 
   private final World world;
@@ -61,6 +63,7 @@ final class PartyProcess {
   private long nanos;
   private boolean alive = true;
   private boolean fenced;
+  private boolean hasASuccessor;
   private boolean turnDue;
   private boolean stirred;
   private long height;
@@ -119,6 +122,7 @@ final class PartyProcess {
 
   /** A quorum does its own fencing. */
   void fence() {
+    hasASuccessor = true;
     if (log == null) {
       fenced = true;
       disk = disk.copy();
@@ -281,6 +285,14 @@ final class PartyProcess {
       }
       world.trace.log(host, "fails", failure);
       host.kill();
+    } catch (AssertionError broken) {
+      // A fenced copy, or a cheat on an old disk, can hear of a withdrawal that it never signed.
+      if ((!hasASuccessor && world.plan.isHonest(host.account))
+          || !OWN_DEBT.equals(broken.getMessage())) {
+        throw broken;
+      }
+      world.trace.log(host, "stops a copy", broken);
+      kill();
     }
   }
 

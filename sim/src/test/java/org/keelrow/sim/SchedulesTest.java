@@ -84,10 +84,11 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(50030226), null)::run).doesNotThrowAnyException();
   }
 
-  /** A party is started twice, and the old copy hears of the new one's withdrawal. */
-  @Test
-  void onlyAFencedCopyFallsBelowAChannelsFloor() {
-    assertThatCode(new Schedule(Plan.of(50120534), null)::run).doesNotThrowAnyException();
+  /** A fenced copy, or a cheat's party on an old disk, hears of another copy's withdrawal. */
+  @ParameterizedTest
+  @ValueSource(longs = {50120534, 50129218, 50177416, 70174283})
+  void onlyAnOutdatedCopyFindsItselfInDebt(long seed) {
+    assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
   }
 
   /** A cheat names a spare lease, and moves off it three blocks later, between two looks. */

@@ -367,9 +367,8 @@ final class ChannelState extends Stored implements ChannelFacts {
     assert status.closed() || proxies == inFlight.slots.count() : "each proxy has a slot";
     assert status.closed() || inFlight.slots.tree.root().equals(counted.version().root())
         : "rule 3: the tree is that of the version which counts";
-    // A fenced copy can hear of its successor's withdrawal, whose floor voids all that it holds.
-    assert !isUsable() || versions.held().number() < status.floor() || leastFree(side) >= 0
-        : "rule 2: it signs no debt of its own";
+    // A fenced copy can fail this when it hears of its successor's withdrawal. It saves nothing.
+    assert !isUsable() || leastFree(side) >= 0 : "rule 2: it signs no debt of its own";
   }
 
   @Override
