@@ -36,8 +36,13 @@ import org.keelrow.api.v1.Lock;
 import org.keelrow.api.v1.MoneyPage;
 import org.keelrow.api.v1.MoneyQuery;
 import org.keelrow.api.v1.ObjectQuery;
+import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.ProfitPage;
+import org.keelrow.api.v1.ProfitQuery;
+import org.keelrow.api.v1.Quote;
+import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.StatementChunk;
@@ -192,6 +197,24 @@ public final class Client {
                 KeelrowGrpc.KeelrowBlockingStub::listMoney),
         MoneyPage::getLocksList,
         MoneyPage::getNextPageToken);
+  }
+
+  Optional<List<ProfitPage.Trade>> profit() {
+    var query = ProfitQuery.newBuilder().setParty(name).setPageSize(PAGE);
+    return pages(
+        token ->
+            read(
+                "ListProfit",
+                query.setPageToken(token).build(),
+                KeelrowGrpc.KeelrowBlockingStub::listProfit),
+        ProfitPage::getTradesList,
+        ProfitPage::getNextPageToken);
+  }
+
+  Optional<Quote> quote(OpenContract open) {
+    var query = QuoteQuery.newBuilder().setParty(name).setPeer(open.getPeer());
+    query.setTerms(open.getTerms()).setRoute(open.getRoute());
+    return read("GetQuote", query.build(), KeelrowGrpc.KeelrowBlockingStub::getQuote);
   }
 
   Optional<FixingPage> fixings() {

@@ -25,7 +25,7 @@ import org.keelrow.check.record.RecordFile;
 
 /** The clients' whole run: opening readings, trading, cashing out and closing readings. */
 public final class Day {
-  private static final int DEALERS = 12;
+  private static final int DEALERS = 18;
 
   /** By each party, once its contracts and channels are gone. */
   private static final int LAST_REPEATS = 60;
@@ -65,6 +65,7 @@ public final class Day {
     for (Client party : floor.everyone()) {
       Office office = new Office(floor, party);
       start(trading, office::moveMoney);
+      start(trading, office::replaceChannels);
       start(trading, office::repeatOldRequests);
       if (floor.hubs.contains(party)) {
         start(trading, office::runHub);
@@ -208,6 +209,7 @@ public final class Day {
               && party.leases(LeaseQuery.newBuilder()).isPresent()
               && party.locks().isPresent()
               && party.fixings().isPresent()
+              && party.profit().isPresent()
               && party.statement(0).isPresent()
               && readEvents(party, summary.get().getLastEvent());
         });

@@ -11,6 +11,7 @@ import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Operation;
+import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.RouteChoice;
@@ -29,6 +30,8 @@ final class Deal {
   private final Random random;
   private final List<Client> ends;
   private final boolean forward;
+  private final boolean strip;
+  private final int lots;
 
   /** In a quiet deal an ask often outlasts the next change, and in a busy one it seldom does. */
   private final int mostPauseMs;
@@ -42,14 +45,20 @@ final class Deal {
     List<Client> traders = new ArrayList<>(floor.traders);
     Collections.shuffle(traders, random);
     ends = traders.subList(0, 2);
-    forward = random.nextBoolean();
+    int kind = random.nextInt(5);
+    forward = kind < 3;
+    strip = kind == 0;
+    lots = random.nextInt(500, strip ? 7000 : 20_000);
     mostPauseMs = random.nextInt(3) == 0 ? 4000 : 200;
   }
 
   void run() {
     var open = OpenContract.newBuilder().setPeer(ends.getLast().name()).setTerms(terms());
-    Request request =
-        ends.getFirst().request("r", Request.newBuilder().setOpen(open.setRoute(route(random))));
+    open.setRoute(route(random));
+    if (random.nextInt(4) > 0) {
+      quote(open);
+    }
+    Request request = ends.getFirst().request("r", Request.newBuilder().setOpen(open));
     Result opened = ends.getFirst().resolve(request, random);
     if (opened.getOutcome() != Result.Outcome.DONE) {
       return;
@@ -71,8 +80,28 @@ final class Deal {
     ends.getFirst().resolve(request, random);
   }
 
+  /**
+   * Some opens name the quoted rate, and the rest rely on it. A hub may raise its own meanwhile.
+   */
+  private void quote(OpenContract.Builder open) {
+    Quote quote = ends.getFirst().quote(open.build()).orElse(null);
+    if (quote == null) {
+      return;
+    }
+    if (random.nextInt(3) == 0) {
+      open.setAcceptRatePpm(quote.getAcceptRatePpm());
+    }
+    Quote.Hub line = Tasks.pick(random, quote.getPathList());
+    if (random.nextInt(6) == 0 && line.getRatePpm() < Office.HIGHEST_RATE_PPM) {
+      Request.Builder rise = Request.newBuilder();
+      rise.getPublishBuilder().getOfferBuilder().setRatePpm(line.getRatePpm() + 1);
+      floor.hub(line.getHub().getName()).run(rise, random);
+      floor.pause(random, 1000);
+    }
+  }
+
   private Terms terms() {
-    long maturity = floor.height.get() + random.nextInt(60, 260);
+    long maturity = floor.height.get() + random.nextInt(60, strip ? 120 : 260);
     long first = random.nextLong(STAKE, 2 * STAKE);
     long second = random.nextLong(STAKE, 2 * STAKE);
     if (!forward) {
@@ -81,17 +110,24 @@ final class Deal {
           .setBalance(RunningBalance.newBuilder().setStakes(stakes).setMaturity(maturity))
           .build();
     }
+    Forward.Builder months = Forward.newBuilder();
+    if (strip) {
+      long next = maturity + random.nextInt(1, 100);
+      months.setMonth(Floor.QUARTER).addLaterCutOffs(next);
+      months.addLaterCutOffs(next + random.nextInt(60, 140));
+    } else {
+      months.addAllDates(pricingDates());
+    }
     return Terms.newBuilder()
         .setForward(
-            Forward.newBuilder()
+            months
                 .setBuyer(random.nextBoolean() ? End.FIRST : End.SECOND)
                 .setIndex(Floor.INDEX)
                 .setPublisher(floor.publisher().name())
-                .addAllDates(pricingDates())
                 .setCutOff(maturity)
                 .setCorrectionBlocks(random.nextInt(2, 30))
                 .setLongStop(maturity + 40)
-                .setLots(random.nextInt(500, 20_000))
+                .setLots(lots)
                 .setPrice(price(random))
                 .setStep(random.nextInt(1, 100))
                 .setBuyerCollateral(first)
@@ -170,6 +206,12 @@ final class Deal {
       case 3 -> operation.setMark(2 * price(own));
       default -> operation.setMark(price(own));
     }
+    if (strip && !operation.hasCollateral() && own.nextBoolean()) {
+      operation.setMonth("2030-0" + own.nextInt(1, 4));
+      if (operation.hasUnwind() && own.nextInt(4) == 0) {
+        operation.getUnwindBuilder().setLots(lots);
+      }
+    }
     return operation.build();
   }
 
@@ -227,6 +269,12 @@ final class Deal {
         case 7, 8, 9, 10 -> {
           long owed = askOnWhatIsRead(end, command, own).getBalance();
           command.getSettleBuilder().setContract(id).setGain(owed + own.nextInt(-1000, 1000));
+        }
+        case 11, 12 -> {
+          askOnWhatIsRead(end, command, own);
+          Split stakes = end.contract(id).orElse(Contract.getDefaultInstance()).getStakes();
+          long wipeOut = own.nextBoolean() ? -stakes.getFirst() : stakes.getSecond();
+          command.getSettleBuilder().setContract(id).setGain(wipeOut);
         }
         case 2, 3, 4, 5, 6 -> command.getHandOffBuilder().setId(id);
         default -> command.getRerouteBuilder().setContract(id).setRoute(route(own));

@@ -11,6 +11,11 @@ import java.util.stream.Stream;
 final class Floor {
   static final String INDEX = "C5";
 
+  /** Day 0 begins its second month. */
+  static final String QUARTER = "2030-Q1";
+
+  static final int DAYS_BEFORE = 31;
+
   final List<Client> traders;
   final List<Client> hubs;
   final AtomicLong height = new AtomicLong();
@@ -28,6 +33,10 @@ final class Floor {
 
   List<Client> everyone() {
     return Stream.concat(traders.stream(), hubs.stream()).toList();
+  }
+
+  Client hub(String name) {
+    return hubs.stream().filter(hub -> hub.name().equals(name)).findAny().orElseThrow();
   }
 
   Client publisher() {

@@ -1,5 +1,6 @@
 package org.keelrow.check.clients;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -9,17 +10,24 @@ import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.DecideAsk;
+import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeaseQuery;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Split;
 import org.keelrow.api.v1.WithdrawAsk;
 
 /** What a party does apart from trading: it decides, moves money and reads its books. */
 final class Office {
+  static final int HIGHEST_RATE_PPM = 200_000;
+
   private static final long MOST_MOVED = 1_000_000_000;
+
+  /** Enough for a good many contracts. */
+  private static final long FUNDING = 15 * Deal.STAKE;
 
   private final Floor floor;
   private final Client party;
@@ -84,8 +92,9 @@ final class Office {
       for (Contract contract : party.contracts(query).orElse(List.of())) {
         for (ContractAsk ask : contract.getAsksList()) {
           Operation asked = ask.getOperation();
+          // Opens are slow under faults, so few would be left if any of them might be withdrawn.
           boolean suits =
-              contract.getPhase() == Contract.Phase.OPENING
+              (contract.getPhase() == Contract.Phase.OPENING && ask.getId() % 3 == 0)
                   || asked.hasUnwind()
                   || asked.hasCollateral();
           if (suits
@@ -104,6 +113,35 @@ final class Office {
   void repeatOldRequests(Random random) {
     while (floor.pause(random, 400)) {
       party.repeatAny(random);
+    }
+  }
+
+  /** Without this, a long run would have no path left once its channels had been closed. */
+  void replaceChannels(Random random) {
+    while (floor.pause(random, 6000)) {
+      party.channels().ifPresent(channels -> replace(channels, random));
+    }
+  }
+
+  private void replace(List<Channel> channels, Random random) {
+    Set<String> missing = new HashSet<>(floor.hubs.stream().map(Client::name).toList());
+    missing.remove(party.name());
+    for (Channel channel : channels) {
+      if (channel.getStage() != Channel.Stage.CLOSED) {
+        missing.remove(channel.getPeer().getName());
+      }
+      Split deposited = channel.getDeposited();
+      long own = channel.getEnd() == End.FIRST ? deposited.getFirst() : deposited.getSecond();
+      if (channel.getStage() == Channel.Stage.OPEN && own < FUNDING) {
+        var deposit = Request.newBuilder();
+        deposit.getDepositBuilder().setChannel(channel.getId()).setAmount(FUNDING);
+        party.run(deposit, random);
+      }
+    }
+    for (String hub : missing) {
+      var open = Request.newBuilder();
+      open.getOpenChannelBuilder().setPeer(hub).setDeposit(FUNDING);
+      party.run(open, random);
     }
   }
 
@@ -165,7 +203,7 @@ final class Office {
         command
             .getPublishBuilder()
             .getOfferBuilder()
-            .setRatePpm(random.nextInt(100_000, 200_000))
+            .setRatePpm(random.nextInt(100_000, HIGHEST_RATE_PPM))
             .setMost(++most);
       } else {
         // For a while it may take no new lease at all.

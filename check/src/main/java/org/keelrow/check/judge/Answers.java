@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Result;
 import org.keelrow.check.record.Entry;
 
@@ -27,7 +28,8 @@ final class Answers {
       } else if (entry.query() != null && entry.answer() == null) {
         verdict.that(
             Promise.REFUSES,
-            entry.text().matches("(?s)(UNREACHABLE|NOT_READY|OVERLOADED): .*"),
+            entry.text().matches("(?s)(UNREACHABLE|NOT_READY|OVERLOADED): .*")
+                || (entry.query() instanceof QuoteQuery && entry.text().startsWith("NO_PATH: ")),
             entry.call(),
             entry.query(),
             "failed with",

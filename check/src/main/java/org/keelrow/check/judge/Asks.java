@@ -48,12 +48,26 @@ final class Asks {
           && !frozen.containsKey(order.contract())) {
         verdict.that(
             Promise.AS_SEEN,
-            !asks.changesAfter(order.contract(), seen).isEmpty(),
+            !asks.changesAfter(order.contract(), seen).isEmpty()
+                || hasAMonthEndAfter(history, order.contract(), seen),
             order,
             "failed as stale, but only marks and paths changed after version",
             seen);
       }
     }
+  }
+
+  /** A strip's month is unwound at its maturity, with no request. */
+  private static boolean hasAMonthEndAfter(History history, String contract, long version) {
+    return history.contracts.stream()
+            .map(History.Seen::value)
+            .filter(read -> read.getId().equals(contract))
+            .map(Contract::getState)
+            .filter(state -> state.getVersion() >= version)
+            .map(state -> StripModel.withLots(state.getForward()))
+            .distinct()
+            .count()
+        > 1;
   }
 
   static boolean isChange(Request request) {
@@ -149,7 +163,7 @@ final class Asks {
   }
 
   private static ContractState unmarked(ContractState state) {
-    ContractState.Builder bare = Model.bare(state).toBuilder();
+    ContractState.Builder bare = Model.withoutMonths(Model.bare(state)).toBuilder();
     bare.getForwardBuilder().clearMark();
     return bare.build();
   }

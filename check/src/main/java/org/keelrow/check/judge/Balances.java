@@ -2,6 +2,7 @@ package org.keelrow.check.judge;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,8 +23,9 @@ final class Balances {
 
   private Balances() {}
 
-  static void check(History history, Events events, Map<String, Long> gains, Verdict verdict) {
-    Map<String, Long> due = new HashMap<>(gains);
+  static void check(History history, Events events, List<Contracts.Gain> gains, Verdict verdict) {
+    Map<String, Long> due = new HashMap<>();
+    gains.forEach(gain -> due.merge(gain.party(), gain.cents(), Long::sum));
     Set<String> hubs = new HashSet<>();
     for (History.Seen<PartySummary> seen :
         history.opening(history.summaries, History.Seen::party)) {

@@ -123,8 +123,8 @@ final class Consent {
                     event.getSubject().equals(last.getState().getLease())
                         && event.getHeight() >= last.getMaturity());
     long byRules =
-        new Model(last.getTerms(), last.getFirst().getName())
-            .outcome(last.getState(), history.posts);
+        new Model(last.getTerms(), last.getFirst().getName(), history.posts)
+            .outcome(last.getState());
     return matured
         && !last.getState().getSettled()
         && byRules == order.request().getSettle().getGain();

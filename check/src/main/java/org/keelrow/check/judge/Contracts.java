@@ -23,6 +23,8 @@ import org.keelrow.check.record.Entry;
 
 /** Replays each contract from what its clients were told, and compares that with all they saw. */
 final class Contracts {
+  record Gain(String party, String contract, long cents) {}
+
   private final Verdict verdict;
   private final Order open;
   private final String id;
@@ -34,16 +36,16 @@ final class Contracts {
    */
   private final NavigableMap<Long, Set<ContractState>> allowed = new TreeMap<>();
 
-  private Contracts(Verdict verdict, Order open, List<Order> done) {
+  private Contracts(Verdict verdict, Order open, List<Order> done, Fixings fixings) {
     this.verdict = verdict;
     this.open = open;
     this.id = open.contract();
-    this.model = new Model(open.request().getOpen().getTerms(), open.party());
+    this.model = new Model(open.request().getOpen().getTerms(), open.party(), fixings);
     this.done = done;
   }
 
-  /** Returns what each party should have gained on its contracts. */
-  static Map<String, Long> check(History history, Verdict verdict) {
+  /** Returns what each end should have gained on each contract. */
+  static List<Gain> check(History history, Verdict verdict) {
     Map<String, List<Order>> done =
         history.done(_ -> true).stream().collect(Collectors.groupingBy(Order::contract));
     var reads =
@@ -53,17 +55,16 @@ final class Contracts {
             .map(History.Seen::value)
             .collect(Collectors.groupingBy(Contract::getId));
     Map<String, Long> stood = frozenAt(history);
-    Map<String, Long> gains = new HashMap<>();
+    List<Gain> gains = new ArrayList<>();
     for (Order open : history.done(Request::hasOpen)) {
       String id = open.contract();
-      Contracts contract = new Contracts(verdict, open, done.getOrDefault(id, List.of()));
+      Contracts contract =
+          new Contracts(verdict, open, done.getOrDefault(id, List.of()), history.posts);
       contract.replay();
       contract.compare(reads.getOrDefault(id, List.of()), stood.getOrDefault(id, Long.MAX_VALUE));
-      long gain =
-          contract.checkEnding(
-              Objects.requireNonNullElse(closing.remove(id), List.of()), history.posts);
-      gains.merge(open.party(), gain, Long::sum);
-      gains.merge(open.request().getOpen().getPeer(), -gain, Long::sum);
+      long gain = contract.checkEnding(Objects.requireNonNullElse(closing.remove(id), List.of()));
+      gains.add(new Gain(open.party(), id, gain));
+      gains.add(new Gain(open.request().getOpen().getPeer(), id, -gain));
     }
     closing.values().stream()
         .flatMap(List::stream)
@@ -101,7 +102,7 @@ final class Contracts {
   }
 
   private void replay() {
-    Set<ContractState> states = Set.of(model.start());
+    Set<ContractState> states = model.opened();
     allowed.put(0L, states);
     var byVersion =
         done.stream()
@@ -112,13 +113,11 @@ final class Contracts {
       // Payments commute, and a version of a forward has at most one update from each end.
       Set<ContractState> next = new HashSet<>();
       for (List<Order> steps : List.of(version.getValue(), version.getValue().reversed())) {
-        for (ContractState before : states) {
-          ContractState state = before;
-          for (Order step : steps) {
-            state = model.after(state, step);
-          }
-          next.add(state);
+        Set<ContractState> reached = states;
+        for (Order step : steps) {
+          reached = model.after(reached, step);
         }
+        next.addAll(reached);
       }
       states = next;
       allowed.put(version.getKey(), states);
@@ -145,7 +144,7 @@ final class Contracts {
     Map<Long, String> leases = new HashMap<>();
     for (ContractState state : shown) {
       long version = state.getVersion();
-      ContractState plain = state.toBuilder().clearLease().build();
+      ContractState plain = Model.withoutMonths(state).toBuilder().clearLease().build();
       ContractState other = states.computeIfAbsent(version, _ -> plain);
       boolean sameLease =
           state.getLease().isEmpty()
@@ -162,18 +161,23 @@ final class Contracts {
         Set<ContractState> expected = requireNonNull(allowed.floorEntry(version)).getValue();
         verdict.that(
             Promise.EXACTLY_ONCE,
-            expected.contains(Model.bare(state)) && !model.isOverdrawn(state),
+            isAmong(Model.bare(state), expected) && !model.isOverdrawn(state),
             id,
             "was shown as",
-            plain,
+            state,
             "in place of",
             expected);
       }
     }
   }
 
+  private static boolean isAmong(ContractState shown, Set<ContractState> states) {
+    return states.contains(shown)
+        || states.stream().map(Model::withoutMonths).anyMatch(shown::equals);
+  }
+
   /** Returns what the first end should have gained. */
-  private long checkEnding(List<Contract> ends, Fixings fixings) {
+  private long checkEnding(List<Contract> ends) {
     verdict.that(
         Promise.KEPT, ends.size() == 2, id, "of", open, "is known to", ends.size(), "ends");
     if (ends.isEmpty()) {
@@ -198,7 +202,7 @@ final class Contracts {
             .toList();
     verdict.that(Promise.PAID, agreed.size() <= 1, id, "was settled at each of", agreed);
     // The last state has been checked against the done requests, like every other.
-    long gain = agreed.isEmpty() ? model.outcome(last, fixings) : agreed.getFirst();
+    long gain = agreed.isEmpty() ? model.outcome(last) : agreed.getFirst();
     for (Contract end : ends) {
       verdict.that(
           Promise.ONE_HISTORY,

@@ -25,14 +25,21 @@ import org.keelrow.api.v1.LedgerStatus;
 import org.keelrow.api.v1.Lock;
 import org.keelrow.api.v1.MoneyPage;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.ProfitPage;
+import org.keelrow.api.v1.Quote;
+import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.StatementChunk;
+import org.keelrow.api.v1.Terms;
 import org.keelrow.check.record.Entry;
 
 /** A record, sorted for the checks. */
 public final class History {
   /** Something that a party was shown, by a call between two times. */
   record Seen<T>(String party, long sent, long answered, T value) {}
+
+  record Quoted(Terms terms, Quote quote) {}
 
   final List<Entry> entries;
   final List<Order> orders;
@@ -43,6 +50,9 @@ public final class History {
   final List<Seen<Lock>> locks = new ArrayList<>();
   final List<Seen<IndexValue>> fixings = new ArrayList<>();
   final List<Seen<LedgerStatus>> ledgers = new ArrayList<>();
+  final List<Seen<Quoted>> quotes = new ArrayList<>();
+  final List<Seen<ProfitPage.Trade>> profits = new ArrayList<>();
+  final List<Seen<StatementChunk>> statements = new ArrayList<>();
   final Fixings posts;
   private final long tradingAt;
   final long closingAt;
@@ -67,6 +77,10 @@ public final class History {
         case MoneyPage page -> add(locks, entry, page.getLocksList());
         case FixingPage page -> add(fixings, entry, page.getFixingsList());
         case LedgerStatus status -> add(ledgers, entry, List.of(status));
+        case ProfitPage page -> add(profits, entry, page.getTradesList());
+        case StatementChunk statement -> add(statements, entry, List.of(statement));
+        case Quote quote when entry.query() instanceof QuoteQuery query ->
+            add(quotes, entry, List.of(new Quoted(query.getTerms(), quote)));
         case null, default -> {}
       }
     }

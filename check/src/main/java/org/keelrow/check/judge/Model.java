@@ -1,66 +1,57 @@
 package org.keelrow.check.judge;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.End;
-import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Split;
 import org.keelrow.api.v1.Terms;
 
-/** The two kinds of contract, written from docs/forward.md and the schema's comments. */
-record Model(Terms terms, String firstEnd) {
-  ContractState start() {
-    ContractState.Builder state = ContractState.newBuilder();
-    Forward forward = terms.getForward();
-    if (terms.hasBalance()) {
-      return state.setBalance(0).build();
-    }
-    state
-        .getForwardBuilder()
-        .setLots(forward.getLots())
-        .setMark(forward.getPrice())
-        .setBuyerCollateral(forward.getBuyerCollateral())
-        .setSellerCollateral(forward.getSellerCollateral());
-    return state.build();
+/** The kinds of contract, written from docs/forward.md and the schema's comments. */
+record Model(Terms terms, String firstEnd, Fixings fixings) {
+  /** The states in which it may be before any step. */
+  Set<ContractState> opened() {
+    return withMaturedMonths(start());
   }
 
-  /** A state without its version, lease and settlement. */
-  static ContractState bare(ContractState state) {
-    return state.toBuilder().clearVersion().clearLease().clearSettled().clearGain().build();
-  }
-
-  ContractState after(ContractState before, Order order) {
+  /** The states that a step can lead to. A strip has several, as its months mature unasked. */
+  Set<ContractState> after(Set<ContractState> before, Order order) {
     Operation operation = order.request().getUpdate().getOperation();
-    ContractState.Builder state = before.toBuilder();
-    switch (operation.getKindCase()) {
-      case PAY ->
-          state.setBalance(
-              before.getBalance()
-                  + (order.party().equals(firstEnd) ? -operation.getPay() : operation.getPay()));
-      case MARK -> state.getForwardBuilder().setMark(operation.getMark());
-      case COLLATERAL ->
-          state
-              .getForwardBuilder()
-              .setBuyerCollateral(operation.getCollateral().getBuyer())
-              .setSellerCollateral(operation.getCollateral().getSeller());
-      case UNWIND -> {
-        ForwardPosition held = before.getForward();
-        long lots = operation.getUnwind().getLots();
-        long buyers = held.getBuyerCollateral() * lots / held.getLots();
-        long sellers = held.getSellerCollateral() * lots / held.getLots();
-        state
-            .getForwardBuilder()
-            .setLots(held.getLots() - lots)
-            .setBuyerCollateral(held.getBuyerCollateral() - buyers)
-            .setSellerCollateral(held.getSellerCollateral() - sellers)
-            .setRealised(
-                held.getRealised()
-                    + buyerGain(operation.getUnwind().getPrice(), lots, buyers, sellers));
+    Set<ContractState> states = new HashSet<>();
+    for (ContractState state : before) {
+      if (operation.hasPay()) {
+        long paid = order.party().equals(firstEnd) ? -operation.getPay() : operation.getPay();
+        states.add(state.toBuilder().setBalance(state.getBalance() + paid).build());
+      } else if (isStrip()) {
+        strip()
+            .after(state.getForward(), operation)
+            .ifPresent(held -> states.addAll(withMaturedMonths(stateOf(held))));
+      } else {
+        states.add(
+            terms.hasBalance() ? state : stateOf(forward().after(state.getForward(), operation)));
       }
-      default -> {}
     }
-    return state.build();
+    return states;
+  }
+
+  /** A state without its version, lease and settlement, and what is foreseen of its months. */
+  static ContractState bare(ContractState state) {
+    var bare = state.toBuilder().clearVersion().clearLease().clearSettled().clearGain();
+    if (state.hasForward()) {
+      bare.getForwardBuilder()
+          .getMonthsBuilderList()
+          .forEach(month -> month.clearMaturity().clearOutcome());
+    }
+    return bare.build();
+  }
+
+  /** As the result of an update shows it. */
+  static ContractState withoutMonths(ContractState state) {
+    return state.hasForward()
+        ? state.toBuilder().setForward(state.getForward().toBuilder().clearMonths()).build()
+        : state;
   }
 
   boolean isOverdrawn(ContractState state) {
@@ -69,29 +60,42 @@ record Model(Terms terms, String firstEnd) {
   }
 
   /** What the first end gains at maturity. */
-  long outcome(ContractState state, Fixings fixings) {
+  long outcome(ContractState state) {
     if (terms.hasBalance()) {
       return state.getBalance();
     }
-    Forward forward = terms.getForward();
     ForwardPosition held = state.getForward();
-    // The clients name a long-stop, so a record with none was made under forward.1.
-    boolean waits = forward.getLongStop() > 0;
-    var values =
-        fixings.valuesThatCount(forward).stream().mapToLong(Long::longValue).summaryStatistics();
-    long steps = values.getCount() * forward.getStep();
-    long price =
-        steps == 0
-            ? (waits ? forward.getPrice() : held.getMark())
-            : forward.getStep() * Math.floorDiv(2 * values.getSum() + steps, 2 * steps);
-    long gain =
-        held.getRealised()
-            + buyerGain(
-                price, held.getLots(), held.getBuyerCollateral(), held.getSellerCollateral());
-    return forward.getBuyer() == End.FIRST ? gain : -gain;
+    long gain = isStrip() ? strip().outcome(held) : forward().outcome(held);
+    return terms.getForward().getBuyer() == End.FIRST ? gain : -gain;
   }
 
-  private long buyerGain(long price, long lots, long buyers, long sellers) {
-    return Math.clamp((price - terms.getForward().getPrice()) * lots, -buyers, sellers);
+  private ContractState start() {
+    return terms.hasBalance()
+        ? ContractState.newBuilder().setBalance(0).build()
+        : stateOf(isStrip() ? strip().start() : forward().start());
+  }
+
+  private Set<ContractState> withMaturedMonths(ContractState state) {
+    Set<ContractState> states = new HashSet<>(Set.of(state));
+    if (isStrip()) {
+      strip().matured(state.getForward()).forEach(held -> states.add(stateOf(held)));
+    }
+    return states;
+  }
+
+  private boolean isStrip() {
+    return terms.getForward().getLaterCutOffsCount() > 0;
+  }
+
+  private ForwardModel forward() {
+    return new ForwardModel(terms.getForward(), fixings);
+  }
+
+  private StripModel strip() {
+    return new StripModel(terms.getForward(), fixings);
+  }
+
+  private static ContractState stateOf(ForwardPosition held) {
+    return ContractState.newBuilder().setForward(held).build();
   }
 }

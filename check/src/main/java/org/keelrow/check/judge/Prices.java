@@ -4,9 +4,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Lease;
+import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -33,6 +35,53 @@ final class Prices {
       }
     }
     checkRenewals(history, events, verdict);
+    for (Order open : history.done(Request::hasOpen)) {
+      String id = open.contract();
+      mostFor(open, history)
+          .ifPresent(
+              most ->
+                  checkOpen(
+                      open,
+                      most,
+                      reads.getOrDefault(id, List.of()),
+                      consents.getOrDefault(id, List.of()),
+                      verdict));
+    }
+  }
+
+  /** A quote is known by its terms, whose numbers are random. */
+  private static Optional<Long> mostFor(Order order, History history) {
+    OpenContract open = order.request().getOpen();
+    if (open.hasAcceptRatePpm()) {
+      return Optional.of(open.getAcceptRatePpm());
+    }
+    return history.quotes.stream()
+        .filter(seen -> seen.value().terms().equals(open.getTerms()))
+        .map(seen -> seen.value().quote().getAcceptRatePpm())
+        .findFirst();
+  }
+
+  /** Until the first end's next consent, the accepted price is the one at which it opened. */
+  private static void checkOpen(
+      Order open,
+      long most,
+      List<History.Seen<Contract>> reads,
+      List<Order> consents,
+      Verdict verdict) {
+    long until =
+        consents.stream()
+            .filter(order -> order.party().equals(open.party()))
+            .mapToLong(Order::sentAt)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    reads.stream()
+        .filter(seen -> seen.answered() < until)
+        .mapToLong(seen -> seen.value().getAcceptedRatePpm())
+        .max()
+        .ifPresent(
+            rate ->
+                verdict.that(
+                    Promise.QUOTE, rate <= most, open, "was held to", most, "and opened at", rate));
   }
 
   /** Only the first end's own consent or re-route raises the accepted price. */

@@ -115,7 +115,10 @@ final class Statements {
         Promise.STATEMENTS,
         last >= query.getAfter()
             && events.subMap(query.getAfter(), false, last, true).values().stream()
-                .filter(Statements::movedMoney)
+                .filter(
+                    event ->
+                        movedMoney(event)
+                            || (mayCancelOut(event) && listed.contains(event.getNumber())))
                 .map(PartyEvent::getNumber)
                 .collect(Collectors.toSet())
                 .equals(listed),
@@ -145,7 +148,7 @@ final class Statements {
         time);
   }
 
-  private static Stream<NamedCsvRecord> rows(String csv) {
+  static Stream<NamedCsvRecord> rows(String csv) {
     return CsvReader.builder().allowUnclosedQuote(false).ofNamedCsvRecord(csv).stream();
   }
 
@@ -153,8 +156,14 @@ final class Statements {
   private static boolean movedMoney(PartyEvent event) {
     return event.getChange() != 0
         || event.getInterest() != 0
+        || event.getTrade().getGain() != 0
         || event.getKind() == PartyEvent.Kind.PROXY_PAID
         || event.getKind() == PartyEvent.Kind.POT_PAID;
+  }
+
+  /** Fees or bonds may equal a transfer of the same block, which the event does not show. */
+  private static boolean mayCancelOut(PartyEvent event) {
+    return event.getKind() == PartyEvent.Kind.LEDGER_BALANCE;
   }
 
   /** The balances that are not zero, after an event. */
@@ -172,7 +181,7 @@ final class Statements {
     return event.hasChannel() ? "channel " + event.getChannel() : LEDGER;
   }
 
-  private static long cents(String dollars) {
+  static long cents(String dollars) {
     return new BigDecimal(dollars).movePointRight(2).longValueExact();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.End;
 import org.keelrow.api.v1.Operation;
@@ -49,11 +50,13 @@ final class Trust {
     return switch (operation.getKindCase()) {
       case MARK -> false;
       case UNWIND -> operation.getUnwind().getPrice() <= Consent.FAR_PRICE;
-      case COLLATERAL -> {
-        var held = before(order, open).getForward();
-        yield operation.getCollateral().getBuyer() >= held.getBuyerCollateral()
-            && operation.getCollateral().getSeller() >= held.getSellerCollateral();
-      }
+      case COLLATERAL ->
+          before(order, open).stream()
+              .map(ContractState::getForward)
+              .anyMatch(
+                  held ->
+                      operation.getCollateral().getBuyer() >= held.getBuyerCollateral()
+                          && operation.getCollateral().getSeller() >= held.getSellerCollateral());
       default ->
           !order.request().hasSettle()
               || open.request().getOpen().getTerms().hasForward()
@@ -104,13 +107,14 @@ final class Trust {
 
   private boolean asksNoMoreThanIsOwed(Order settlement, Order open) {
     End asker = settlement.party().equals(open.party()) ? End.FIRST : End.SECOND;
-    long more = settlement.request().getSettle().getGain() - before(settlement, open).getBalance();
-    return asker == End.FIRST ? more <= 0 : more >= 0;
+    return before(settlement, open).stream()
+        .map(state -> settlement.request().getSettle().getGain() - state.getBalance())
+        .anyMatch(more -> asker == End.FIRST ? more <= 0 : more >= 0);
   }
 
-  private ContractState before(Order order, Order open) {
-    Model model = new Model(open.request().getOpen().getTerms(), open.party());
-    ContractState state = model.start();
+  private Set<ContractState> before(Order order, Order open) {
+    Model model = new Model(open.request().getOpen().getTerms(), open.party(), history.posts);
+    Set<ContractState> states = model.opened();
     List<Order> earlier =
         history.done(Asks::isChange).stream()
             .filter(change -> change.contract().equals(open.contract()))
@@ -121,9 +125,9 @@ final class Trust {
             .sorted(Comparator.comparingLong(change -> change.result().getNumber()))
             .toList();
     for (Order change : earlier) {
-      state = model.after(state, change);
+      states = model.after(states, change);
     }
-    return state;
+    return states;
   }
 
   private static long secondStake(Order open) {

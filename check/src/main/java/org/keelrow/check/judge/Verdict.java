@@ -29,7 +29,9 @@ public final class Verdict {
     Funds.check(history, verdict);
     history.posts.check(history, verdict);
     Moves.check(history, events, verdict);
-    Balances.check(history, events, Contracts.check(history, verdict), verdict);
+    List<Contracts.Gain> gains = Contracts.check(history, verdict);
+    Balances.check(history, events, gains, verdict);
+    Books.check(history, gains, verdict);
     for (Promise promise : Promise.values()) {
       if (verdict.checks(promise) == 0) {
         verdict.that(promise, false, "nothing in the record puts this to the test");

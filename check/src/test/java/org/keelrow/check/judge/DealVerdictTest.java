@@ -28,12 +28,14 @@ import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
+import org.keelrow.api.v1.ProfitPage;
+import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.StatementChunk;
 import org.keelrow.check.record.Entry;
 
-/** Tells one lie at a time about asks, trust, prices, fixings and statements' rows. */
+/** Tells one lie at a time about asks, trust, prices, fixings, strips and the books. */
 class DealVerdictTest {
   private final History history = new History(honest);
 
@@ -233,12 +235,91 @@ class DealVerdictTest {
 
   @Test
   void aRowWhoseTextChanges() {
-    says(Promise.ROWS, "read", closingRows("(,DEPOSITED,.*)", "$1changed"));
+    says(Promise.ROWS, "read", closingRows("(,DEPOSITED,([^,]*,){4})", "$1changed"));
   }
 
   @Test
   void aBlockWithTwoTimes() {
     says(Promise.ROWS, "in a block of", closingRows("(\\n1,\\d+),\\d{4}-", "$1,1999-"));
+  }
+
+  @Test
+  void anOpenThatCostsMoreThanItsQuote() {
+    says(
+        Promise.QUOTE,
+        "and opened at",
+        answers(
+            _ -> true,
+            Quote.class,
+            quote -> quote.toBuilder().setAcceptRatePpm(quote.getAcceptRatePpm() - 1).build()));
+  }
+
+  @Test
+  void aMonthThatIsUnwoundUnaskedAtAnotherPrice() {
+    String strip = maturedStrip().getId();
+    says(
+        Promise.EXACTLY_ONCE,
+        strip,
+        closingContracts(
+            contract -> {
+              if (contract.getId().equals(strip)) {
+                var held = contract.getStateBuilder().getForwardBuilder();
+                var month = held.getMonthsBuilder(0).getPositionBuilder();
+                held.setRealised(held.getRealised() + 1);
+                month.setRealised(month.getRealised() + 1);
+              }
+            }));
+  }
+
+  @Test
+  void aStripThatPaysByOtherValuesThanItsMonthsHad() {
+    Order january = history.done(Request::hasPostFixings).getFirst();
+    says(
+        Promise.EXACTLY_ONCE,
+        maturedStrip().getId(),
+        ask(
+            january,
+            request ->
+                request
+                    .getPostFixingsBuilder()
+                    .getValuesBuilderList()
+                    .forEach(value -> value.setValue(value.getValue() / 2))));
+  }
+
+  @Test
+  void aRowWhoseColumnsDoNotAddUp() {
+    says(Promise.BOOKS, "does not add up", closingRows("(,DEPOSITED,.*),0\\.00,", "$1,0.01,"));
+  }
+
+  /** An end that loses all of its stake is paid nothing, so that row changes no balance. */
+  @Test
+  void aTradeWhosePayoutHasNoRow() {
+    says(Promise.BOOKS, "are booked as", closingRows(".*,UNLOCKED,.*,closed,[0-9a-f].*\\R", ""));
+  }
+
+  @Test
+  void aTradeWhoseProfitIsACentOut() {
+    says(
+        Promise.BOOKS,
+        "but its profit is",
+        closing(
+            ProfitPage.class,
+            page -> {
+              ProfitPage.Builder doctored = page.toBuilder();
+              doctored.getTradesBuilderList().stream()
+                  .map(ProfitPage.Trade.Builder::getProfitBuilder)
+                  .forEach(profit -> profit.setGain(profit.getGain() + 1));
+              return doctored.build();
+            }));
+  }
+
+  /** One whose first two months have been unwound. */
+  private Contract maturedStrip() {
+    return history.contracts.stream()
+        .map(History.Seen::value)
+        .filter(one -> StripModel.withLots(one.getState().getForward()).equals(List.of(2)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void says(Promise promise, String words, List<Entry> doctored) {

@@ -39,12 +39,12 @@ class VerdictTest {
         .allSatisfy(promise -> assertThat(verdict.broken(promise)).isEmpty());
   }
 
-  /** Its forwards are forward.1, and its clients had no trust and no block times. */
+  /** Its forwards are forward.1, and its clients had no trust, quotes, block times or books. */
   @Test
   void aRecordOfAnEarlierReleaseLacksOnlyTheNewerPromises() {
     Verdict verdict = Verdict.of(new History(Lies.read("record-0.4.0.jsonl.gz")));
     assertThat(Stream.of(Promise.values()).filter(promise -> !verdict.broken(promise).isEmpty()))
-        .containsExactly(Promise.TRUST, Promise.ROWS);
+        .containsExactly(Promise.TRUST, Promise.QUOTE, Promise.ROWS, Promise.BOOKS);
   }
 
   @Test
