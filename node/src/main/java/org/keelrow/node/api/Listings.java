@@ -132,6 +132,10 @@ record Listings(Host host, Names names, ViewMapping mapping) {
     Predicate<Enum<?>> phases = among(query.getPhasesList());
     return view ->
         phases.test(view.phase())
+            // A notice cannot open, so it is not listed with the contracts that may.
+            && (query.getPhasesList().isEmpty()
+                || view.phase() == ContractView.Phase.FAILED
+                || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
             && (query.getReference().isEmpty() || query.getReference().equals(view.reference()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
