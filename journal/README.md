@@ -40,6 +40,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [exit-by-channel](exit-by-channel.md): Repaying with no write of a lease, and with fewer versions.
 - [torn-opens-in-an-exit](torn-opens-in-an-exit.md): The opens that a hub's death tears, which set an exit's time and tripped the audit.
 - [exit-tail](exit-tail.md): What an update waits for during an exit.
+- [exit-work-at-the-ends](exit-work-at-the-ends.md): Two designs for the tail, of which one shortened the exit instead.
 
 ## The ledger
 

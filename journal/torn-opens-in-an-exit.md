@@ -39,3 +39,5 @@ The end's books were right: the stake came back in its free balance, and it said
 
 The audit excused a cheat's write-off only in an empty channel. That hid the case in small drills, where every pot is judged and the channel empties while the audit waits.
 It now also excuses one whose lease never armed, if the honest neighbour has no such proxy and the amount is the stake. Believing the cheat's node about which version added the proxy would have checked nothing.
+
+A drill attached to six machines' folders on one host then met the case for real, at three cheats whose channels were not empty. Its audit was clean, with 476 opens that never armed.
