@@ -258,3 +258,5 @@ Seeds 40,000,000 to 40,199,999 all held at d2f8060.
 | 70057886 | A cheat named a spare lease in block 59 and moved off it in block 62. `OptionAudit` looks once a window, and counted it as idle throughout. | The audit's fault. It has always restarted the count for a lease that it saw named, and now reads every version saved between two looks. |
 | 70135647 | A cheat used the id of a move for a mark. The move that waited behind it took over its lease, although that was on another path, and so skipped the limit on spare leases too. | Fixed. A move's lease ends with its ask, and not only when no move is left. |
 | 70174283 | A fenced copy heard of its successor's withdrawal, and failed the invariant against debt. | [The invariant's fault](claim-in-mid-step.md), and the seed passes. |
+
+Later changes have sent 70012455, 70135647 and 70174283 on other courses, so they are not among the suite's seeds. `WatchtowerTest`, `OptionsTest` and seed 50120534 have their cases.

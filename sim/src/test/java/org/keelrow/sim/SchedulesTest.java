@@ -38,12 +38,6 @@ class SchedulesTest {
     assertThatCode(new Schedule(Plan.of(108315), null)::run).doesNotThrowAnyException();
   }
 
-  /** The same, while the keeper is a block behind, so that its first answers are due a repeat. */
-  @Test
-  void repeatsDoNotCrowdOutFirstAnswers() {
-    assertThatCode(new Schedule(Plan.of(70012455), null)::run).doesNotThrowAnyException();
-  }
-
   /** Cheats claim 45 contracts in one block, at versions that cost them no bond. */
   @Test
   void staleClaimsOnContractsComeNoFasterThanASlowKeeperAnswers() {
@@ -86,7 +80,7 @@ class SchedulesTest {
 
   /** A fenced copy, or a cheat's party on an old disk, hears of another copy's withdrawal. */
   @ParameterizedTest
-  @ValueSource(longs = {50120534, 50129218, 50177416, 70174283})
+  @ValueSource(longs = {50120534, 50129218, 50177416})
   void onlyAnOutdatedCopyFindsItselfInDebt(long seed) {
     assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
   }
@@ -95,12 +89,6 @@ class SchedulesTest {
   @Test
   void aLeaseThatBackedItsContractBrieflyIsIdleOnlyFromThen() {
     assertThatCode(new Schedule(Plan.of(70057886), null)::run).doesNotThrowAnyException();
-  }
-
-  /** A cheat uses the ids of two moves for marks, while more moves wait behind them. */
-  @Test
-  void aMoveTakesOverNoOthersLease() {
-    assertThatCode(new Schedule(Plan.of(70135647), null)::run).doesNotThrowAnyException();
   }
 
   @Test
