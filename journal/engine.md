@@ -32,7 +32,8 @@ Settings were switched every 5 s in one warm run of 60,000 contracts. Each cell 
 | 48; 7 ms | yes | for 3 ms | 7.4, 20 | 3.7, 25 | 0.50 |
 | 96; 10 ms | yes | for 1 ms | 8.5, 29 | 4.1, 35 | 0.49 |
 
-We kept 48 and 7 ms. **The price is latency under a light load**: the median went from 9 to over 20 ms, which is more than at full load. No setting had both.
+We kept 48 and 7 ms. **The price is latency under a light load**: the median went from 9 to over 20 ms, which is more than at full load. No setting had both. That price was too high, and the gap now
+[follows the saves](commit-pace.md).
 
 Turns on the network thread save CPU, but it then reads no socket, and the runs with them had the worst tails. So it takes turns only while they fit in 1 ms,
 and stands aside for 15 commits when they do not. An update then changes threads twice, from the API and back, where it did eight times. Under load it still passes through the crew,
