@@ -83,4 +83,7 @@ A traders' node that was killed under that load served again after 6.7 s without
 
 `cold-start.toml` did not pass on that host, before or after. In two runs with the cache its node served again in 3.0 and 3.7 s, against 10.3 before. But the network
 fell behind 9,000 updates a second long before the restart, on about 3 cores and with C2 nearly idle. So that limit is not the compiler. The drill gives each traders' node one thread for this scenario, and that thread was 85% busy while a hubs' or keeper's whole process was under 20%.
-More threads were not tried.
+
+With three threads for each traders' node and [the new pace of commits](commit-pace.md), it held all 15 lines, in one run on eight cores of that host at a load of about 60. The p99 of updates was
+35 ms in the first 10 s and 61 ms in the next 20. The killed node served again in 2.0 s, and the p99 was 37 ms from 15 s on. Several threads also bring the parallel collector in place of G1,
+which was a seventh of a one-thread node's samples. These changes were not timed apart. Without the cache, on a crowded host, the first two phases still missed, at 1,465 and 227 ms.
