@@ -111,6 +111,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [install-cost](install-cost.md): What an install costs on a full channel.
 - [lease-costs](lease-costs.md): What an open, a re-route and a close cost.
 - [lease-rounds](lease-rounds.md): Fewer writes in a lease's rounds, and one signature for many renewals.
+- [update-costs](update-costs.md): An update against its roofline, and writing a contract's terms only once.
 - [update-latency](update-latency.md): Trading wake-ups for latency.
 - [short-waits](short-waits.md): What shorter waits cost in CPU.
 - [disk-stalls](disk-stalls.md): Tracing the slowest updates to the disk.

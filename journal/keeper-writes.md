@@ -89,7 +89,7 @@ Reads that found nothing were 3.1% of a hubs' process and 4.5% of a traders' whi
 The salt was already an HMAC of the record, so it now serves as the tag and the counter's start too (SIV). That drops GCM's tag, a second HMAC and an AES key schedule: 19 bytes a record for 36, and 7.7 µs for 9.6 in `SealBench`.
 ChaCha20 in place of AES for the digest needs no key schedule, and was slower, at 8.3. Sealing is now 6% of a traders' process in updates, of which reading and sealing the old value is 1.7, so we left that.
 
-Not built: sealing the fixed part of a contract as a record of its own would take 28% off an update's bytes at keepers, and a patch against a stored base about 40%. Both make two records of one for restores, and the patch for the watchtower too.
+Not built: sealing the fixed part of a contract as a record of its own would take 28% off an update's bytes at keepers, and a patch against a stored base about 40%. Both make two records of one for restores, and the patch for the watchtower too. The first was [built later](update-costs.md#saving-what-changed).
 
 **Wrong guesses.** Sealing was only part of it. At 300,000 contracts it made a keeper's folder 16% larger, but 0.4.0 too wrote 33 KB of files and merges for an open, against 46.
 Our first count of old values was forgotten at each restart, so a keeper that restarted often would never have freed them.

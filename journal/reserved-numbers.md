@@ -42,5 +42,40 @@ into rule 1. Take the patch if writes limit the rate of marks, or if keepers are
 
 ## On the engine
 
-The design was built again on the real engine, with a simulated end that forgets its mark. [That patch](alternatives/unsaved-marks.patch) applies to `9468945a`.
-It has not lost: it was neither measured nor run over enough seeds to ship.
+Small machines and far keepers meet that condition, so the design was built again on the real engine. [That patch](alternatives/unsaved-marks.patch) applies to `ee049096`, and is **not in the product**. The first patch could not be used as it was, since request ids are now exact, and a mark can pay in a `forward.1`.
+
+| design | verdict |
+|---|---|
+| The other end signs first, on an unsigned request | Three round trips with nothing forgotten. But a read at that end can miss a confirmed mark, and there are still three saves. Not built. |
+| The other end rolls a forgotten version back | No new message. But its reads would show a mark that no history has. Not built. |
+| **One mark leaves unsaved, and a reminder gives back the version and the step** | Built, as the patch. A mark's first use after a restart takes no extra round, as it did in the first patch. Other steps take one. |
+
+In it, only `forward.2` and `strip.1` reserve. Their marks never pay, so a forgotten one is no option (promise 10) and changes nothing that an ask rests on (promise 8). No node of 0.4.0 holds such a contract.
+An old or empty disk is restored from the keepers, which have the count of starts. A watchtower has nothing new to do, since signing the mark revokes only what is below its saved base.
+
+**What the simulator found.** The first draft passed 1,500 seeds. `Amnesia` then killed an end just as its mark had left, and 139 of 1,050 schedules reached a reminder.
+
+| seed | fault | in the patch |
+|---|---|---|
+| 309 | A recalled mark was confirmed, and a cheat then claimed with a higher version that the end had signed without it. | Nothing is decided until a version outbids that one. |
+| 648 | A mark that a cheat had refused was told that it failed, although the recalled version had it. | The same. |
+| 2007 | A cheat changed the id in a reminder, so the mark acted twice. | The mark carries a tag: 53 bits of SHA-256 over a secret, the version and the id. The secret is a signature that never leaves. |
+
+**Measured** against its parent, in turn and three times each, by [this method](update-costs.md). Each cell is the median, with the range in brackets. The host was not quite steady.
+
+| | saved first | reserved |
+|---|---|---|
+| CPU, µs an update | 475 (458 to 504) | 506 (496 to 524) |
+| Of that, the traders' network threads | 54 | 76 |
+| p50, ms | 17.2 (16.7 to 19.6) | 14.4 (14.0 to 18.3) |
+| p99, ms | 32 (29 to 75) | 26 (26 to 35) |
+| p50 with 200 ms between all processes, at 100 updates a second, ms | 815 | 612 |
+| Keepers' logs, KB an update | 5.4 | 3.6 |
+| All files, as charged to threads; only the parent wrote a keeper's sorted file in the phase, at 0.6 | 7.2 | 4.8 |
+| The device's own count, KB | 7.9 (7.6 to 8.0) | 7.6 (7.6 to 7.7) |
+
+So it takes three round trips for four, and a third off the logs. It saves no CPU, although one run on a busy machine had suggested 9%. Probably marks that wait for no commit share fewer frames.
+We did not find why the device's count hardly fell.
+
+**Why it stays out.** After a crash the two ends can show different marks until the contract is next used. If it freezes at the forgotten version and the other end stays silent, the mark's repeat gets `TOO_OLD`.
+And the tag is cryptography of our own making, which nobody outside has reviewed.
