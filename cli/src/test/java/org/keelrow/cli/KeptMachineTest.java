@@ -1,82 +1,140 @@
 package org.keelrow.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Jvm;
+import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
 import org.keelrow.formats.Kept;
+import org.keelrow.net.EncryptedText;
 
 /**
- * Today's processes on a whole machine's folder that {@code kept/write-machine} had 0.4.0 write.
+ * Today's processes on whole machines' folders that {@code kept/write-machine} had releases write.
  */
 class KeptMachineTest extends OnAMachineTestBase {
   private static final String NEW_TRADE =
       "contract open buy --with shipowner --index C5 --month 2026-03 --matures-in 300d --publisher"
           + " publisher --lots 1 --unit tonne --price 24.55 --collateral 1,000 --as charterer";
 
-  /** As 0.4.0 printed it, to hear how the open ends. */
+  /** To hear how the open ends that waited when the machine stopped. */
   private static final String PENDING_OPEN =
       "contract open buy --index C5 --month 2026-03 --matures-in 3650d --publisher publisher"
           + " --lots 30 --unit tonne --price 24.55 --collateral 100,000 --with tanker-pool"
-          + " --ref ASKED --as miller --cut-off 157680009"
-          + " --request-id t1799245701013-aecf4a04-4f10-4457-9ef2-71eab39420f9";
+          + " --ref ASKED --as miller --cut-off 157680009";
 
   @Test
-  void allThatItStoredIsThereAndTradingGoesOn() throws Exception {
-    Kept.unpack("/machine-0.4.0.zip", folder);
-    moveToFreePorts();
-    keelrow("up").done();
+  void allThatRelease04StoredIsThereAndTradingGoesOn() throws Exception {
+    start("0.4.0");
     awaitStatus(0, "[old_edition]");
 
-    theBooksAreAsTheyWere();
-    policiesAndTokensHold();
-    contractsGoOn();
+    theBooksAreAsTheyWere(11, "account", "change", "balance");
+    policiesAndTokensHold("$100,000.00");
+    contractsGoOn("--request-id t1799245701013-aecf4a04-4f10-4457-9ef2-71eab39420f9");
     newForwardsWaitForTheNewRules();
   }
 
-  private void theBooksAreAsTheyWere() throws IOException {
-    List<String> then = Files.readAllLines(folder.resolve("charterer.csv"));
-    List<String> now = keelrow("statement --as charterer").done().lines().toList();
-    List<String> moved = then.stream().filter(row -> row.matches("\\d+,\\d+,.*")).toList();
-    assertThat(moved).hasSize(11);
-    for (String row : moved) {
-      List<String> cells = List.of(row.split(",", -1));
+  @Test
+  void allThatRelease05StoredIsThereAndTradingGoesOn() throws Exception {
+    start("0.5.0");
+    awaitStatus(0, "edition 2");
+
+    assertThat(keelrow("money --as miller").done()).contains("49 handed-off leases are not judged");
+    String settle = "contract settle CROWD-1 --price 24.65 --request-id crowd --as miller";
+    keelrow(settle + " --wait 1s");
+    theBooksAreAsTheyWere(12);
+    policiesAndTokensHold("$900,000.00");
+    tokensExpireAndLeaveATrail();
+    assertThat(keelrow("hub offer --rate 9% --as athens").done()).contains("$20,000,000.00");
+    contractsGoOn("--via london,dubai,singapore --expires-in 1d --request-id asked");
+    assertThat(keelrow("contract mark STRIP 25 --month 2030-02 --as shipowner").done())
+        .contains("$25.00");
+    importThePoolsRow();
+    awaitOutput("blotter list --as tanker-pool", 0, " opened");
+    keelrow(NEW_TRADE).done();
+
+    assertThat(keelrow(settle + " --wait 2m").done()).contains("+$100.00");
+    awaitOutput("contract list --phase ended --as miller", 0, "CROWD-1 ");
+    theKeepersHaveEverySealedRecord();
+  }
+
+  private void start(String release) throws Exception {
+    Kept.unpack("/machine-" + release + ".zip", folder);
+    moveToFreePorts();
+    up();
+  }
+
+  /** In a process of its own, since the nodes find the passphrase through their environment. */
+  private void up() throws Exception {
+    var up =
+        new ProcessBuilder(
+            Jvm.command(Resources.LIGHT, Keelrow.class.getName(), "up", "--dir", "" + folder));
+    up.environment().put(EncryptedText.PASSPHRASE_VARIABLE, "" + folder.resolve("passphrase"));
+    Process process = up.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  /** With no columns named, every cell of each row must be the same. */
+  private void theBooksAreAsTheyWere(int rows, String... columns) throws IOException {
+    List<NamedCsvRecord> then = statement(Files.readString(folder.resolve("charterer.csv")));
+    List<NamedCsvRecord> now = statement(keelrow("statement --as charterer").done());
+    assertThat(then).hasSize(rows);
+    for (NamedCsvRecord row : then) {
+      List<String> compared = new ArrayList<>(row.getHeader().subList(0, 2));
+      compared.addAll(columns.length == 0 ? row.getHeader() : List.of(columns));
       assertThat(now)
-          .filteredOn(line -> line.startsWith(cells.get(0) + "," + cells.get(1) + ","))
-          .as("the account, change and balance of " + row)
-          .anyMatch(
-              line ->
-                  List.of(line.split(",", -1))
-                      .containsAll(List.of(cells.get(3), cells.get(7), cells.get(9))));
+          .map(same -> compared.stream().map(same::getField).toList())
+          .contains(compared.stream().map(row::getField).toList());
     }
     assertThat(keelrow("contract show SETTLED --as charterer").done()).contains("+$30,000.00");
     assertThat(keelrow("blotter list --as charterer").done()).containsPattern("FFA-1002 .* opened");
   }
 
-  private void policiesAndTokensHold() {
+  /** Only the rows of events. */
+  private static List<NamedCsvRecord> statement(String csv) {
+    return CsvReader.builder().ofNamedCsvRecord(csv).stream()
+        .filter(row -> row.getField(0).matches("\\d+") && row.getField(1).matches("\\d+"))
+        .toList();
+  }
+
+  private void policiesAndTokensHold(String trustLimit) {
     assertThat(keelrow("policy --as dubai").done())
         .contains("up to $30,000,000.00", "up to $10,000,000.00");
-    assertThat(keelrow("policy --as shipowner").done()).contains("charterer", "$100,000.00");
+    assertThat(keelrow("policy --as shipowner").done()).contains("charterer", trustLimit);
     assertThat(keelrow("parties --as miller").done()).containsPattern("dubai .*7.25%");
     assertThat(withToken("trading.token", "contract show LIVE").done()).contains("$25.00");
     assertThat(withToken("revoked.token", "contract show LIVE").failed(1))
         .contains("UNAUTHENTICATED");
   }
 
-  private void contractsGoOn() throws Exception {
+  private void tokensExpireAndLeaveATrail() {
+    assertThat(withToken("expired.token", "contract show LIVE").failed(1)).contains("expired");
+    assertThat(keelrow("token list --as charterer").done()).containsPattern("2037-01.*for years");
+    assertThat(keelrow("token audit --as charterer --since 36500d").done())
+        .containsSubsequence("open", "settle", "revoke", "hand_off");
+  }
+
+  private void contractsGoOn(String howItWasAsked) throws Exception {
     withToken("trading.token", "contract mark LIVE 25.10").done();
     keelrow("contract mark HANDED-OFF 25.20 --as shipowner").done();
     approveTheAskAt("tanker-pool", "ASKED");
-    assertThat(keelrow(PENDING_OPEN).done()).contains("Opened");
-    assertThat(keelrow(PENDING_OPEN.replace("--lots 30", "--lots 31")).failed(1))
+    String open = PENDING_OPEN + " " + howItWasAsked;
+    assertThat(keelrow(open).done()).contains("Opened");
+    assertThat(keelrow(open.replace("--lots 30", "--lots 31")).failed(1))
         .contains("REQUEST_REUSED");
 
     String settle = "contract settle LIVE --price 26.55 --request-id s --as shipowner";
@@ -90,14 +148,7 @@ class KeptMachineTest extends OnAMachineTestBase {
     awaitOutput("blotter list --as charterer", 0, "until its operator upgrades it");
     assertThat(keelrow("blotter list --as charterer").done())
         .containsPattern("FFA-1004 .* retrying");
-    Path row =
-        Files.writeString(
-            folder.resolve("pool.csv"),
-            """
-            trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher
-            FFA-1004,charterer,sell,PANAMAX-DEMO,2035-05,15,day,13500.00,40000.00,40000.00,publisher
-            """);
-    keelrow("blotter import " + row + " --as tanker-pool --wait 1s");
+    importThePoolsRow();
 
     assertThat(keelrow("replica upgrade").done()).contains("edition 2 with forward.2");
     Path values =
@@ -108,6 +159,26 @@ class KeptMachineTest extends OnAMachineTestBase {
     keelrow("policy --trust-publishers publisher --trust-limit 1,000,000 --as shipowner").done();
     keelrow(NEW_TRADE).done();
     awaitOutput("blotter list --as tanker-pool", 0, " opened");
+  }
+
+  private void theKeepersHaveEverySealedRecord() throws Exception {
+    String contracts = "contract list --limit 0 --as shipowner";
+    String before = keelrow(contracts).done();
+    keelrow("down").done();
+    Folders.delete(new Site(folder).home("east-desks").data());
+    up();
+    assertThat(keelrow(contracts).done()).hasSameSizeAs(before).contains("STRIP", "CROWD-49");
+  }
+
+  private void importThePoolsRow() throws IOException {
+    Path row =
+        Files.writeString(
+            folder.resolve("pool.csv"),
+            """
+            trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral,publisher
+            FFA-1004,charterer,sell,PANAMAX-DEMO,2035-05,15,day,13500.00,40000.00,40000.00,publisher
+            """);
+    keelrow("blotter import " + row + " --as tanker-pool --wait 1s");
   }
 
   private void approveTheAskAt(String party, String reference) throws Exception {

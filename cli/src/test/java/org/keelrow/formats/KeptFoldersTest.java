@@ -61,7 +61,7 @@ import org.keelrow.protocol.store.Store;
 import org.keelrow.rules.BalanceState;
 import org.keelrow.rules.ForwardState;
 
-/** Every later release must open these folders, which {@link WriteFolders} wrote in its day. */
+/** Every later release must open these folders, which 0.1.0 to 0.3.0 wrote. */
 @Timeout(120)
 @ParameterizedClass(name = "written by {0}")
 @CsvSource({

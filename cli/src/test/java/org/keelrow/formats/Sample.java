@@ -39,7 +39,6 @@ enum Sample {
   static final long MARK = 10_500;
   static final String INDEX = "made-up";
   static final int DATE = 20_000;
-  static final long FIXING = 10_400;
 
   private static final long MATURITY = 10_000_000;
 

@@ -1,6 +1,5 @@
 package org.keelrow.upgrade;
 
-import org.keelrow.api.v1.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -12,6 +11,7 @@ import org.keelrow.api.Errors;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
+import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.PartySummary;

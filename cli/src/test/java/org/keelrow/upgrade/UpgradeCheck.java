@@ -1,8 +1,5 @@
 package org.keelrow.upgrade;
 
-import org.keelrow.api.v1.Lease;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.upgrade.Machines.await;
@@ -14,12 +11,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.InterestReport;
+import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LedgerAccount;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.deploy.Home;
