@@ -278,3 +278,5 @@ A model that wrote none of that code read the parts that call a library or the f
 - Sealing is SIV built from HMAC and AES-CTR, and not a library's AES-SIV, since the JDK has none and a record has a part in clear.
 - A keeper or cache that fails to open leaves its native options unclosed. The process then stops.
 - The drill, the check and most commands were not read.
+
+The last changes before the release were read in the same way, and nothing was found. They include the digest's sums in four lanes to a word, saved quotes, and the watchtower's wait for a reply, which the ledger client's time limit ends.

@@ -47,7 +47,7 @@ still called itself ready, and refused every call about the contract. It now has
 
 ## After the party's rebuild
 
-The party then moved to one engine with credits between peers, and the keeper's layout became 3. The check passed unchanged, with 4,036 contracts and 206 hand-offs of the old forms in
+The party then moved to one engine with credits between peers, and the keeper's layout became 3. The check passed unchanged, with 4,036 contracts, and 206 hand-offs of the old forms in
 their windows at the replicas' stop.
 
 That pass said nothing about the known hazard, which is that 0.4.0 drops a connection when it is asked for credit. The old nodes' logs had no such drop, since no upgraded first end had 32 rounds under way.
