@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 
@@ -44,6 +46,26 @@ class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
 
     Request reused = open.toBuilder().setOpen(open.getOpen().toBuilder().setReference("x")).build();
     assertThat(calls("alice").execute(reused).getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);
+  }
+
+  @Test
+  void aBlottersNoticeIsNotListedAsOpening() throws Exception {
+    done("bob", "set_policy { trust_anyone: false }");
+    String notice = offer("notice at 7 of the sale T-1");
+    String trade = offer("T-1");
+    await("both offers", () -> listed("bob").containsAll(List.of(notice, trade)));
+    assertThat(listed("alice")).contains(notice, trade);
+    assertThat(listed("alice", Contract.Phase.OPENING)).contains(trade).doesNotContain(notice);
+    assertThat(listed("bob", Contract.Phase.INVITED)).contains(trade).doesNotContain(notice);
+
+    for (String id : List.of(notice, trade)) {
+      Contract offered = calls("bob").getContract(ObjectQuery.newBuilder().setId(id).build());
+      done("bob", "decide { contract: '%s' ask: %d }", id, offered.getAsks(0).getId());
+    }
+    done("bob", "set_policy { trust_anyone: true }");
+    await(
+        "both to fail",
+        () -> listed("alice", Contract.Phase.FAILED).containsAll(List.of(notice, trade)));
   }
 
   @Test
@@ -86,5 +108,18 @@ class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
     done("near", "set_policy { unarmed_cap: %d }", cap);
     assertThat(result.getOutcome()).isEqualTo(Result.Outcome.FAILED);
     assertThat(result.getCode()).isEqualTo(ErrorCode.NO_CAPACITY);
+  }
+
+  private static String offer(String reference) throws Exception {
+    String open = "wait_ms: 1 open { peer: 'bob' reference: '%s' %s }";
+    Request request = request("alice", open.formatted(reference, FORWARD.formatted("NOTE")));
+    return calls("alice").execute(request).getId();
+  }
+
+  private static List<String> listed(String party, Contract.Phase... phases) {
+    ContractQuery query = ContractQuery.newBuilder().addAllPhases(List.of(phases)).build();
+    return calls(party).listContracts(query).getContractsList().stream()
+        .map(Contract::getId)
+        .toList();
   }
 }
