@@ -18,5 +18,9 @@ That was too wide, since it did not ask whether the copy was fenced. It was also
 A party cannot know that it is fenced, so the invariant has no exception now. The simulator stops a copy that fails it if it has started that copy's successor or the party is a cheat, as in 50129218, and otherwise fails the seed.
 It also checks that no floor passes the version that an honest party has saved, which every copy that is not fenced holds. No random cheat asks for such a floor, so `FloorTest` does, and the mutation `any-floor` fails that check.
 
+A review by a second model compared the two checks. The new one is stricter for a current honest copy. It is looser for a cheat's party, and for a copy whose successor has started but has not yet fenced it at the keepers.
+It also stops a copy that a real node, which has no assertions, would leave running. With the assertion removed, 50120534, 50129218, 50177416 and 70174283 all held.
+The assertion runs only on a record that is being written, and `CommitBarrier` holds back all that the party puts out from then on. So a fenced copy can send nothing that it signs in that state.
+
 **The fees.** The last block had 208 statuses, and this party spends 0.3% of a block on each status and each record. It was in the middle of that work, with nothing saved yet, when the audit read its books.
 A longer fixed wait would also have passed a party that puts its booking off. The audit now reads after one block as before, unless an honest party is in a turn or waits for a save. It then waits for that alone, and fails after seven more blocks.
