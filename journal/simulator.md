@@ -157,6 +157,9 @@ refund of a closed channel's proxy once its deadline has passed, with no verdict
 `r6-highest` also makes an end take the late acceptance of a version that was refused, which ours ignores.
 The four mutations that the model itself does not catch were not tried.
 
+**For 0.5.0**, all 131 mutations of `sim/mutations.toml` that are not harmless were run again, and 129 were caught by a seed or by the test that they name. [The party's rarest](machines.md#mutations) are listed.
+`naive` first fails at seed 12929. The ledger's `no-deadline` and `closing-is-closed` survived seeds 0 to 5,999, and those below 30,000 that end in 8 or 9. They were not sought further.
+
 ## Long runs
 
 | seeds | code | failures |
@@ -250,7 +253,7 @@ A party kept the id of an ask only if it had shown it to its owner. For one that
 
 Seeds 40,000,000 to 40,199,999 all held at d2f8060.
 
-**Seeds from 70,000,000** found four failures in the first 190,000.
+**Seeds from 70,000,000** found four failures in 280,000.
 
 | seed | cause | state |
 |---|---|---|
