@@ -75,7 +75,7 @@ An old or empty disk is restored from the keepers, which have the count of start
 | The device's own count, KB | 7.9 (7.6 to 8.0) | 7.6 (7.6 to 7.7) |
 
 So it takes three round trips for four, and a third off the logs. It saves no CPU, although one run on a busy machine had suggested 9%. Probably marks that wait for no commit share fewer frames.
-We did not find why the device's count hardly fell.
+The device's count hardly fell, probably because the smaller logs were [still being filled with zeros](update-costs.md#by-the-devices-counters).
 
 **Why it stays out.** After a crash the two ends can show different marks until the contract is next used. If it freezes at the forgotten version and the other end stays silent, the mark's repeat gets `TOO_OLD`.
 And the tag is cryptography of our own making, which nobody outside has reviewed.

@@ -7,18 +7,20 @@ Builds ran in turn, three times each. Bytes are those that the kernel charged to
 
 ## Roofline
 
+These are medians for `a9cae67f`, which has all the changes below. It also commits sooner than the builds in the next table, for a median of 12 ms.
+
 | for each update | roofline | spent |
 |---|---|---|
 | Signatures | 2 made and 2 checked: 85 µs | 2.00 and 2.00, and one made for each commit |
-| The traders' shards, with those signatures | | 263 µs |
-| Their sockets, API and cache | | 50, 25 and 12 µs |
-| Keepers' sockets and files | | 45 µs |
-| All processes | 85 µs | 432 µs |
+| The traders' shards, with those signatures | | 283 µs |
+| Their sockets, API and cache | | 56, 28 and 12 µs |
+| Keepers' sockets and files | | 57 µs |
+| All processes | 85 µs | 469 µs (428 to 497) |
 | Saves in a row | 2, one at each end | 3 |
 | Frames, counted before they are shared | 2 between the ends, 2 with the client, 12 with keepers | The same, but 18 with keepers |
-| Syncs | None of its own: each save shares 2 | 0.12 flushes of the device |
-| Keepers' logs | 1.1 KB: two writes of the 190 bytes that change, at three keepers | 4.2 KB |
-| All files | 1.2 KB | 5.5 KB |
+| Syncs | None of its own: each save shares 2 | 0.17 flushes of the device |
+| Keepers' logs | 1.1 KB: two writes of the 190 bytes that change, at three keepers | 4.4 KB |
+| All files | 1.2 KB | 5.8 KB; the device counted [8.4](#by-the-devices-counters) |
 
 ## Each change alone
 
@@ -30,6 +32,21 @@ Builds ran in turn, three times each. Bytes are those that the kernel charged to
 
 The first round of runs followed the builds, and all three were slow. Parsing once won each round, by 11 µs or more. Writing once lost one round, so its gain in CPU is within the noise.
 The median and p99 of latency stayed near 17 and 30 ms. The book's folders were 100 MB smaller, of 2,150.
+
+### By the device's counters
+
+A second comparison, of `a9cae67f` with the commit before the smaller records and the faster sum, also read `/proc/diskstats`.
+
+| medians | before | after |
+|---|---|---|
+| CPU, µs an update | 482 (455 to 500) | 469 (428 to 497) |
+| Charged to threads, KB an update | 7.5 | 5.8 |
+| The device, while warming | 11.6 | 8.8 |
+| The device, in the timed 12 s | 8.1 | **8.4** |
+| The device, over both | 10.1 | 8.7 |
+
+So in the timed phase the device wrote no less. A keeper fills each new log file with zeros until it has 1 GB to reuse, on a thread too brief for `drill/measure` to see.
+By the bytes written, the larger records reach that point while warming and the smaller ones only in the timed phase. That would explain the table, but **no run was long enough to show it**.
 
 ### Parsing the terms once
 
