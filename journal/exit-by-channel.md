@@ -82,5 +82,5 @@ With 12,000 leases in a book of 40,000, all hand-offs now fitted one block, and 
 
 ## With senders first, at full size
 
-`peak.toml` at `e6851010` repaid 391,514 leases in 15.5 s. The last hand-off was in a block at 12.7 s, with no trickle. In [three alternating runs](../docs/performance.md#the-full-size-scenarios) the last came at 11.5, 13.1 and 12.5 s.
+`peak.toml` at `e6851010` repaid 391,514 leases in 15.5 s. The last hand-off was in a block at 12.7 s, with no trickle. In [three alternating runs](full-size-runs.md#the-peak-soon-after-the-engine) the last came at 11.5, 13.1 and 12.5 s.
 The slow run of the three, 21.5 s, used 1.39 ms of CPU a lease against 1.0 and 1.09. That build also had the engine's run queue and the servers' cache, so the gain is not that of this change alone.

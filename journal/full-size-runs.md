@@ -89,3 +89,73 @@ One run on a slow host, with nothing beside it. No request failed, and the audit
 
 On a slow host the exit is short of cores, and [updates wait for them](exit-tail.md). Otherwise the ledger bounds it: on 0.4.0, 400,000 hand-offs needed 22 blocks.
 One [run on a quiet host](full-size-runs.md#the-peak-on-a-slow-host-and-on-a-quiet-one) also met the goals for cores, opens, the book, the fixing and the dying keeper, but not those for memory or disk.
+
+## The peak soon after the engine
+
+These runs are of `6cacde94`, before [commits followed the saves](commit-pace.md). "This version" means that build.
+
+The table is one run, with a build beside it while the book opened. The audit was clean, and no request failed.
+
+| `peak.toml`: 200 hubs, 30,000 traders, 1.5 million contracts | goal | measured |
+|---|---|---|
+| **The busiest hub, with 391,514 contracts, dies at peak: neighbours repaid** | 18 s | **15.5 s: met** |
+| Its hand-offs, all fast | 6 blocks | 25 MB, in 7 blocks, of which two were part full |
+| Bonds locked until the pots are judged | | $2.0 million |
+| CPU and disk writes for each lease until then, beyond those of the updates | 0.5 ms; 15 KB | 0.66 ms; 23 KB: missed |
+| Updates' p99 until the hubs are repaid, over that before | 1.5 times | 2.0 s, or 48 times: missed |
+| Updates in the 200 s from the hub's death, p99 | 50 ms | 1.2 s: missed |
+| 20,000 updates a second, skewed, p99 | 25 ms | 29 ms: missed |
+| The same, even | 25 ms | 31 ms: missed |
+| Cores for those | 6 | 10.0: missed |
+| The same with a keeper dying, right after the next row | 25 ms | 11 s, with that row's backlog: missed |
+| 100,000 updates a second, p99 | 50 ms | 12 s: missed |
+| 3,000 opens a second through one hub, beside 20,000 updates, p99 | 150 ms | 297 ms: missed |
+| Opening the book | 150 s | 254 s: missed |
+| Marking every contract at a fixing | 15 s | 24 s: missed |
+| Memory at peak | 24 GB | 23.6 GB: met |
+| Disk | 30 GB | 31.4 GB: missed |
+| The busiest hub serving again after a restart | 15 s | 5.6 s: met |
+
+The exit is within two blocks of the ledger's limit. It takes every core of the machine, which is why other updates wait.
+
+`short-exit.toml` has the same exit in a book of 420,000 contracts. This version and release 0.4.0 ran it alternately, three times each, with clean audits.
+
+| | 0.4.0 | this version |
+|---|---|---|
+| **Neighbours repaid, s** | 49.5, 56.7, 49.1 | **13.6, 21.5, 15.0** |
+| Updates' p99 in the 60 s from the hub's death, s | 2.2, 3.5, 0.5 | 0.8, 2.6, 0.8 |
+| Cores for 20,000 even updates a second | 8.3, 8.9, 7.5 | 9.8, 9.6, 9.3 |
+| Their p50, ms | 8.2, 8.6, 7.7 | 16.0, 16.3, 15.5 |
+| Their p99, ms | 19, 19, 16 | 44, 35, 32 |
+| Opening the book, s | 79, 71, 67 | 82, 83, 91 |
+
+So ordinary updates and opens are slower than in 0.4.0, which did not seal its records.
+`batched-exit.toml` repaid 12,000 contracts in 5.1 s against a goal of 4, in one run with other work beside it. Its hand-offs took one block.
+
+## Costs of 0.5.0 against 0.4.0
+
+`3d36b4f` and `3c122275` ran alternately on an idle machine of 32 cores, with seed 5, 200 hubs, 10,000 traders and 80,000 contracts. The phases were 20 s of 20,000 skewed updates a second, 20 s of as many even ones,
+10 s of 7,000, 5 s of 500, 10 s of 3,000 opens a second through hub 1, 6 s of 100,000 updates, and twice 10 s of 20,000. Bytes are the sectors in `/proc/diskstats` between a phase's first and last line.
+
+| in the order run | 0.4.0 | 0.5.0 |
+|---|---|---|
+| 20,000 even: µs each | 443, 387, 401 | 458, 440, 461 |
+| p99, ms | 37, 18, 19 | 28, 26, 26 |
+| KB each | 7.7, 8.0, 8.0 | 5.3, 5.4, 5.3 |
+| KB each in the last phase | 12.1, 12.0, 11.8 | 5.9, 6.0, 6.1 |
+| 7,000: cores | 5.4, 5.0, 4.9 | 5.5, 5.3, 5.4 |
+| 500: p50, ms | 5.6, 5.3, 5.4 | 5.9, 5.7, 5.8 |
+| Opens: ms each | 5.3, 5.3, 5.5 | 6.0, 5.9, 6.1 |
+| KB each | 76, 81, 80 | 66, 75, 66 |
+| p99 in the 10 s after the overload, s | 3.4, 0.8, 1.2 | 2.2, 1.3, 2.5 |
+| p99 in the 10 s after those, ms | 25, 21, 22 | 24, 21, 25 |
+
+## An exit followed to its end
+
+`exit-to-the-end.toml` ran at `4fd10e14` on one machine of eight cores, with its updates cut to 5,000 a second. The hub had 390,000 contracts, nobody gave the word, and its neighbours bore its silence for 20 s.
+
+They were repaid 112 s after its death, and the last pot was judged at 913 s. Until then $2.0 million of bonds were locked. The ledger took 30 MB to fund the pots and 480 MB in all.
+Everyone then cashed out, over 85,461 closed channels, and the audit was clean to the cent.
+
+**Updates starved meanwhile**: 120,333 of 324,905 took over 30 s. The traders had four threads between them, and a hub's removals [queue with their updates](exit-work-at-the-ends.md).
+The run was before the fix that gives [the backlog its third](commit-pace.md), and was not repeated on 32 cores.

@@ -1,6 +1,6 @@
 # Many machines: earlier and repeated runs
 
-All but those of the [last section](#runs-from-020-to-040) were made on builds shortly before 0.1.0. [The manual](../docs/performance-cluster.md) has the latest.
+All but those of the [last section](#runs-from-020-to-040) were made on builds shortly before 0.1.0. [The manual](figures-of-0.4.0.md#many-machines) has the latest.
 
 On one-core machines the audit stayed clean through every fault tried, but **the speed targets were
 missed**. 250 and 1,000 machines were not run: no more than 186 could be had at once, so the largest
@@ -145,7 +145,7 @@ collector with a young generation of 64 MB, and lowered the compiler's priority.
 
 ## Runs from 0.2.0 to 0.4.0
 
-These go with [the manual's figures](../docs/performance-cluster.md), which say how they were measured.
+These go with [the manual's figures](figures-of-0.4.0.md#many-machines), which say how they were measured.
 
 **Faults on 12 machines.** That run was on 0.2.0. The power losses, partitions, packet loss and an emptied disk were repeated on 25 machines shortly before
 0.3.0, at 2,000 updates a second. The audit was clean, and only the loss of all power failed any update.

@@ -1,6 +1,6 @@
 # Many machines: what broke at each size
 
-The first part is about the [runs before 0.1.0](many-machines-runs.md). The [second](#after-020) is about those in [the manual](../docs/performance-cluster.md).
+The first part is about the [runs before 0.1.0](many-machines-runs.md). The [second](#after-020) is about those in [the manual](figures-of-0.4.0.md#many-machines).
 
 ## The design
 

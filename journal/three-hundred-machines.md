@@ -1,7 +1,20 @@
 # The market on 300 machines, and on 100
 
 **Problem.** The run on 1,000 machines can be afforded once, so `whole-market.toml` was first rehearsed on 300 (`b55965f6`). `many-machines.toml` then ran on 100 (`6cacde94`).
-[The figures](../docs/performance-cluster.md#this-version) are in the manual. The run on 1,000 was not made.
+Each column is one run. [The run on 1,000](the-run-on-a-thousand.md) came later, as did the fixes for [placement](keeper-placement.md) and for [the slow lease and the audit](torn-opens-in-an-exit.md).
+
+| | 100 machines, `many-machines.toml`, with no machine lost | 300 machines, `whole-market.toml` |
+|---|---|---|
+| Opening 1.5 million contracts | 853 s | 309 s |
+| 20,000 skewed updates a second, p50 / p99 | 57 / 467 ms | 32 / 87 ms |
+| The median machine of traders, of hubs and of the ledger was then this busy | 77%, 27%, 5% | 47%, 34%, 9% |
+| Updates that took over 30 s | 160,463, in the exit | 15,592, in the power cut |
+| The busiest hub's neighbours are repaid, while a third of them cheat | 166 s | 137 s; all but one of 383,152 leases by the block at 23 s |
+| Stale claims answered in their windows | all 2,145 | all 2,147 |
+| 40,000 leases share a deadline | | none missed |
+| The ledger's leader loses power | | at most 3.5 s between blocks |
+| 50 machines lose power | | nothing lost; nodes serve within 39 s, and keepers within 45 s |
+| The audit | clean | one finding, in a cheat's own books |
 
 ## On 300
 
