@@ -18,7 +18,7 @@ The leader's replica was frozen and then killed, hub 1 and then 50 machines real
 
 ## What the log showed
 
-- **Starting was not a problem.** No process had to be helped, and the book opened at up to 9,900 contracts a second. That is no faster than on 300 machines, so we take the busiest hubs to be the limit.
+- **Starting was not a problem.** No process had to be helped, and the book opened at up to 9,800 contracts a second. In all that is hardly faster than on 300 machines, so we take the busiest hubs to be the limit.
 - **The median update took 26 to 27 ms** in each of the three phases that we read, faults included.
 - **The drill saw outages of 6 to 12 s before any fault**, at eight processes or more, about 100 s into the phases. Most ended within half a second of each other, on unrelated machines.
   That points at the asker or its network: among so many machines, the tunnels delay the first packet to a peer that has been quiet. It was not traced, and the steady p99 was not read.
