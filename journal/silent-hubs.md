@@ -37,3 +37,8 @@ It is now in blocks, like every other deadline, and the command line and console
 repaid at 29.5 s. Exactly the five channels between the dead hub and other hubs closed.
 
 The simulator's random schedules keep the default, which is longer than they are. Only `SilentHubsTest` and the drills reach a claim.
+
+## A hub was left too soon
+
+A drill with a wait of 4 s once repaid after 3.9. The count began with the first quiet round, in which an idle neighbour has not been pinged yet. So a hub that died just before that ping
+was left a sixth of the wait early, which by default is ten minutes. It now begins with the first ping that goes unanswered. The simulator's test had allowed two rounds either way, and now kills the hub at each block between two pings.

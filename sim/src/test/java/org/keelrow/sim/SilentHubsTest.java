@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
@@ -47,6 +49,17 @@ class SilentHubsTest {
     assertThat(world.chain.channels()).filteredOn(channel -> !channel.isUsable()).hasSize(1);
     world.host(NEXT_HUB).start();
     scene.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void anIdleHubIsBorneForTheWholeWaitWhereverBetweenTwoPingsItDies(int blocks) {
+    world.run(blocks);
+    world.host(NEXT_HUB).kill();
+    world.run(WAIT - 1);
+    scene.assertEveryChannelIsOpen();
+    assertThat(world.runUntil(2 * ROUND + 3, () -> !scene.channel(HUB, NEXT_HUB).isUsable()))
+        .isTrue();
   }
 
   @Test

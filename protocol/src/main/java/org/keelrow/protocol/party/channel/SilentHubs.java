@@ -66,7 +66,8 @@ final class SilentHubs {
     roundsInTouch = well > 0 && 2 * well >= quiet.size() ? roundsInTouch + 1 : 0;
     hubs.forEach(
         (peer, channels) -> {
-          long blocks = gap * Math.min(roundsInTouch - 1, quiet.getOrDefault(peer, 0L));
+          // It counts from the first ping that went unanswered. Until then the peer may be idle.
+          long blocks = gap * (Math.min(roundsInTouch, quiet.getOrDefault(peer, 0L)) - 1);
           if (blocks >= waitFor(c)) {
             String reason = "the neighbour was silent for " + blocks + " blocks";
             channels.forEach(channel -> ChannelClaims.claim(c, channel, reason));
