@@ -159,3 +159,17 @@ Everyone then cashed out, over 85,461 closed channels, and the audit was clean t
 
 **Updates starved meanwhile**: 120,333 of 324,905 took over 30 s. The traders had four threads between them, and a hub's removals [queue with their updates](exit-work-at-the-ends.md).
 The run was before the fix that gives [the backlog its third](commit-pace.md), and was not repeated on 32 cores.
+
+## The short exit of 0.5.0
+
+`short-exit.toml` ran alternately on `3d36b4f` and `3c122275`. There was time for only two whole pairs, and their audits were clean.
+
+| in the order run | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Repaid, s | 54.1, 47.0 | 18.0, 25.6 |
+| The last hand-off was funded, s | 52.3, 45.2 | 11.9, 13.1 |
+| Updates' p99 in the 60 s from the death, s | 6.5, 0.8 | 0.9, 6.7 |
+| Disk writes in that time, GB | 43, 42 | 16, 19 |
+
+Both are slower than the median of 15.0 s [soon after the engine](#the-peak-soon-after-the-engine), as is the peak's 17.9 against 15.5. The time is lost after the funding.
+We did not time the two builds alternately, so it may be the host. The suspects are [more frequent commits](commit-pace.md) and the [second read for a contract's terms](update-costs.md#saving-what-changed).
