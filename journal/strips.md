@@ -36,3 +36,8 @@ each month's gain is in `positions` meanwhile. Collateral cannot be set for one 
 **A month that has matured and still has lots.** A frozen or handed-off strip never unwinds its months, so `positions` and the contract's value showed January
 as open, at its last mark, until the year ended. They now count it as realised at its index price. Booking each month's gain in the statement was weighed and
 left: the loser's cash stays in its stake until the end, so a row would book money that had not moved. `profit` says how much it leaves out.
+
+## Two months with one id
+
+Seed 91038820 had two months fall due together. The ask that frees a month's collateral took its id from the height, so both got the same one. The other end took the second for a repeat and ignored it,
+and withdrawing it named an id that had been signed. The id now covers the operation too.

@@ -92,6 +92,11 @@ class SchedulesTest {
   }
 
   @Test
+  void twoMonthsOfAStripThatAreAskedForInOneBlockHaveTheirOwnIds() {
+    assertThatCode(new Schedule(Plan.of(91038820), null)::run).doesNotThrowAnyException();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -33,7 +33,10 @@ final class DueOperations {
     }
     contract.inFlight.dueAskAt = c.height() + c.params.lease() / 4;
     contract.wakeBy(contract.inFlight.dueAskAt);
-    long id = Requests.idOf("due", out -> out.put(contract.address).count(c.height()));
+    // Two months can be asked for in one block, so the height alone does not tell them apart.
+    long id =
+        Requests.idOf(
+            "due", out -> out.put(contract.address).count(c.height()).put(due.operation()));
     Step step = new Step(Side.FIRST, id, Step.Kind.APPLY, due.operation(), 0, Hash.ZERO);
     if (isOnHubs(c, contract)
         && !ContractSteps.isMature(c, contract)
