@@ -1,5 +1,9 @@
 package org.keelrow.keeper.disk;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +32,8 @@ final class Merges implements AutoCloseable {
 
   /** The pace is this many times higher once a merge is due twice over. */
   private static final int MOST_HURRY = 16;
+
+  private static final long SWEEP_MS = 500;
 
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
@@ -118,8 +124,22 @@ final class Merges implements AutoCloseable {
     if (!files.isEmpty()) {
       List<String> names = files.stream().map(SstFileMetaData::fileName).toList();
       db.compactFiles(tuning.merge, family, names, 0, 0, null);
+      sweep(files.stream().map(file -> Path.of(file.path(), file.fileName())).toList());
     }
     noteGarbage(need.family(), -freed);
+  }
+
+  /**
+   * RocksDB keeps a merged file that a look-up is reading as the merge ends, and does not look at
+   * it again until its next job. Allowing deletions anew makes it look now.
+   */
+  private void sweep(List<Path> merged) {
+    if (!closed && merged.stream().anyMatch(Files::exists)) {
+      Rocks.run(db::disableFileDeletions);
+      Rocks.run(db::enableFileDeletions);
+      CompletableFuture.delayedExecutor(SWEEP_MS, TimeUnit.MILLISECONDS, thread)
+          .execute(() -> sweep(merged));
+    }
   }
 
   private Need greatestNeed() {

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.Keepers;
@@ -16,6 +20,7 @@ import org.keelrow.protocol.store.Write;
 
 class MergesTest {
   private static final int SPACE = 7;
+  private static final int READERS = 4;
   private static final int RECORDS = 64;
   private static final int VALUE_BYTES = 1000;
   private static final long STAGE_BYTES = RECORDS * VALUE_BYTES;
@@ -43,6 +48,31 @@ class MergesTest {
       Keepers.await("a merge", () -> tables() < Merges.MOST_FILES);
       for (int file = 1; file <= files; file++) {
         assertThat(database.get(SPACE, key(file * (RECORDS - 1L)))).isEqualTo(value(file));
+      }
+    }
+  }
+
+  @RepeatedTest(5)
+  void filesThatWereBeingReadAsTheirMergeEndedAreDeletedToo() throws Exception {
+    AtomicBoolean reading = new AtomicBoolean(true);
+    try (Database database = new Database(folder, LIMITS);
+        ExecutorService readers = Executors.newFixedThreadPool(READERS)) {
+      for (int file = 1; file < Merges.MOST_FILES; file++) {
+        add(database, file * RECORDS, value(file));
+      }
+      for (int reader = 0; reader < READERS; reader++) {
+        readers.execute(
+            () -> {
+              while (reading.get()) {
+                database.get(SPACE, key(RECORDS));
+              }
+            });
+      }
+      try {
+        add(database, 0, value(0));
+        Keepers.await("a merge", () -> tables() < Merges.MOST_FILES);
+      } finally {
+        reading.set(false);
       }
     }
   }
