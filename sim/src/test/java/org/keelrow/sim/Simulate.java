@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -45,8 +46,15 @@ final class Simulate implements Callable<Integer> {
   private final AtomicLong run = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
 
+  private final LongFunction<Schedule> schedules;
+
+  Simulate(LongFunction<Schedule> schedules) {
+    this.schedules = schedules;
+  }
+
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Simulate()).execute(args));
+    System.exit(
+        new CommandLine(new Simulate(seed -> new Schedule(Plan.of(seed), null))).execute(args));
   }
 
   @Override
@@ -84,7 +92,7 @@ final class Simulate implements Callable<Integer> {
       if (kinds.contains(Long.toString(seed % 10))) {
         run.incrementAndGet();
         try {
-          Schedule schedule = new Schedule(Plan.of(seed), null);
+          Schedule schedule = schedules.apply(seed);
           schedule.run();
           if (countsSituations) {
             Stream.of(Situation.values())
@@ -92,18 +100,12 @@ final class Simulate implements Callable<Integer> {
                 .forEach(situation -> situations.merge(situation, 1, Integer::sum));
           }
         } catch (Check.Violation violation) {
-
           report(seed, (violation.check.isLoss() ? "LOSS " : "") + violation.getMessage());
         } catch (RuntimeException | AssertionError crash) {
-          report(
-              seed,
-              "CRASH: "
-                  + crash
-                  + " at "
-                  + Stream.of(crash.getStackTrace())
-                      .filter(frame -> frame.getClassName().startsWith("org.keelrow"))
-                      .limit(4)
-                      .toList());
+          report(seed, "CRASH: " + describe(crash));
+        } catch (Error unfinished) {
+          // It has passed no check, so it fails whichever one is asked for.
+          fail(seed, "UNFINISHED: " + describe(unfinished));
         }
       }
     }
@@ -111,8 +113,21 @@ final class Simulate implements Callable<Integer> {
 
   private void report(long seed, String what) {
     if (what.startsWith(only)) {
-      failed.incrementAndGet();
-      System.out.println("seed " + seed + " " + what);
+      fail(seed, what);
     }
+  }
+
+  private void fail(long seed, String what) {
+    failed.incrementAndGet();
+    System.out.println("seed " + seed + " " + what);
+  }
+
+  private static String describe(Throwable thrown) {
+    return thrown
+        + " at "
+        + Stream.of(thrown.getStackTrace())
+            .filter(frame -> frame.getClassName().startsWith("org.keelrow"))
+            .limit(4)
+            .toList();
   }
 }
