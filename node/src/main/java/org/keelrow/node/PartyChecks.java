@@ -43,12 +43,11 @@ final class PartyChecks {
 
   /** Once the parties are loaded, finds those that were left out and begins to report. */
   void start(Store store) {
-    for (int account = nextAccount(store, 0); account >= 0; ) {
+    for (int account : Records.accounts(store)) {
       if (!host.accounts().contains(account)
           && hasMoneyAtStake(new Views(account, host.network(), store))) {
         keyless.add(account);
       }
-      account = account == Integer.MAX_VALUE ? -1 : nextAccount(store, account + 1);
     }
     findMissingRules(store);
     host.problems().watch(this::missingKeys).watch(this::unlistedKeys).watch(this::fees);
@@ -148,19 +147,6 @@ final class PartyChecks {
   private String name(int account) {
     Status.Listing listing = host.directory().listing(account);
     return listing == null ? "account " + account : listing.profile().name();
-  }
-
-  /** The first account from this one on that has records, or -1. */
-  private static int nextAccount(Store store, int from) {
-    int[] found = {-1};
-    store.scan(
-        new byte[0],
-        Records.prefix(from, Records.Kind.PARTY),
-        (key, _) -> {
-          found[0] = Records.account(key);
-          return false;
-        });
-    return found[0];
   }
 
   private static boolean hasMoneyAtStake(Views party) {

@@ -14,10 +14,12 @@ import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.node.store.WriteBehindStore;
+import org.keelrow.protocol.store.Instalments;
 import org.keelrow.protocol.store.Write;
 
 /** Takes writes to the keepers and, once they are saved there, into the local store. */
 final class Saver implements KeeperLog.Listener, AutoCloseable {
+  private static final long RESUME_POLL_MS = 10;
 
   private final WriteBehindStore store;
   private final Tally tally;
@@ -33,7 +35,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   /** The commit that waits for the shards to end their turns. */
   private final AtomicReference<@Nullable Runnable> dueCommit = new AtomicReference<>();
 
-  private long saved;
+  private volatile long saved;
+  private volatile boolean stopped;
 
   /**
    * @param startTurns has the shards take the turns that wait, and then calls {@link #onTurnsEnded}
@@ -51,13 +54,27 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     this.whenFenced = whenFenced;
   }
 
-  /** Fences earlier copies of the node, and blocks until the cache has caught up. */
+  /**
+   * Fences earlier copies of the node, and blocks until the store has caught up and holds no part
+   * of a batch without the rest.
+   */
   void open(Transport transport, List<Endpoint> keepers, Cache cache) throws InterruptedException {
     log = KeeperLog.open(transport, keepers, cache, store, this);
+    long[] ticket = {0};
+    Instalments.resume(store, piece -> ticket[0] = appendPiece(piece));
+    while (saved < ticket[0] && !stopped) {
+      Thread.sleep(RESUME_POLL_MS);
+    }
   }
 
-  /** Adds a batch, to be saved whole or not at all by a later commit, and returns its ticket. */
+  /** Adds a batch of any size, to be saved whole or not at all, and returns its ticket. */
   long append(List<Write> batch) {
+    long[] ticket = {0};
+    Instalments.STANDARD.save(batch, piece -> ticket[0] = appendPiece(piece));
+    return ticket[0];
+  }
+
+  private long appendPiece(List<Write> batch) {
     KeeperLog open = Objects.requireNonNull(log);
     // Shards share no key, so each seals its own batches while the others go on.
     Sealer.Batch sealed = open.seal(batch);
@@ -127,10 +144,12 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
   @Override
   public void onFenced() {
     whenFenced.run();
+    stopped = true;
   }
 
   @Override
   public void close() {
+    stopped = true;
     KeeperLog open = log;
     if (open != null) {
       open.close();

@@ -17,6 +17,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.store.Instalments;
 
 /** One party's machine: it starts and kills the party's process, and holds its fault dials. */
 final class Host {
@@ -26,6 +27,7 @@ final class Host {
 
   Policy policy;
   boolean overQuota;
+  Instalments instalments = Instalments.STANDARD;
 
   /** The most ticks that a save takes to reach each keeper. */
   long saveTicks = 5;
@@ -87,6 +89,7 @@ final class Host {
     world.trace.log(this, "starts", "");
     if (quorum == null) {
       keepers.fence();
+      Instalments.resume(keepers.disk, keepers::save);
       current = new PartyProcess(world, this, null);
     } else {
       starting = new NodeLog(world, this, quorum, this::onRestored);

@@ -304,10 +304,14 @@ final class PartyProcess {
 
     @Override
     public long save(List<Write> batch) {
-      long ticket = ++lastTicket;
       written += batch.size();
-      effect(() -> PartyProcess.this.save(batch, ticket));
-      return ticket;
+      host.instalments.save(
+          batch,
+          piece -> {
+            long ticket = ++lastTicket;
+            effect(() -> PartyProcess.this.save(piece, ticket));
+          });
+      return lastTicket;
     }
 
     @Override

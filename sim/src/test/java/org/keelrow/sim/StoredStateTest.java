@@ -39,7 +39,8 @@ class StoredStateTest {
                 return true;
               });
         });
-    assertThat(EnumSet.complementOf(EnumSet.copyOf(seen))).containsExactly(Records.Kind.NOTE);
+    assertThat(EnumSet.complementOf(EnumSet.copyOf(seen)))
+        .containsExactly(Records.Kind.NOTE, Records.Kind.INSTALMENT);
     assertThat(refused).isPositive();
   }
 

@@ -1,7 +1,9 @@
 package org.keelrow.protocol.store;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
@@ -38,7 +40,8 @@ public final class Records {
     REQUEST,
     EVENTS,
     NOTE,
-    TERMS
+    TERMS,
+    INSTALMENT
   }
 
   private Records() {}
@@ -65,6 +68,19 @@ public final class Records {
 
   public static int account(byte[] key) {
     return ByteBuffer.wrap(key).getInt();
+  }
+
+  /** The accounts that have records, in order. */
+  public static List<Integer> accounts(Store store) {
+    List<Integer> found = new ArrayList<>();
+    for (long from = 0; from <= Integer.MAX_VALUE; from = found.getLast() + 1L) {
+      int before = found.size();
+      store.scan(new byte[0], prefix((int) from, Kind.PARTY), (key, _) -> !found.add(account(key)));
+      if (found.size() == before) {
+        break;
+      }
+    }
+    return found;
   }
 
   /** The part of a key after its account and kind. */

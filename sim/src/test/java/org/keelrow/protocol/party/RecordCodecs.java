@@ -29,7 +29,7 @@ public final class RecordCodecs {
       case REQUEST ->
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
       case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();
-      case NOTE -> throw new IllegalArgumentException("a note's layout is its host's");
+      case NOTE, INSTALMENT -> throw new IllegalArgumentException("the layout is the host's");
     };
   }
 

@@ -10,6 +10,7 @@ import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.doc.Amounts;
@@ -21,6 +22,9 @@ import org.keelrow.protocol.rules.Refusal;
 /** A party's own business on the ledger: deposits, transfers, its listing and its fixings. */
 final class LedgerRequests {
   private static final int MOST_UNDER_WAY = 256;
+
+  /** All requests share the party's one record, and only posts of fixings are large. */
+  private static final int MOST_BYTES_UNDER_WAY = 4 << 20;
 
   private LedgerRequests() {}
 
@@ -115,6 +119,9 @@ final class LedgerRequests {
               value.unit(),
               value.holiday()));
     }
+    Refusal.OVERLOADED.unless(
+        new Out().list(c.self.ledgerRequests()).list(items).size() <= MOST_BYTES_UNDER_WAY,
+        "too many fixings are on their way to the ledger");
     afford(c, 0, price(c, items));
     start(c, id, items);
   }

@@ -12,11 +12,14 @@ import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
-/** A party's numbered events. Those of one flush share a record, keyed by the last one's number. */
+/** A party's numbered events. Those of one flush share records, keyed by the last one's number. */
 public final class Journal {
 
   /** The party's own record notes the count only this often, and a restart reads on from there. */
   private static final int NOTE_EVERY = 1024;
+
+  /** An event takes a kilobyte at most, and a record must fit in one entry of the log. */
+  private static final int MOST_A_RECORD = 1024;
 
   private final PartyState self;
   private final LedgerTime time;
@@ -140,11 +143,12 @@ public final class Journal {
   }
 
   public void flush(int account, List<Write> writes) {
-    if (!fresh.isEmpty()) {
-      byte[] key = Records.key(account, Records.Kind.EVENTS, last);
-      writes.add(new Write(key, Records.begin(null).list(fresh).toBytes()));
-      fresh.clear();
+    for (int from = 0; from < fresh.size(); from += MOST_A_RECORD) {
+      List<Event> some = fresh.subList(from, Math.min(fresh.size(), from + MOST_A_RECORD));
+      byte[] key = Records.key(account, Records.Kind.EVENTS, some.getLast().number());
+      writes.add(new Write(key, Records.begin(null).list(some).toBytes()));
     }
+    fresh.clear();
   }
 
   private void add(Event event) {
