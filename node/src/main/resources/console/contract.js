@@ -225,9 +225,8 @@ function reroute({ id, accepted_rate_ppm: accepted }) {
     about: 'Moves the collateral to other hubs. The contract goes on.',
     fields: [VIA, ...most],
     command(read) {
-      const move = { reroute: { contract: id, route: { via: read('via', readNames) }, keep_price: true } };
       const rate = accepted ? read.changed('rate', readPercent) : undefined;
-      return rate === undefined ? move : [{ accept_rate: { contract: id, rate_ppm: rate } }, move];
+      return { reroute: { contract: id, route: { via: read('via', readNames) }, accept_rate_ppm: rate } };
     },
   };
 }

@@ -15,6 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.Blob;
@@ -34,6 +36,7 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
@@ -42,6 +45,7 @@ import org.keelrow.rules.BalanceTerms;
 class HubPriceTest {
   private static final int HUB = PATH.getFirst();
   private static final long BAIT = 10_000;
+  private static final long LARGE = 20 * STAKE;
   private static final long DEAR = 250_000;
 
   private final Scene scene = new Scene(1);
@@ -129,9 +133,93 @@ class HubPriceTest {
   }
 
   @Test
-  void theOwnersReRouteAcceptsItsPathsPrice() {
-    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, Route.via(PATH))));
-    assertThat(price()).isEqualTo(new HubPrice(BAIT + 90_000, 0));
+  void aReRouteThatNamesAPriceMakesItTheAcceptedOneOnceItIsDone() {
+    world.host(BOB).kill();
+    Clients.Request move = reroute(PATH, 110_000L);
+    world.run(1);
+    assertThat(price()).isEqualTo(new HubPrice(BAIT, 0));
+    scene.restart(ALICE);
+    world.host(BOB).start();
+    scene.done(move);
+    assertThat(hubs()).isEqualTo(PATH);
+    assertThat(price()).isEqualTo(new HubPrice(110_000, 0));
+  }
+
+  @Test
+  void aReRouteThatFailsRaisesNothing() {
+    assertRefused(reroute(PATH, 99_999L), Refusal.RATE_TOO_LOW);
+    assertThat(price()).isEqualTo(new HubPrice(BAIT, 0));
+    assertRefused(reroute(List.of(SPARE_HUB), null), Refusal.RATE_TOO_LOW);
+  }
+
+  @Test
+  void eachOfSeveralReRoutesIsHeldToItsOwnPrice() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Propose));
+    Clients.Request earlier = reroute(List.of(HUB), null);
+    world.run(1);
+    Clients.Request kept = reroute(List.of(SPARE_HUB), null);
+    world.run(1);
+    Clients.Request later = reroute(PATH, DEAR);
+    world.run(1);
+    world.wires.gates.removeLast();
+    scene.done(earlier);
+    assertRefused(kept, Refusal.RATE_TOO_LOW);
+    scene.done(later);
+  }
+
+  @Test
+  void aHandedOffContractGoesBackToHubsOnlyWithinTheAcceptedPrice() {
+    scene.done(scene.clients.ask(ALICE, new Command.HandOff(contract)));
+    assertRefused(reroute(List.of(HUB), BAIT - 1), Refusal.RATE_TOO_LOW);
+    scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(contract, BAIT - 1)));
+    assertRefused(reroute(List.of(HUB), null), Refusal.RATE_TOO_LOW);
+    assertRefused(scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY)), Refusal.RATE_TOO_LOW);
+    scene.done(reroute(List.of(HUB), BAIT));
+  }
+
+  @Test
+  void hubsThatSwapRatesAndLeaveTheRenewalUnfinishedGetNoMore() {
+    swapRatesOnThePath(true);
+    long from = ((LeaseVersion.Active) requireNonNull(backing().term()).version()).from();
+    world.wires.gates.add(letter -> !(letter.message() instanceof LeaseMessage.Offer offer && offer.draft() instanceof LeaseVersion.Active));
+    world.run(LEASE / 2 + 2);
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 0L)));
+    world.run(2);
+    var closed = (LeaseVersion.Closed) requireNonNull(backing().closed()).version();
+    assertThat(closed.interest().stream().mapToLong(Long::longValue).sum())
+        .isBetween(1L, Interest.cents(2 * LARGE, 100_000, closed.asOf() - from, Plan.BLOCK_MS));
+    assertThat(pricesAsked()).containsExactly(180_000L);
+  }
+
+  @Test
+  void hubsThatSwapRatesKeepTheContractOnANewLease() {
+    swapRatesOnThePath(false);
+    Hash before = backing().address();
+    world.run(LEASE * 2 / 3);
+    assertThat(backing().address()).isNotEqualTo(before);
+    assertThat(hubs()).isEqualTo(PATH);
+    assertThat(pricesAsked()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReRouteDecidesWhetherTheContractStays(boolean stay) {
+    Route before = new Route(List.of(HUB), 0, 0, !stay);
+    contract = scene.done(scene.askToOpen(ALICE, before, new Amounts(STAKE, STAKE), 2 * LEASE)).contract();
+    Route after = new Route(List.of(SPARE_HUB), 0, 0, stay);
+    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, after, new Ask.Scope(0, 0, 50_000L))));
+    scene.restart(ALICE);
+    scene.done(scene.clients.ask(SPARE_HUB, new Command.DeclineRenewal(backing().address())));
+    world.run(LEASE);
+    assertThat(hubs()).containsExactly(stay ? SPARE_HUB : HUB);
+  }
+
+  @Test
+  void theOtherEndNamesNoPriceAndDoesNotChooseToStay() {
+    var priced = new Command.Reroute(contract, Route.ANY, new Ask.Scope(0, 0, DEAR));
+    assertRefused(scene.clients.ask(BOB, priced), Refusal.WRONG_STATE);
+    var staying = new Command.Reroute(contract, new Route(List.of(), 0, 0, true));
+    assertRefused(scene.clients.ask(BOB, staying), Refusal.WRONG_STATE);
   }
 
   @Test
@@ -183,9 +271,8 @@ class HubPriceTest {
   }
 
   @Test
-  void aReRouteThatKeepsThePriceTakesNoDearerPath() {
-    var keeping = new Ask.Scope(0, 0, null, Ask.Scope.KEEP_PRICE);
-    Command.Reroute move = new Command.Reroute(contract, Route.ANY, keeping);
+  void aReRouteThatNamesNoPriceTakesNoDearerPath() {
+    Command.Reroute move = new Command.Reroute(contract, Route.ANY);
     assertThat(scene.ended(scene.clients.ask(ALICE, move)).outcome)
         .isInstanceOfSatisfying(
             Reply.Failed.class,
@@ -201,6 +288,26 @@ class HubPriceTest {
   void anOpenThatNamesItsPricePaysNoMore() {
     assertThat(scene.ended(openAt(BAIT - 1)).isDone()).isFalse();
     scene.done(openAt(BAIT));
+  }
+
+  private Clients.Request reroute(List<Integer> via, @Nullable Long ratePpm) {
+    return scene.clients.ask(
+        ALICE, new Command.Reroute(contract, Route.via(via), new Ask.Scope(0, 0, ratePpm)));
+  }
+
+  private void assertRefused(Clients.Request request, Refusal code) {
+    assertThat(scene.ended(request).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(code));
+  }
+
+  /** Opens the only contract through two hubs, whose rates then change and keep their sum. */
+  private void swapRatesOnThePath(boolean stay) {
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 0L)));
+    Route route = new Route(PATH, 0, 0, stay);
+    contract = scene.done(scene.askToOpen(ALICE, route, new Amounts(LARGE, LARGE), 2 * LEASE)).contract();
+    publish(HUB, 90_000);
+    publish(PATH.getLast(), BAIT);
   }
 
   private Clients.Request openAt(long ratePpm) {

@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,7 +48,7 @@ final class OptionAudit {
   private final Set<Long> unapprovedMoves = new HashSet<>();
   private final Set<Long> routedMoves = new HashSet<>();
   private final Set<Hash> onceNamed = new HashSet<>();
-  private final Set<Hash> offered = new HashSet<>();
+  private final Map<Hash, Set<LeaseVersion.Active>> offered = new HashMap<>();
 
   /** By end and contract, the highest version that was saved at the last look. */
   private final Map<List<Object>, Long> lastSeen = new HashMap<>();
@@ -222,21 +223,36 @@ final class OptionAudit {
         .toList();
   }
 
+  /** A price that a re-route names counts for the leases that it began, and once it is done. */
   private void checkPrice(int account, LeaseTerms terms, LeaseVersion.Active term) {
     Hash contract = terms.contract();
-    long price = term.loans().stream().mapToLong(LeaseVersion.Loan::ratePpm).sum();
-    boolean isNew = offered.add(terms.address());
+    Hash lease = terms.address();
+    boolean isNew = !offered.containsKey(lease);
+    offered.computeIfAbsent(lease, _ -> new HashSet<>()).add(term);
+    long price = mostPaidUnder(account, terms, term);
     long accepted = 0;
     for (Clients.Request request : clients.requests) {
-      if (request.account == account) {
-        if (request.command instanceof Command.AcceptRate accept
-            && accept.contract().equals(contract)) {
-          accepted = Math.max(accepted, accept.ratePpm());
-        } else if (isNew && !request.hasEnded() && asksForAPath(request, contract)) {
-          chosen.merge(contract, price, Math::max);
+      if (request.account != account) {
+        continue;
+      }
+      boolean began = isNew && !request.hasEnded();
+      switch (request.command) {
+        case Command.AcceptRate accept when accept.contract().equals(contract) ->
+            accepted = Math.max(accepted, accept.ratePpm());
+        case Command.Reroute reroute when reroute.contract().equals(contract) -> {
+          long named = requireNonNullElse(reroute.scope().ratePpm(), 0L);
+          if (began) {
+            chosen.merge(lease, named, Math::max);
+          } else if (request.isDone() || !request.hasEnded()) {
+            accepted = Math.max(accepted, named);
+          }
         }
+        case Command.Open _ when began && request.contract().equals(contract) ->
+            chosen.merge(contract, price, Math::max);
+        default -> {}
       }
     }
+    accepted = Math.max(accepted, chosen.getOrDefault(lease, 0L));
     long most = Math.max(accepted, chosen.getOrDefault(contract, 0L)) + world.plan.rateRisePpm();
     Check.PRICE_HELD.that(
         price <= most,
@@ -247,10 +263,21 @@ final class OptionAudit {
         most);
   }
 
-  private static boolean asksForAPath(Clients.Request request, Hash contract) {
-    return request.command instanceof Command.Reroute reroute
-        ? reroute.contract().equals(contract)
-        : request.command instanceof Command.Open && request.contract().equals(contract);
+  /** Each hub's highest rate from the held term up to this draft, added up. */
+  private long mostPaidUnder(int account, LeaseTerms terms, LeaseVersion.Active draft) {
+    Long held = world.defences.of(account, terms.address()).lowerKey(LeaseVersion.CLOSED_RANK);
+    long from = held == null ? draft.rank() : Math.min(held, draft.rank());
+    long sum = 0;
+    for (int hub = 0; hub < terms.hubs(); hub++) {
+      long highest = 0;
+      for (LeaseVersion.Active term : requireNonNull(offered.get(terms.address()))) {
+        if (term.rank() >= from && term.rank() <= draft.rank()) {
+          highest = Math.max(highest, term.loans().get(hub).ratePpm());
+        }
+      }
+      sum += highest;
+    }
+    return sum;
   }
 
   /** So many windows after a height, and time for a transaction to land. */

@@ -57,6 +57,24 @@ class TornRenewalsTest {
   }
 
   @Test
+  void theFirstEndsEventsKeepARenewalThatWasPaidForAndNeverCompleted() {
+    LeaseVersion.Active torn = tear();
+    lost = letter -> isSignatures(letter, ALICE, LeaseVersion.Active.class);
+    world.run(2);
+    scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
+    assertThat(world.runUntil(LEASE, () -> lease(ALICE).closed() != null)).isTrue();
+    List<Event> events = new ArrayList<>();
+    world.host(ALICE).views().events(0, events::add);
+    assertThat(events)
+        .filteredOn(event -> event.kind() == Event.Kind.RENEWAL_UNFINISHED)
+        .map(event -> requireNonNull(event.booking()).endedTerm())
+        .containsExactly(torn);
+    var closed = (LeaseVersion.Closed) requireNonNull(lease(ALICE).closed()).version();
+    assertThat(closed.interest().getFirst())
+        .isEqualTo(torn.earnedBy(closed.asOf(), terms.total(), Plan.BLOCK_MS).getFirst());
+  }
+
+  @Test
   void aHubSignsNoRenewalThatForgetsOneThatItSigned() {
     LeaseVersion.Active torn = tear();
     scene.restart(HUB);

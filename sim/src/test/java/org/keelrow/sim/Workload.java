@@ -253,6 +253,16 @@ final class Workload {
     return new Route(via, 0, 0, dice.percent(40));
   }
 
+  /** Only a first end may stay, or name a price, which it does at every other height. */
+  private Command reroute(ContractTerms terms, int end) {
+    Route route = route();
+    if (end != terms.first()) {
+      return new Command.Reroute(terms.address(), Route.via(route.via()));
+    }
+    Long ratePpm = world.height() % 2 == 0 ? 120_000L * Math.max(1, route.via().size()) : null;
+    return new Command.Reroute(terms.address(), route, new Ask.Scope(0, 0, ratePpm));
+  }
+
   private void onContract(ContractTerms terms) {
     Hash contract = terms.address();
     int end = dice.oneOf(terms.first(), terms.second());
@@ -265,7 +275,7 @@ final class Workload {
                       ? null
                       : dice.between(0, 900_00),
                   seenBy(end, terms));
-          case 1, 2 -> new Command.Reroute(contract, route());
+          case 1, 2 -> reroute(terms, end);
           case 3, 4 -> new Command.HandOff(contract);
           case 5 -> new Command.Freeze(contract);
           default -> new Command.Update(contract, operation(terms), 0, seenBy(end, terms));

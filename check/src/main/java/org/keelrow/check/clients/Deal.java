@@ -13,6 +13,7 @@ import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RerouteContract;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.RouteChoice;
 import org.keelrow.api.v1.RunningBalance;
@@ -257,6 +258,17 @@ final class Deal {
     }
   }
 
+  /** Only the first end may stay, or name a price. */
+  private RerouteContract.Builder reroute(Client end, Random own) {
+    var move = RerouteContract.newBuilder().setContract(id).setRoute(route(own)).setKeepPrice(true);
+    if (!end.equals(ends.getFirst())) {
+      move.getRouteBuilder().clearStay();
+    } else if (own.nextBoolean()) {
+      move.setAcceptRatePpm(own.nextInt(200_000, 750_000));
+    }
+    return move;
+  }
+
   private void move(Client end, Random own) {
     while (floor.pause(own, 10_000) && !over) {
       Request.Builder command = Request.newBuilder();
@@ -277,7 +289,7 @@ final class Deal {
           command.getSettleBuilder().setContract(id).setGain(wipeOut);
         }
         case 2, 3, 4, 5, 6 -> command.getHandOffBuilder().setId(id);
-        default -> command.getRerouteBuilder().setContract(id).setRoute(route(own));
+        default -> command.setReroute(reroute(end, own));
       }
       Request request = end.request("r", command);
       end.resolve(request, own);

@@ -11,6 +11,7 @@ import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RerouteContract;
 import org.keelrow.api.v1.Result;
 
 /** Checks what hubs charge against what first ends accepted, from docs/waits-and-prices.md. */
@@ -25,7 +26,7 @@ final class Prices {
             .collect(Collectors.groupingBy(seen -> seen.value().getId()));
     Map<String, List<Order>> consents =
         history.orders.stream()
-            .filter(order -> order.request().hasAcceptRate() || order.request().hasReroute())
+            .filter(order -> mostAccepted(order.request()) > 0)
             .filter(order -> order.result().getOutcome() != Result.Outcome.FAILED)
             .collect(Collectors.groupingBy(Prices::contract));
     reads.forEach((id, all) -> checkRises(all, consents.getOrDefault(id, List.of()), verdict));
@@ -47,6 +48,15 @@ final class Prices {
                       consents.getOrDefault(id, List.of()),
                       verdict));
     }
+  }
+
+  /** Only records of earlier releases have a re-route without keep_price, which took any price. */
+  private static long mostAccepted(Request request) {
+    RerouteContract move = request.getReroute();
+    if (!request.hasReroute()) {
+      return request.getAcceptRate().getRatePpm();
+    }
+    return move.getKeepPrice() ? move.getAcceptRatePpm() : Long.MAX_VALUE;
   }
 
   /** A quote is known by its terms, whose numbers are random. */
@@ -84,7 +94,7 @@ final class Prices {
                     Promise.QUOTE, rate <= most, open, "was held to", most, "and opened at", rate));
   }
 
-  /** Only the first end's own consent or re-route raises the accepted price. */
+  /** Only the first end's own request that names a price raises the accepted one. */
   private static void checkRises(
       List<History.Seen<Contract>> reads, List<Order> consents, Verdict verdict) {
     History.Seen<Contract> earlier = reads.getFirst();
@@ -99,9 +109,8 @@ final class Prices {
                     .filter(order -> order.sentAt() < later.answered())
                     .anyMatch(
                         order ->
-                            order.request().hasReroute()
-                                ? order.endedAt() > since
-                                : order.request().getAcceptRate().getRatePpm() >= rate);
+                            mostAccepted(order.request()) >= rate
+                                && (order.request().hasAcceptRate() || order.endedAt() > since));
         verdict.that(
             Promise.PRICE,
             agreed,

@@ -326,11 +326,9 @@ public final class ContractCommands {
       @Mixin Order order) {
     Session session = order.session();
     String id = Lookup.contract(session, name).getId();
-    if (rate.isPresent()) {
-      var accept = AcceptRate.newBuilder().setContract(id).setRatePpm(rate.get().ppm());
-      order.execute(Request.newBuilder().setAcceptRate(accept), "/rate");
-    }
     var move = RerouteContract.newBuilder().setContract(id).setRoute(route.choice());
+    rate.ifPresent(most -> move.setAcceptRatePpm(most.ppm()));
+    // A node of release 0.5.0 takes any price unless it is told to keep one.
     order.send(
         ask.request().setReroute(move.setKeepPrice(true)),
         _ -> {

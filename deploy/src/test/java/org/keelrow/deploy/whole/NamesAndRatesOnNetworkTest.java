@@ -7,6 +7,7 @@ import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterRow;
@@ -25,15 +26,31 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
 
   @Test
   void aQuoteHoldsTheNextOpenToItsRate() throws Exception {
-    long quoted = quote("").getAcceptRatePpm();
+    quote("");
+    long quoted = quote("keep_earlier: true").getAcceptRatePpm();
     raiseTheRate();
     assertThat(quote("keep_earlier: true").getAcceptRatePpm()).isEqualTo(quoted);
     assertThat(send("open { " + TRADE + " }").getCode()).isEqualTo(ErrorCode.RATE_TOO_LOW);
 
     long dearer = quote("").getAcceptRatePpm();
     assertThat(dearer).isGreaterThan(quoted);
-    assertThat(contract(done("alice", "open { %s }", TRADE).getId()).getAcceptedRatePpm())
-        .isEqualTo(dearer);
+    assertThat(send("open { " + TRADE + " }").getCode()).isEqualTo(ErrorCode.RATE_TOO_LOW);
+    assertThat(contract(openAsQuoted("")).getAcceptedRatePpm()).isEqualTo(dearer);
+  }
+
+  @Test
+  void onlyAReRouteThatNamesAPriceAndIsDoneRaisesTheAcceptedOne() throws Exception {
+    String id = openAsQuoted("");
+    long accepted = contract(id).getAcceptedRatePpm();
+    raiseTheRate();
+    long asked = quote("").getAcceptRatePpm();
+    String move = "reroute { contract: '" + id + "' route { via: 'near' via: 'far' } %s }";
+    for (String price : List.of("", "accept_rate_ppm: " + (asked - 1))) {
+      assertThat(send(move.formatted(price)).getCode()).isEqualTo(ErrorCode.RATE_TOO_LOW);
+      assertThat(contract(id).getAcceptedRatePpm()).isEqualTo(accepted);
+    }
+    done("alice", move, "accept_rate_ppm: " + asked);
+    assertThat(contract(id).getAcceptedRatePpm()).isEqualTo(asked);
   }
 
   @Test
@@ -63,8 +80,7 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
 
   @Test
   void aReferenceNamesItsContractInACommandUnlessItIsShared() throws Exception {
-    quote("");
-    String id = done("alice", "open { reference: 'T-7' %s }", TRADE).getId();
+    String id = openAsQuoted("T-7");
     done("alice", "update { contract: 'T-7' operation { mark: 1500100 } }");
     assertThat(contract(id).getState().getForward().getMark()).isEqualTo(1_500_100);
     Request settle = request("alice", "settle { contract: 'T-7' gain: 5 }");
@@ -72,10 +88,16 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(send(settle).getOutcome()).isEqualTo(Result.Outcome.DONE);
     assertThat(send("freeze { contract: 'T-8' }").getCode()).isEqualTo(ErrorCode.NOT_FOUND);
 
-    String next = done("alice", "open { reference: 'T-7' %s }", TRADE).getId();
+    String next = openAsQuoted("T-7");
     assertThat(send("settle { contract: 'T-7' gain: 5 }").getDetail()).contains("give its id");
     assertThat(send(settle).getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);
     assertThat(contract(next).getPhase()).isEqualTo(Contract.Phase.LIVE);
+  }
+
+  /** At the hubs' present price. */
+  private static String openAsQuoted(String reference) throws Exception {
+    long rate = quote("").getAcceptRatePpm();
+    return done("alice", "open { reference: '%s' accept_rate_ppm: %d %s }", reference, rate, TRADE).getId();
   }
 
   private static void raiseTheRate() throws Exception {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
@@ -153,10 +154,16 @@ final class CommandMapping {
     return new Ask.Scope(
         seen == 0 && couldUndo(request) ? Ask.Scope.AS_OPENED : seen,
         Inputs.cents("ask_lifetime_ms", request.getAskLifetimeMs()),
-        request.getOpen().hasAcceptRatePpm()
-            ? rate("accept_rate_ppm", request.getOpen().getAcceptRatePpm())
-            : null,
-        request.getReroute().getKeepPrice() ? Ask.Scope.KEEP_PRICE : 0);
+        namedRate(request));
+  }
+
+  private static @Nullable Long namedRate(Request request) {
+    if (request.getReroute().hasAcceptRatePpm()) {
+      return rate("accept_rate_ppm", request.getReroute().getAcceptRatePpm());
+    }
+    return request.getOpen().hasAcceptRatePpm()
+        ? rate("accept_rate_ppm", request.getOpen().getAcceptRatePpm())
+        : null;
   }
 
   /** Whether it sets amounts that its maker must have worked out from some state. */

@@ -32,17 +32,14 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    *     {@link #AS_OPENED}
    * @param lifetimeMs how long the ask stands, which is cut to half a lease length; 0 for the
    *     default
-   * @param ratePpm for an open, the most that its hubs may charge together; null for their rates
-   *     when the command is taken
-   * @param pricedAt for an open with no rate, the height whose rates the owner accepted; 0 for now.
-   *     A re-route may give {@link #KEEP_PRICE}.
+   * @param ratePpm for an open or a re-route, the most that its hubs may charge together. With
+   *     null, an open takes their rates when the command is taken, and a re-route keeps to the
+   *     contract's accepted price.
+   * @param pricedAt for an open with no rate, the height whose rates the owner accepted; 0 for now
    */
   public record Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt) {
     /** For an owner that has not said what it saw, and is taken to know only the terms. */
     public static final long AS_OPENED = -1;
-
-    /** For an owner that accepts no new rates, so that the contract's price limits the path. */
-    public static final long KEEP_PRICE = -1;
 
     public static final Scope USUAL = new Scope(0, 0);
     public static final Scope LONGEST = new Scope(0, Long.MAX_VALUE);

@@ -15,7 +15,8 @@ import org.keelrow.protocol.doc.LeaseVersion;
  * @param counterparty the contract's other end
  * @param gain the part of the event's amount that is above this end's stake, or if negative below
  * @param reserve for a {@code PROXY_PAID}, the interest reserve that the proxy still held
- * @param endedTerm for a {@code LEASE_RENEWED} at the first end, the term that it replaced
+ * @param endedTerm for a {@code LEASE_RENEWED} at the first end, the term that it replaced; for a
+ *     {@code RENEWAL_UNFINISHED}, the term that was offered
  */
 public record Booking(
     Hash contract,

@@ -91,7 +91,11 @@ public record Event(
     /** It waits for its publisher, as the text says. The amount is its latest maturity. */
     MATURITY_DELAYED,
     /** An ask on an open contract was rejected or withdrawn. The amount is its id. */
-    ASK_REJECTED
+    ASK_REJECTED,
+    /** It could not move to a smaller lease yet. The amount is this end's stake that waits for that. */
+    RESIZE_DELAYED,
+    /** A renewal that the first end offered has been passed over. Its booking has that term. */
+    RENEWAL_UNFINISHED
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -7,7 +7,7 @@ import org.keelrow.protocol.codec.Writable;
 /**
  * What a contract's first end pays its hubs: their yearly rates added up, in parts per million.
  *
- * @param acceptedPpm the price of the path that its owner last chose, or the one that it accepted
+ * @param acceptedPpm the price at which it opened, or the one that its owner last named
  * @param askedPpm the lowest price at which a lease can go on, while that needs consent; else 0
  */
 public record HubPrice(long acceptedPpm, long askedPpm) implements Writable {

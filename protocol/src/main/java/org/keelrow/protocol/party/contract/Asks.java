@@ -1,7 +1,9 @@
 package org.keelrow.protocol.party.contract;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.party.core.Stored;
@@ -10,8 +12,23 @@ import org.keelrow.protocol.party.core.Stored;
 final class Asks extends Stored.Part {
   private List<Ask> all;
 
-  Asks(List<Ask> all) {
+  /** The prices that this end's re-routes name. They are not sent, and end with their asks. */
+  private Map<StepId, Long> prices;
+
+  Asks(List<Ask> all, Map<StepId, Long> prices) {
     this.all = List.copyOf(all);
+    this.prices = Map.copyOf(prices);
+  }
+
+  @Nullable Long priceOf(StepId id) {
+    return prices.get(id);
+  }
+
+  void namePrice(StepId id, long ratePpm) {
+    Map<StepId, Long> next = new HashMap<>(prices);
+    next.put(id, ratePpm);
+    prices = Map.copyOf(next);
+    save();
   }
 
   /** The list does not change, so its asks may be ended while it is read. */
@@ -46,6 +63,11 @@ final class Asks extends Stored.Part {
       return false;
     }
     all = List.copyOf(without(id));
+    if (prices.containsKey(id)) {
+      Map<StepId, Long> rest = new HashMap<>(prices);
+      rest.remove(id);
+      prices = Map.copyOf(rest);
+    }
     changed();
     return true;
   }

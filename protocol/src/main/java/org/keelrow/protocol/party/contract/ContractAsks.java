@@ -57,7 +57,7 @@ final class ContractAsks {
             AskBases.basisFor(contract, step, scope));
     contract.asks.put(ask);
     if (ContractMoves.isOwnersChoice(step) && step.kind() == Step.Kind.MOVE) {
-      HubPrices.onAsked(c, contract, scope);
+      HubPrices.onAsked(c, contract, step, scope);
     }
     contract.waits.progressed(c.height());
     if (!free) {
@@ -213,6 +213,9 @@ final class ContractAsks {
     }
     Step step = ask.step();
     ContractMoves.onEnding(contract, StepId.of(step));
+    if (ContractMoves.isUnprompted(step)) {
+      Resizes.onFailed(c, contract, failed);
+    }
     if (step.by() != contract.side) {
       if (ask.stage() == Ask.Stage.WAITING) {
         // 0.4.0 kept no record of what it showed.

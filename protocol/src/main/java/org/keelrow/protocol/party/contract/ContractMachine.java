@@ -48,7 +48,8 @@ public final class ContractMachine extends Machine<ContractState> {
             && (contract.phase().endedAt().isPresent()
                 || (contract.isLive()
                     && contract.funding.leases().size() == 1
-                    && contract.asks.isEmpty()));
+                    && contract.asks.isEmpty()
+ && contract.resize.need() == Resize.Need.NONE));
     c.agenda.add(contract.firstVisit(), address);
     if (!atRest) {
       c.agenda.add(0, address);

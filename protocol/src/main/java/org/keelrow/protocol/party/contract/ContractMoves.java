@@ -61,6 +61,21 @@ final class ContractMoves {
     }
   }
 
+  /**
+   * The contract is on a new lease. Only now does what its owner chose with a re-route apply. Call
+   * it before the move's ask is removed.
+   */
+  static void onDone(ContractContext c, ContractState contract, Step move, boolean open) {
+    contract.routing.finish();
+    if (contract.side == Side.FIRST) {
+      Ask ask = contract.asks.get(StepId.of(move));
+      if (ask != null && isOwnersChoice(move)) {
+        contract.routing.setStays(ask.route().stay());
+      }
+      HubPrices.onMoved(c, contract, move, open);
+    }
+  }
+
   static void advance(ContractContext c, ContractState contract) {
     Ask move = current(contract);
     if (move == null && contract.routing.candidate() != null) {
@@ -87,12 +102,14 @@ final class ContractMoves {
         attempt(c, contract, move, candidate);
       } else if (candidate.mayBack()) {
         c.pathFailures.armed(candidate);
+        // The owner may have lowered its price since the lease was drafted.
+        HubPrices.require(candidate.ratePpm(), HubPrices.limit(c, contract, move.step()));
         contract.inFlight.queue.put(StepId.of(move.step()), move.step().onto(candidate.address()));
         contract.wakeBy(candidate.terms().armBy() + c.margins.optionWait() - c.margins.window());
       }
     } catch (Refused refused) {
       c.credit.ended(Credit.Subject.contract(contract.address));
-      if (isUnprompted(move.step()) && move.step().by() == Side.FIRST) {
+      if (isUnprompted(move.step())) {
         HubPrices.onStuck(c, contract);
       }
       ContractOutcomes.drop(c, contract, move.step(), Reply.Failed.of(refused));
@@ -120,17 +137,6 @@ final class ContractMoves {
   /** Whether the first end's owner asked for a new path: an open, or a re-route of its own. */
   static boolean isOwnersChoice(Step move) {
     return move.by() == Side.FIRST && move.operation().size() == 0 && !isUnprompted(move);
-  }
-
-  /** Frees collateral that the contract no longer needs. */
-  static void shrink(ContractContext c, ContractState contract) {
-    Amounts needed =
-        c.rulesOf(contract).stakes(contract.terms.params(), contract.versions.held().state());
-    if (contract.side == Side.FIRST
-        && needed.total() > 0
-        && !needed.equals(contract.funding.stakes())) {
-      moveUnprompted(c, contract);
-    }
   }
 
   /** Refuses a lease unless the second end has agreed to put up exactly these stakes. */
@@ -173,7 +179,8 @@ final class ContractMoves {
     return decline == null ? Refusal.DECLINED : decline.code();
   }
 
-  private static boolean moveUnprompted(ContractContext c, ContractState contract) {
+  /** Says whether the contract could take such a move now. */
+  static boolean moveUnprompted(ContractContext c, ContractState contract) {
     boolean may =
         current(contract) == null
             && contract.isLive()
@@ -191,8 +198,8 @@ final class ContractMoves {
   }
 
   /** The id of a move that the node began by itself ends in a tag. */
-  private static boolean isUnprompted(Step move) {
-    return (int) move.id() == UNPROMPTED;
+  static boolean isUnprompted(Step move) {
+    return move.by() == Side.FIRST && (int) move.id() == UNPROMPTED;
   }
 
   /**
@@ -228,7 +235,7 @@ final class ContractMoves {
         "an earlier lease of this contract has not ended yet");
     Amounts stakes = new ContractSteps(c, contract).needsAfter(move.step());
     long limit = HubPrices.limit(c, contract, move.step());
-    IntPredicate risen = hub -> HubPrices.hasRisen(c, contract, move.step(), hub);
+    IntPredicate risen = hub -> HubPrices.hasRisen(c, contract, hub);
     List<Integer> hubs = chosen ? move.route().via() : List.of();
     if (!chosen) {
       if (failed != null) {
@@ -267,11 +274,7 @@ final class ContractMoves {
           "a hub has raised its rate since this was asked, and the path now costs %s a year"
               .formatted(HubPrices.percent(price)));
     }
-    if (price > limit) {
-      throw Refusal.RATE_TOO_LOW.because(
-          "the hubs ask %s a year, and the first end has accepted %s"
-              .formatted(HubPrices.percent(price), HubPrices.percent(limit)));
-    }
+    HubPrices.require(price, limit);
     Refusal.OVERLOADED.unless(
         contract.funding.leases().size() < MOST_LEASES,
         "earlier leases of this contract have not ended yet");

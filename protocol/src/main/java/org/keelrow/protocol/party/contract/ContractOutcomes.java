@@ -38,9 +38,8 @@ final class ContractOutcomes {
         c.port.send(new ContractToLease.Replaced(before.lease()));
       }
     }
-    boolean resized = false;
     for (Step step : steps) {
-      resized |= record(c, contract, before, step);
+      record(c, contract, before, step);
     }
     for (Map.Entry<StepId, Reply.Failed> dead : List.copyOf(contract.inFlight.givenUp.entrySet())) {
       end(
@@ -54,8 +53,6 @@ final class ContractOutcomes {
         version.settled() || contract.funding.leases().size() > 1 || !contract.isOpened();
     if (version.settled()) {
       dropAll(c, contract, new Reply.Failed(Refusal.CONTRACT_ENDED, "the contract is settled"));
-    } else if (resized) {
-      ContractMoves.shrink(c, contract);
     }
   }
 
@@ -136,20 +133,20 @@ final class ContractOutcomes {
     }
   }
 
-  /**
-   * Notes one step of a complete version, and says whether it may have changed the stakes needed.
-   */
-  private static boolean record(
+  /** Notes one step of a complete version. */
+  private static void record(
       ContractContext c, ContractState contract, ContractVersion before, Step step) {
     ContractVersion version = contract.versions.held();
     StepId id = StepId.of(step);
-    if (step.kind() != Step.Kind.MOVE) {
+    boolean open = before.lease().isZero();
+    if (step.kind() == Step.Kind.MOVE) {
+      ContractMoves.onDone(c, contract, step, open);
+    } else {
       ContractMoves.onEnding(contract, id); // The other end may use a move's id for another step.
     }
     boolean asked = contract.asks.remove(id);
     contract.inFlight.queue.remove(id);
     contract.inFlight.givenUp.remove(id);
-    boolean open = before.lease().isZero();
     if (asked || step.by() == contract.side) {
       Reply.Done done = new Reply.Done(contract.address, version.number(), version);
       ContractRepeats.done(c, contract, step, done, open);
@@ -158,7 +155,7 @@ final class ContractOutcomes {
       }
     }
     if (ContractRepeats.isMark(c, contract, step)) {
-      return false;
+      return;
     }
     contract.waits.progressed(c.height());
     if (!step.isPathOnly()) {
@@ -171,8 +168,6 @@ final class ContractOutcomes {
       case APPLY ->
           c.journal.note(Event.Kind.CONTRACT_UPDATED, contract.address, version.number(), "");
       case MOVE -> {
-        contract.routing.finish();
-        HubPrices.onMoved(c, contract, step, open);
         if (open) {
           c.book(Event.Kind.CONTRACT_OPENED, contract, version.number(), "");
         } else {
@@ -185,7 +180,9 @@ final class ContractOutcomes {
         c.journal.note(Event.Kind.CONTRACT_SETTLED, contract.address, gain, contract.reason());
       }
     }
-    return step.kind() == Step.Kind.APPLY;
+    if (!version.settled()) {
+      Resizes.onStep(c, contract, before, step);
+    }
   }
 
   private static void giveUp(

@@ -1,6 +1,8 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ import org.keelrow.protocol.store.Store;
  * list.
  */
 public final class ContractRecord {
+  private static final Resize.Need[] NEEDS = Resize.Need.values();
+
   private ContractRecord() {}
 
   /**
@@ -134,6 +138,13 @@ public final class ContractRecord {
     long trustStake = in.isDone() ? 0 : in.cents();
     OptionalLong pricedAt = in.isDone() ? OptionalLong.empty() : Heights.read(in);
     OptionalLong settlingSince = in.isDone() ? OptionalLong.empty() : Heights.read(in);
+    Map<StepId, Long> prices = in.isDone() ? Map.of() : readPrices(in, asks);
+    // An older record may stand on a lease that an earlier release failed to shrink.
+    boolean mayBeTooLarge = versions.side == Side.FIRST && changedIn > 0 && phase.endedAt().isEmpty();
+    Resize resize =
+        in.isDone()
+            ? new Resize(mayBeTooLarge ? Resize.Need.WHILE_ON_HUBS : Resize.Need.NONE, 0, 0)
+            : new Resize(in.choice(NEEDS), in.id(), in.count());
 
     ContractState contract =
         new ContractState(
@@ -141,10 +152,11 @@ public final class ContractRecord {
             fixed,
             brief,
             versions,
-            new Asks(asks),
+            new Asks(asks, prices),
             new RecentSteps(recent, overflowed),
             new Funding(stakes, leases, leasesMade, payout, trustStake),
             new Routing(stays, candidate, declinedBy, attempts, price, pricedAt),
+            resize,
             new Waits(since, signedAt, settlingSince, toldOfDelay),
             phase,
             Dispute.of(status, claimedHere),
@@ -184,7 +196,25 @@ public final class ContractRecord {
     out.count(Heights.stored(waits.signedAt())).maybe(routing.price());
     out.flag(waits.hasToldOfDelay()).count(contract.changedIn()).count(funding.trustStake());
     out.count(Heights.stored(routing.pricedAt())).count(Heights.stored(waits.settlingSince()));
+    for (Ask ask : contract.asks.all()) {
+      Long price = contract.asks.priceOf(StepId.of(ask.step()));
+      out.count(price == null ? 0 : price + 1);
+    }
+    Resize resize = contract.resize;
+    out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
     return out.toBytes();
+  }
+
+  /** A number for each ask: 0, or one more than the price that it names. */
+  private static Map<StepId, Long> readPrices(In in, List<Ask> asks) {
+    Map<StepId, Long> prices = new HashMap<>();
+    for (Ask ask : asks) {
+      long stored = in.count();
+      if (stored > 0) {
+        prices.put(StepId.of(ask.step()), stored - 1);
+      }
+    }
+    return prices;
   }
 
   private static Hash leaseOf(@Nullable Cosigned<ContractVersion> complete) {

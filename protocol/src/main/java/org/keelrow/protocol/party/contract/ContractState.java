@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ final class ContractState extends Stored {
   final RecentSteps recent;
   final Funding funding;
   final Routing routing;
+  final Resize resize;
   final Waits waits;
   final ContractInFlight inFlight = new ContractInFlight();
 
@@ -65,6 +67,7 @@ final class ContractState extends Stored {
       RecentSteps recent,
       Funding funding,
       Routing routing,
+      Resize resize,
       Waits waits,
       Phase phase,
       Dispute dispute,
@@ -80,6 +83,7 @@ final class ContractState extends Stored {
     this.recent = own(recent);
     this.funding = own(funding);
     this.routing = own(routing);
+    this.resize = own(resize);
     this.waits = own(waits);
     this.phase = phase;
     this.dispute = dispute;
@@ -97,10 +101,11 @@ final class ContractState extends Stored {
         new FixedFields(terms, reference),
         false,
         new Versions<>(side, ContractVersion.initial(address), null),
-        new Asks(List.of()),
+        new Asks(List.of(), Map.of()),
         new RecentSteps(new ArrayList<>(), false),
         new Funding(Amounts.NONE, List.of(), 0, 0, 0),
         new Routing(stays, null, List.of(), 0, null, never),
+        new Resize(Resize.Need.NONE, 0, 0),
         new Waits(0, never, never, false),
         Phase.Opening.NOW,
         Dispute.None.NOW,

@@ -27,6 +27,7 @@ final class Contracts {
     if (!contract.asks.isEmpty()) {
       ContractAsks.advance(c, contract, repeat);
     }
+    Resizes.advance(c, contract);
     ContractMoves.advance(c, contract);
     long maturity = Maturities.of(c, contract);
     Maturities.tellOfDelay(c, contract, maturity);

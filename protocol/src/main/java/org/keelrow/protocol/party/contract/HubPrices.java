@@ -18,7 +18,10 @@ import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.Refusal;
 
-/** Keeps what a first end pays for a contract's path within the price that its owner accepted. */
+/**
+ * Keeps what a first end pays for a contract's path within the price that its owner accepted. Once
+ * the contract is open, only a request that names a price changes that, and only when it is done.
+ */
 final class HubPrices {
   private HubPrices() {}
 
@@ -41,16 +44,18 @@ final class HubPrices {
     LeaseFacts backing = c.backing(contract);
     return Math.max(
         price == null ? 0 : price.acceptedPpm() + c.policy().trading().rateRisePpm(),
-        backing == null ? 0 : backing.ratePpm());
+        backing == null || backing.isHandedOff() ? 0 : backing.ratePpm());
   }
 
-  /** The owner has asked for a path: at the price that it names, or else at the present rates. */
-  static void onAsked(ContractContext c, ContractState contract, Ask.Scope scope) {
+  /** The owner has asked for a path. An open that names no price takes the present rates. */
+  static void onAsked(ContractContext c, ContractState contract, Step move, Ask.Scope scope) {
     Long named = scope.ratePpm();
-    if (named != null && !contract.isOpened()) {
+    if (contract.isOpened()) {
+      if (named != null) {
+        contract.asks.namePrice(StepId.of(move), named);
+      }
+    } else if (named != null) {
       contract.routing.setPrice(new HubPrice(named, 0));
-    } else if (scope.pricedAt() == Ask.Scope.KEEP_PRICE) {
-      contract.routing.acceptNoNewRates();
     } else {
       contract.routing.acceptRatesOf(scope.pricedAt() > 0 ? scope.pricedAt() : c.height());
     }
@@ -58,21 +63,30 @@ final class HubPrices {
 
   /** The most that this move's path may cost. */
   static long limit(ContractContext c, ContractState contract, Step move) {
-    if (!ContractMoves.isOwnersChoice(move)
-        || (contract.isOpened() && contract.routing.pricedAt().isEmpty())) {
-      return limit(c, contract);
+    if (contract.isOpened()) {
+      Long named = contract.asks.priceOf(StepId.of(move));
+      return named == null ? limit(c, contract) : named;
     }
-    HubPrice named = contract.isOpened() ? null : contract.routing.price();
+    HubPrice named = contract.routing.price();
     return named == null ? Long.MAX_VALUE : named.acceptedPpm();
   }
 
+  /** Refuses a path whose price is over the limit. */
+  static void require(long price, long limit) {
+    if (price > limit) {
+      throw Refusal.RATE_TOO_LOW.because(
+          "the hubs ask %s a year, and the first end has accepted %s"
+              .formatted(percent(price), percent(limit)));
+    }
+  }
+
   /**
-   * Whether the hub has raised its rate since the owner asked for this move. It may have done so on
-   * seeing the first try, or on a word from the other end.
+   * Whether the hub has raised its rate since the owner asked for an open with no price. It may have
+   * done so on seeing the first try, or on a word from the other end.
    */
-  static boolean hasRisen(ContractContext c, ContractState contract, Step move, int hub) {
-    return c.directory.rateRoseAt(hub) > contract.routing.pricedAt().orElse(Long.MAX_VALUE)
-        && ContractMoves.isOwnersChoice(move);
+  static boolean hasRisen(ContractContext c, ContractState contract, int hub) {
+    return !contract.isOpened()
+        && c.directory.rateRoseAt(hub) > contract.routing.pricedAt().orElse(Long.MAX_VALUE);
   }
 
   static void onAffordable(ContractContext c, ContractState contract) {
@@ -97,7 +111,7 @@ final class HubPrices {
     LeaseFacts backing = c.backing(contract);
     if (backing != null && !backing.isHandedOff()) {
       long limit = limit(c, contract);
-      long renewal = c.publishedRate(backing.hubs());
+      long renewal = backing.renewalPpm(c::publishedRate);
       boolean renewable = backing.decline() == null;
       if (!renewable || renewal > limit) {
         LongStream.of(cheapestOther(c, contract), renewable ? renewal : Long.MAX_VALUE)
@@ -108,19 +122,17 @@ final class HubPrices {
     }
   }
 
-  /**
-   * The contract is on a new lease. An owner that asked for it at the rates of the day has accepted
-   * its price.
-   */
+  /** A first end's contract is on a new lease. An open has accepted the price of its path. */
   static void onMoved(ContractContext c, ContractState contract, Step move, boolean open) {
-    if (contract.side == Side.FIRST) {
-      boolean chosen =
-          ContractMoves.isOwnersChoice(move) && (open || contract.routing.pricedAt().isPresent());
-      long rate = c.lease(contract.versions.held().lease()).ratePpm();
-      HubPrice before = contract.routing.price();
-      contract.routing.setPrice(
-          new HubPrice(chosen || before == null ? rate : before.acceptedPpm(), 0));
+    HubPrice before = contract.routing.price();
+    Long accepted = contract.asks.priceOf(StepId.of(move));
+    if (accepted == null) {
+      accepted =
+          open || before == null
+              ? c.lease(contract.versions.held().lease()).ratePpm()
+              : before.acceptedPpm();
     }
+    contract.routing.setPrice(new HubPrice(accepted, 0));
   }
 
   /** A pot earns no interest, so there is nothing left to consent to. */
@@ -137,7 +149,7 @@ final class HubPrices {
     HubPrice before = contract.routing.price();
     long asked = before == null ? 0 : before.askedPpm();
     contract.routing.setPrice(new HubPrice(accept.ratePpm(), asked > accept.ratePpm() ? asked : 0));
-    contract.markReady();
+    contract.resize.endPause();
     LeaseFacts backing = c.backing(contract);
     if (backing != null) {
       c.port.send(new ContractToLease.RateAccepted(backing.address()));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseFacts;
@@ -16,7 +17,7 @@ final class MovePaths {
 
   /**
    * In order of preference, each found only when it is needed. A resize stays on its path if it
-   * can; a re-route leaves all its hubs, or else at least one.
+   * can, and so does a move off a lease that is dearer to renew than to replace. A re-route leaves all its hubs, or else at least one.
    */
   static Stream<List<Integer>> find(ContractContext c, ContractState contract, Amounts stakes) {
     return find(c, contract, stakes, _ -> false);
@@ -30,7 +31,10 @@ final class MovePaths {
     List<Integer> old = backing == null ? List.of() : backing.hubs();
     boolean resize = !stakes.equals(contract.funding.stakes());
     boolean stays =
-        backing != null && resize && contract.routing.attempts() == 0 && !backing.isHandedOff();
+        backing != null
+            && (resize || isCheaperAfresh(c, contract, backing))
+            && contract.routing.attempts() == 0
+            && !backing.isHandedOff();
     List<List<Integer>> shunned = new ArrayList<>();
     if (backing != null && !resize && contract.routing.declinedBy().isEmpty()) {
       shunned.add(old);
@@ -43,6 +47,14 @@ final class MovePaths {
         shunned.stream().flatMap(shun -> without(c, contract, stakes, barred.or(shun::contains)));
     return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
         .filter(hubs -> !hubs.isEmpty());
+  }
+
+  /** That is so when one of its hubs has raised its rate and another has lowered its own. */
+  private static boolean isCheaperAfresh(ContractContext c, ContractState contract, LeaseFacts backing) {
+    Ask move = ContractMoves.current(contract);
+    return (move == null || ContractMoves.isUnprompted(move.step()))
+        && backing.decline() == null
+        && backing.renewalPpm(c::publishedRate) > c.publishedRate(backing.hubs());
   }
 
   private static Stream<List<Integer>> without(

@@ -11,7 +11,7 @@ import org.keelrow.protocol.party.core.Stored;
 
 /** The first end's search for a contract's next path, and the price that it has accepted. */
 final class Routing extends Stored.Part {
-  private final boolean stays;
+  private boolean stays;
   private @Nullable Hash candidate;
   private List<Integer> declinedBy;
   private int attempts;
@@ -57,7 +57,7 @@ final class Routing extends Stored.Part {
     return price;
   }
 
-  /** When the owner last asked for a path at the rates of then; empty if it kept to its price. */
+  /** For an open that names no price, the height whose rates its owner accepted. */
   OptionalLong pricedAt() {
     return pricedAt;
   }
@@ -86,8 +86,8 @@ final class Routing extends Stored.Part {
     save();
   }
 
-  void acceptNoNewRates() {
-    pricedAt = OptionalLong.empty();
+  void setStays(boolean next) {
+    stays = next;
     save();
   }
 

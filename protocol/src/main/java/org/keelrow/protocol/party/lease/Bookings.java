@@ -1,7 +1,9 @@
 package org.keelrow.protocol.party.lease;
 
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.seam.ContractFacts;
 
@@ -14,6 +16,20 @@ final class Bookings {
     money(c, kind, lease, Event.LEDGER, 0, 0, amount, text);
   }
 
+  /**
+   * Call it before a complete version is held. The renewals that it passes over may have earned the
+   * hubs more than the held term, so the first end's books keep them.
+   */
+  static void noteUnfinished(LeaseContext c, LeaseState lease, LeaseVersion complete) {
+    for (LeaseVersion.Active renewal : lease.round.unfinished()) {
+      if (lease.isFirst() && renewal.rank() < complete.rank()) {
+        Event.Kind kind = Event.Kind.RENEWAL_UNFINISHED;
+        Booking booking = atAnEnd(c, kind, lease, 0, renewal);
+        c.journal.note(kind, lease.address, renewal.number(), "", booking);
+      }
+    }
+  }
+
   static void money(
       LeaseContext c,
       Event.Kind kind,
@@ -23,11 +39,12 @@ final class Bookings {
       long interest,
       long amount,
       String text) {
-    Booking booking = lease.isHub() ? null : atAnEnd(c, kind, lease, amount);
+    LeaseVersion.Active ended = lease.isFirst() && kind == Event.Kind.LEASE_RENEWED ? lease.active() : null;
+    Booking booking = lease.isHub() ? null : atAnEnd(c, kind, lease, amount, ended);
     c.journal.money(kind, lease.address, channel, change, interest, amount, text, booking);
   }
 
-  private static Booking atAnEnd(LeaseContext c, Event.Kind kind, LeaseState lease, long amount) {
+  private static Booking atAnEnd(LeaseContext c, Event.Kind kind, LeaseState lease, long amount, LeaseVersion.@Nullable Active term) {
     String reference = lease.reference();
     if (reference == null) {
       ContractFacts contract = c.port.contract(lease.terms.contract());
@@ -46,6 +63,6 @@ final class Bookings {
         lease.otherEnd(),
         returnsStake ? amount - lease.terms.stakes().of(lease.endSide()) : 0,
         placed == null ? 0 : placed.proxy().reserve(),
-        lease.isFirst() && kind == Event.Kind.LEASE_RENEWED ? lease.active() : null);
+        term);
   }
 }

@@ -1,6 +1,8 @@
 package org.keelrow.protocol.party.lease;
 
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
@@ -60,6 +62,11 @@ record LeaseReading(LeaseState lease, Params params, boolean upToDate) implement
   @Override
   public long ratePpm() {
     return RenewalPrices.rateOf(lease);
+  }
+
+  @Override
+  public long renewalPpm(ToLongFunction<List<Integer>> published) {
+    return RenewalPrices.priceOf(lease, published);
   }
 
   @Override

@@ -196,6 +196,7 @@ final class LeaseRounds {
   static void holdTerm(LeaseContext c, LeaseState lease, SignedLease signed) {
     LeaseVersion.Active term = (LeaseVersion.Active) signed.version();
     LeaseVersion.Active before = lease.active();
+    Bookings.noteUnfinished(c, lease, term);
     if (term.number() > 1) {
       String late = before != null && c.height() > before.deadline() ? Event.LATE : "";
       Bookings.note(c, Event.Kind.LEASE_RENEWED, lease, term.deadline(), late);
@@ -313,6 +314,7 @@ final class LeaseRounds {
     if (signed.version() instanceof LeaseVersion.Active) {
       holdTerm(c, lease, signed);
     } else {
+      Bookings.noteUnfinished(c, lease, signed.version());
       lease.close(signed);
     }
     lease.roundEnded(c.height());

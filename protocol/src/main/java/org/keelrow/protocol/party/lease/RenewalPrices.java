@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.seam.ContractFacts;
@@ -18,12 +19,35 @@ final class RenewalPrices {
   }
 
   /**
+   * The most that a renewal at the hubs' present rates can cost. Until it is complete, {@link
+   * LeaseInterest#owed} pays each hub its highest rate among the held term and the unfinished
+   * renewals. So a draft that raises any of those costs their sum, and any other costs its own.
+   */
+  static long priceOf(LeaseState lease, ToLongFunction<List<Integer>> published) {
+    LeaseVersion.Active term = lease.active();
+    long own = 0;
+    long highest = 0;
+    boolean raises = false;
+    for (int hub = 0; hub < lease.terms.hubs(); hub++) {
+      long rate = published.applyAsLong(List.of(lease.partyAt(hub + 1)));
+      long owed = term == null ? 0 : term.loans().get(hub).ratePpm();
+      for (LeaseVersion.Active renewal : lease.round.unfinished()) {
+        owed = Math.max(owed, renewal.loans().get(hub).ratePpm());
+      }
+      own += rate;
+      highest += Math.max(rate, owed);
+      raises |= rate > owed;
+    }
+    return raises ? highest : own;
+  }
+
+  /**
    * Says whether the lease may be renewed at its hubs' present rates. If not, the contract moves or
    * its owner is asked, until the renewal has to be given up.
    */
   static boolean clear(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     ContractFacts contract = c.contractOf(lease);
-    long asked = c.publishedRate(lease.terms.parties().subList(1, lease.terms.hubs() + 1));
+    long asked = priceOf(lease, c::publishedRate);
     boolean allowed = asked <= rateOf(lease) || asked <= contract.rateLimitPpm();
     if (!contract.holds(lease.address)) {
       return allowed;

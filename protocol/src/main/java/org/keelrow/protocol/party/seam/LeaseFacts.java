@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.seam;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -31,6 +32,13 @@ public interface LeaseFacts {
 
   /** The hubs' rates in its held term, added up. */
   long ratePpm();
+
+  /**
+   * The price that its first end must have accepted in order to renew it now.
+   *
+   * @param published gives the present rates of some hubs, added up
+   */
+  long renewalPpm(ToLongFunction<List<Integer>> published);
 
   @Nullable Decline decline();
 
