@@ -173,7 +173,8 @@ class HubPriceTest {
     assertRefused(reroute(List.of(HUB), BAIT - 1), Refusal.RATE_TOO_LOW);
     scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(contract, BAIT - 1)));
     assertRefused(reroute(List.of(HUB), null), Refusal.RATE_TOO_LOW);
-    assertRefused(scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY)), Refusal.RATE_TOO_LOW);
+    assertRefused(
+        scene.clients.ask(BOB, new Command.Reroute(contract, Route.ANY)), Refusal.RATE_TOO_LOW);
     scene.done(reroute(List.of(HUB), BAIT));
   }
 
@@ -181,7 +182,10 @@ class HubPriceTest {
   void hubsThatSwapRatesAndLeaveTheRenewalUnfinishedGetNoMore() {
     swapRatesOnThePath(true);
     long from = ((LeaseVersion.Active) requireNonNull(backing().term()).version()).from();
-    world.wires.gates.add(letter -> !(letter.message() instanceof LeaseMessage.Offer offer && offer.draft() instanceof LeaseVersion.Active));
+    world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof LeaseMessage.Offer offer
+                && offer.draft() instanceof LeaseVersion.Active));
     world.run(LEASE / 2 + 2);
     scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 0L)));
     world.run(2);
@@ -205,9 +209,12 @@ class HubPriceTest {
   @ValueSource(booleans = {true, false})
   void aReRouteDecidesWhetherTheContractStays(boolean stay) {
     Route before = new Route(List.of(HUB), 0, 0, !stay);
-    contract = scene.done(scene.askToOpen(ALICE, before, new Amounts(STAKE, STAKE), 2 * LEASE)).contract();
+    contract =
+        scene.done(scene.askToOpen(ALICE, before, new Amounts(STAKE, STAKE), 2 * LEASE)).contract();
     Route after = new Route(List.of(SPARE_HUB), 0, 0, stay);
-    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, after, new Ask.Scope(0, 0, 50_000L))));
+    scene.done(
+        scene.clients.ask(
+            ALICE, new Command.Reroute(contract, after, new Ask.Scope(0, 0, 50_000L))));
     scene.restart(ALICE);
     scene.done(scene.clients.ask(SPARE_HUB, new Command.DeclineRenewal(backing().address())));
     world.run(LEASE);
@@ -305,7 +312,8 @@ class HubPriceTest {
   private void swapRatesOnThePath(boolean stay) {
     scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 0L)));
     Route route = new Route(PATH, 0, 0, stay);
-    contract = scene.done(scene.askToOpen(ALICE, route, new Amounts(LARGE, LARGE), 2 * LEASE)).contract();
+    contract =
+        scene.done(scene.askToOpen(ALICE, route, new Amounts(LARGE, LARGE), 2 * LEASE)).contract();
     publish(HUB, 90_000);
     publish(PATH.getLast(), BAIT);
   }

@@ -34,7 +34,10 @@ class ResizesTest {
   void anUnwindWhileTheLastOnesMoveIsUnderWayFreesItsCollateralToo() {
     boolean[] armed = {false};
     world.wires.gates.add(
-        letter -> armed[0] || letter.to() != ALICE || !(letter.message() instanceof LeaseMessage.Signatures));
+        letter ->
+            armed[0]
+                || letter.to() != ALICE
+                || !(letter.message() instanceof LeaseMessage.Signatures));
     unwind(1);
     world.run(1);
     unwind(8);

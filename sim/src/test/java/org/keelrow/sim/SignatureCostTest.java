@@ -34,7 +34,8 @@ class SignatureCostTest {
     Command.Open open =
         new Command.Open(1, BalanceRules.NAME, terms, "", Route.via(List.of(2, 3, 4)));
     Hash contract = open.terms(0, "open").address();
-    Command move = new Command.Reroute(contract, Route.via(List.of(5, 6, 7)), new Ask.Scope(0, 0, 750_000L));
+    Command move =
+        new Command.Reroute(contract, Route.via(List.of(5, 6, 7)), new Ask.Scope(0, 0, 750_000L));
     assertThat(costOf("open", open)).isEqualTo(Map.of("made", 15, "checked", 30, "messages", 24));
     assertThat(costOf("move", move)).isEqualTo(Map.of("made", 36, "checked", 66, "messages", 42));
     assertThat(costOf("close", new Command.Settle(contract, 5L)))

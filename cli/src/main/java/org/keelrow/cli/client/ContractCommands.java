@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
-import org.keelrow.api.v1.AcceptRate;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;

@@ -30,14 +30,11 @@ public final class DeskCommands {
   }
 
   /**
-   * Says what someone who opens without a quote should still know. Returns the rate that it showed,
-   * or that of an earlier quote if it was lower.
+   * Says what someone who opens without a quote should still know. Returns the hubs' rate, or that
+   * of an earlier quote if it was lower.
    */
   static Optional<Percent> noteQuote(
       Session session, String peer, Terms terms, RouteOptions route) {
-    if (session.json()) {
-      return Optional.empty();
-    }
     Quote quote;
     try {
       quote = fetch(session, peer, terms, route, true);
@@ -45,6 +42,13 @@ public final class DeskCommands {
       // The open says what is wrong, or is a repeat of one that has already ended.
       return Optional.empty();
     }
+    if (!session.json()) {
+      note(quote, terms, session);
+    }
+    return Optional.of(new Percent(quote.getAcceptRatePpm()));
+  }
+
+  private static void note(Quote quote, Terms terms, Session session) {
     if (!quote.getWarning().isEmpty()) {
       session.screen().note("Warning: " + quote.getWarning() + ".");
     }
@@ -56,7 +60,6 @@ public final class DeskCommands {
                     Percent.of(rateOf(quote)),
                     Dollars.of(quote.getInterestForLife()),
                     terms.getForward().getMonth()));
-    return Optional.of(new Percent(quote.getAcceptRatePpm()));
   }
 
   private static Quote fetch(

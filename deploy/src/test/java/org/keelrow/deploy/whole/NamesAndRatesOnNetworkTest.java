@@ -97,7 +97,8 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
   /** At the hubs' present price. */
   private static String openAsQuoted(String reference) throws Exception {
     long rate = quote("").getAcceptRatePpm();
-    return done("alice", "open { reference: '%s' accept_rate_ppm: %d %s }", reference, rate, TRADE).getId();
+    return done("alice", "open { reference: '%s' accept_rate_ppm: %d %s }", reference, rate, TRADE)
+        .getId();
   }
 
   private static void raiseTheRate() throws Exception {

@@ -40,11 +40,6 @@ record Notes(Host host, int account) {
     }
   }
 
-  /** For what may be lost. */
-  void putLater(Map<Blob, Blob> notes) {
-    host.submit(account, "notes", new Command.PutNotes(notes), _ -> {});
-  }
-
   private static boolean isQuote(Blob id) {
     return id.size() > 0 && id.bytes()[0] == (byte) QUOTE;
   }

@@ -3,8 +3,10 @@ package org.keelrow.node.api;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
@@ -17,33 +19,68 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 
 /**
- * The rates that each token was last quoted. They hold its opens that name no rate of their own. A
- * quote is saved with its party's records before it is shown, so it outlasts the node and its disk.
+ * The rates that each token was quoted. The cheapest that stands holds its opens that name no rate
+ * of their own, since the node cannot know which replies were read. A quote is saved with its
+ * party's records before it is shown, so it outlasts the node and its disk.
  */
 final class QuotedRates {
   private static final Duration STANDS_FOR = Duration.ofHours(1);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** A rate, and the last height at which it holds. */
+  private record Hold(long ratePpm, long until) {
+    /** As strict as both. */
+    Hold and(Hold other) {
+      return new Hold(Math.min(ratePpm, other.ratePpm), Math.max(until, other.until));
+    }
+  }
 
   /**
-   * @param until the last height at which it holds
+   * Any number of quotes, in a fixed size. None is loosened, and a rate that the hubs have left
+   * behind lapses within two hours however often they are asked.
+   *
+   * @param cheapest holds first
+   * @param rest holds after that, for the dearer quotes that came later
    * @param token the id of the token that was quoted
    */
-  private record Quoted(long ratePpm, long until, String token) implements Writable {
+  private record Quoted(Hold cheapest, Hold rest, String token) implements Writable {
+    /** Format 1 has one rate. */
     static Quoted read(In in) {
-      in.format(FORMAT);
-      return new Quoted(in.count(), in.count(), in.text(TradeNote.MAX_LABEL));
+      int format = in.formatUpTo(FORMAT);
+      Hold cheapest = new Hold(in.count(), in.count());
+      String token = in.text(TradeNote.MAX_LABEL);
+      return new Quoted(cheapest, format == 1 ? cheapest : new Hold(in.count(), in.count()), token);
     }
 
-    /** As strict as both. */
-    Quoted and(@Nullable Quoted other) {
-      return other == null
-          ? this
-          : new Quoted(Math.min(ratePpm, other.ratePpm), Math.max(until, other.until), token);
+    long until() {
+      return rest.until;
+    }
+
+    long rateAt(long height) {
+      return height <= cheapest.until ? cheapest.ratePpm : rest.ratePpm;
+    }
+
+    /** As strict as both, from this height on. One of them must stand. */
+    Quoted and(@Nullable Quoted other, long height) {
+      if (other == null) {
+        return this;
+      }
+      List<Hold> holds =
+          Stream.of(cheapest, rest, other.cheapest, other.rest)
+              .filter(hold -> hold.until >= height)
+              .sorted(
+                  Comparator.comparingLong(Hold::ratePpm).thenComparingLong(hold -> -hold.until))
+              .toList();
+      Hold first = holds.getFirst();
+      Hold later =
+          holds.stream().filter(hold -> hold.until > first.until).reduce(Hold::and).orElse(first);
+      return new Quoted(first, later, token);
     }
 
     @Override
     public void write(Out out) {
-      out.u8(FORMAT).count(ratePpm).count(until).text(token);
+      out.u8(FORMAT).count(cheapest.ratePpm).count(cheapest.until).text(token);
+      out.count(rest.ratePpm).count(rest.until);
     }
   }
 
@@ -71,20 +108,15 @@ final class QuotedRates {
       long until = height + Math.ceilDiv(STANDS_FOR.toMillis(), host.network().params().blockMs());
       Blob id = idOf(token, open);
       Map<Blob, Blob> changes = makeRoom(quotes, id, height);
-      Quoted fresh = new Quoted(ratePpm, until, token);
-      // A quote that fails is not shown, though it may yet be saved. So this save loosens nothing.
-      Quoted strictest = fresh.and(holding(quotes, token, id, height));
+      Hold fresh = new Hold(ratePpm, until);
+      Quoted strictest =
+          new Quoted(fresh, fresh, token).and(holding(quotes, token, id, height), height);
       changes.put(id, new Blob(strictest.encode()));
-      Notes notes = new Notes(host, account);
-      notes.put(changes);
+      new Notes(host, account).put(changes);
       // What is added comes first, so that no open finds neither a quote nor the floor that has it.
       changes.forEach((key, note) -> keep(quotes, key, note));
       changes.forEach(
           (key, note) -> quotes.compute(key, (_, now) -> note.size() == 0 ? null : now));
-      if (ratePpm > strictest.ratePpm) {
-        quotes.put(id, fresh);
-        notes.putLater(Map.of(id, new Blob(fresh.encode())));
-      }
     }
   }
 
@@ -94,8 +126,9 @@ final class QuotedRates {
       return null;
     }
     String token = caller.token().getId();
-    Quoted quoted = holding(quotes, token, idOf(token, open), host.health().height());
-    return quoted == null ? null : quoted.ratePpm;
+    long height = host.health().height();
+    Quoted quoted = holding(quotes, token, idOf(token, open), height);
+    return quoted == null ? null : quoted.rateAt(height);
   }
 
   Command.Open hold(Caller caller, int account, Command.Open open) {
@@ -121,19 +154,20 @@ final class QuotedRates {
     Map<Blob, Blob> changes = new HashMap<>();
     quotes.forEach(
         (key, quoted) -> {
-          if (quoted.until < height) {
+          if (quoted.until() < height) {
             changes.put(key, Blob.EMPTY);
           }
         });
     if (changes.isEmpty() && quotes.size() >= mostPerParty && !quotes.containsKey(id)) {
       quotes.entrySet().stream()
           .filter(entry -> !entry.getKey().equals(floorOf(entry.getValue().token)))
-          .min(Comparator.comparingLong(entry -> entry.getValue().until))
+          .min(Comparator.comparingLong(entry -> entry.getValue().until()))
           .ifPresent(
               oldest -> {
                 Blob floor = floorOf(oldest.getValue().token);
                 changes.put(oldest.getKey(), Blob.EMPTY);
-                changes.put(floor, new Blob(oldest.getValue().and(quotes.get(floor)).encode()));
+                changes.put(
+                    floor, new Blob(oldest.getValue().and(quotes.get(floor), height).encode()));
               });
     }
     return changes;
@@ -168,7 +202,7 @@ final class QuotedRates {
 
   private static @Nullable Quoted standing(Map<Blob, Quoted> quotes, Blob id, long height) {
     Quoted quoted = quotes.get(id);
-    return quoted == null || quoted.until < height ? null : quoted;
+    return quoted == null || quoted.until() < height ? null : quoted;
   }
 
   private static Blob floorOf(String token) {

@@ -71,11 +71,13 @@ record Quotes(Host host, Names names, QuotedRates quoted, Caller caller) {
       quote.setInterestForLife(quote.getInterestForLife() + line.getInterestForLife());
     }
     long priceNow = quote.getPathList().stream().mapToLong(Quote.Hub::getRatePpm).sum();
-    if (!query.getKeepEarlier()) {
+    if (query.getKeepEarlier()) {
+      quote.setAcceptRatePpm(
+          Math.min(priceNow, requireNonNullElse(quoted.get(caller, account, open), priceNow)));
+    } else {
       quoted.put(caller, account, open, priceNow);
+      quote.setAcceptRatePpm(priceNow);
     }
-    quote.setAcceptRatePpm(
-        Math.min(priceNow, requireNonNullElse(quoted.get(caller, account, open), priceNow)));
     if (forward != null) {
       quote.setWarning(
           new ForwardReport(forward, host.directory().fixings())

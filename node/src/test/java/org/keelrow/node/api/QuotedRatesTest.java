@@ -33,7 +33,7 @@ class QuotedRatesTest {
     }
     assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(100);
     assertThat(quoted.get(DESK, ALICE, open(2))).isEqualTo(100);
-    assertThat(quoted.get(DESK, ALICE, open(4))).isEqualTo(400);
+    assertThat(quoted.get(DESK, ALICE, open(4))).isEqualTo(100);
     assertThat(quoted.get(caller("other"), ALICE, open(1))).isNull();
     host.height = 4 + HOUR;
     assertThat(quoted.get(DESK, ALICE, open(1))).isNull();
@@ -51,11 +51,23 @@ class QuotedRatesTest {
     assertThatThrownBy(() -> quoted.put(DESK, ALICE, open(1), 200)).isInstanceOf(Refused.class);
     assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(100);
     assertThat(host.submitted.stream().map(ScriptedHost.Submitted::command).distinct()).hasSize(1);
+  }
 
-    host.script = _ -> Reply.Done.with(1);
-    quoted.put(DESK, ALICE, open(1), 200);
+  @Test
+  void aDearerQuoteHoldsOnlyOnceTheCheaperOneHasLapsed() {
+    ScriptedHost host = new ScriptedHost(folder);
+    QuotedRates quoted = new QuotedRates(host, 2);
+    for (long rate : new long[] {150, 100, 200, 300}) {
+      host.height++;
+      quoted.put(DESK, ALICE, open(1), rate);
+    }
+    host.height += HOUR - 2;
+    assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(100);
+    host.height++;
+    quoted.put(DESK, ALICE, open(1), 300);
     assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(200);
-    assertThat(host.submitted.stream().map(ScriptedHost.Submitted::command).distinct()).hasSize(2);
+    host.height += 2;
+    assertThat(quoted.get(DESK, ALICE, open(1))).isEqualTo(300);
   }
 
   private static Caller caller(String id) {

@@ -92,7 +92,9 @@ public record Event(
     MATURITY_DELAYED,
     /** An ask on an open contract was rejected or withdrawn. The amount is its id. */
     ASK_REJECTED,
-    /** It could not move to a smaller lease yet. The amount is this end's stake that waits for that. */
+    /**
+     * It could not move to a smaller lease yet. The amount is this end's stake that waits for that.
+     */
     RESIZE_DELAYED,
     /** A renewal that the first end offered has been passed over. Its booking has that term. */
     RENEWAL_UNFINISHED

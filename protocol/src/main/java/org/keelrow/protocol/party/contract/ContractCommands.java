@@ -123,7 +123,8 @@ final class ContractCommands {
     Step step = ContractMoves.plainMove(contract.side, id);
     requireOpen(c, contract, step);
     Refusal.WRONG_STATE.unless(
-        contract.side == Side.FIRST || (reroute.scope().ratePpm() == null && !reroute.route().stay()),
+        contract.side == Side.FIRST
+            || (reroute.scope().ratePpm() == null && !reroute.route().stay()),
         "the other end pays the hubs, so only it can name a price or choose to stay");
     ask(c, contract, step, reroute.route(), reroute.scope());
     return null;

@@ -49,7 +49,7 @@ public final class ContractMachine extends Machine<ContractState> {
                 || (contract.isLive()
                     && contract.funding.leases().size() == 1
                     && contract.asks.isEmpty()
- && contract.resize.need() == Resize.Need.NONE));
+                    && contract.resize.need() == Resize.Need.NONE));
     c.agenda.add(contract.firstVisit(), address);
     if (!atRest) {
       c.agenda.add(0, address);

@@ -140,7 +140,8 @@ public final class ContractRecord {
     OptionalLong settlingSince = in.isDone() ? OptionalLong.empty() : Heights.read(in);
     Map<StepId, Long> prices = in.isDone() ? Map.of() : readPrices(in, asks);
     // An older record may stand on a lease that an earlier release failed to shrink.
-    boolean mayBeTooLarge = versions.side == Side.FIRST && changedIn > 0 && phase.endedAt().isEmpty();
+    boolean mayBeTooLarge =
+        versions.side == Side.FIRST && changedIn > 0 && phase.endedAt().isEmpty();
     Resize resize =
         in.isDone()
             ? new Resize(mayBeTooLarge ? Resize.Need.WHILE_ON_HUBS : Resize.Need.NONE, 0, 0)

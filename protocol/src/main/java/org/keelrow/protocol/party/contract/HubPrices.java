@@ -81,8 +81,8 @@ final class HubPrices {
   }
 
   /**
-   * Whether the hub has raised its rate since the owner asked for an open with no price. It may have
-   * done so on seeing the first try, or on a word from the other end.
+   * Whether the hub has raised its rate since the owner asked for an open with no price. It may
+   * have done so on seeing the first try, or on a word from the other end.
    */
   static boolean hasRisen(ContractContext c, ContractState contract, int hub) {
     return !contract.isOpened()

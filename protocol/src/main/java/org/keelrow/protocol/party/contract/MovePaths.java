@@ -17,7 +17,8 @@ final class MovePaths {
 
   /**
    * In order of preference, each found only when it is needed. A resize stays on its path if it
-   * can, and so does a move off a lease that is dearer to renew than to replace. A re-route leaves all its hubs, or else at least one.
+   * can, and so does a move off a lease that is dearer to renew than to replace. A re-route leaves
+   * all its hubs, or else at least one.
    */
   static Stream<List<Integer>> find(ContractContext c, ContractState contract, Amounts stakes) {
     return find(c, contract, stakes, _ -> false);
@@ -50,7 +51,8 @@ final class MovePaths {
   }
 
   /** That is so when one of its hubs has raised its rate and another has lowered its own. */
-  private static boolean isCheaperAfresh(ContractContext c, ContractState contract, LeaseFacts backing) {
+  private static boolean isCheaperAfresh(
+      ContractContext c, ContractState contract, LeaseFacts backing) {
     Ask move = ContractMoves.current(contract);
     return (move == null || ContractMoves.isUnprompted(move.step()))
         && backing.decline() == null

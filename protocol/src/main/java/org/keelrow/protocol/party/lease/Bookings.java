@@ -39,12 +39,18 @@ final class Bookings {
       long interest,
       long amount,
       String text) {
-    LeaseVersion.Active ended = lease.isFirst() && kind == Event.Kind.LEASE_RENEWED ? lease.active() : null;
+    LeaseVersion.Active ended =
+        lease.isFirst() && kind == Event.Kind.LEASE_RENEWED ? lease.active() : null;
     Booking booking = lease.isHub() ? null : atAnEnd(c, kind, lease, amount, ended);
     c.journal.money(kind, lease.address, channel, change, interest, amount, text, booking);
   }
 
-  private static Booking atAnEnd(LeaseContext c, Event.Kind kind, LeaseState lease, long amount, LeaseVersion.@Nullable Active term) {
+  private static Booking atAnEnd(
+      LeaseContext c,
+      Event.Kind kind,
+      LeaseState lease,
+      long amount,
+      LeaseVersion.@Nullable Active term) {
     String reference = lease.reference();
     if (reference == null) {
       ContractFacts contract = c.port.contract(lease.terms.contract());
