@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import java.util.Locale;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +85,7 @@ public final class Keelrow {
   boolean version;
 
   public static void main(String[] args) {
+    Locale.setDefault(Locale.ROOT); // Some locales have digits of their own.
     // A supervisor's log says what it does; any other command's libraries speak only of trouble.
     System.setProperty("org.slf4j.simpleLogger.log.org.keelrow.deploy", "info");
     if (args.length == 0 || !args[0].equals("drill")) {

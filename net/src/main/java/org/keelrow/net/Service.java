@@ -9,6 +9,11 @@ import org.slf4j.LoggerFactory;
 
 /** The {@code main} that the three kinds of process share. */
 public final class Service {
+  static {
+    // Some locales have digits of their own. This comes before the logger makes its date format.
+    Locale.setDefault(Locale.ROOT);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Service.class);
 
   private Service() {}

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.PlainFiles;
@@ -26,6 +27,12 @@ import org.slf4j.LoggerFactory;
 public record Damage(Path data) {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
   private static final String NOTE = "damage.txt";
+  private static final Pattern UNREADABLE =
+      Pattern.compile("No such file or directory|Input/output error");
+  private static final Pattern WRITING =
+      Pattern.compile(
+          "[Ww]hile (appending|pwrite|f?(data)?sync|ftruncate|fallocate|closing|renaming|link"
+              + "|open a file for appending)");
 
   /** A file does not hold what was written to it. */
   public static final class Found extends IOException {
@@ -108,13 +115,17 @@ public record Damage(Path data) {
     return data.resolve("damaged");
   }
 
-  /** A full disk, a lock, a permission or a lack of descriptors says nothing against the files. */
+  /**
+   * A full disk, a lock, a permission or a lack of descriptors says nothing against the files. Nor
+   * does a failed write, which one fault of shared storage could give every keeper at once.
+   */
   private static boolean isDamage(RocksDBException e) {
     Status status = e.getStatus();
+    String message = String.valueOf(e.getMessage());
     return status != null
         && (status.getCode() == Status.Code.Corruption
             || (status.getCode() == Status.Code.IOError
-                && String.valueOf(e.getMessage())
-                    .matches("(?s).*(No such file or directory|Input/output error).*")));
+                && UNREADABLE.matcher(message).find()
+                && !WRITING.matcher(message).find()));
   }
 }

@@ -9,6 +9,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 class DamageTest {
   @Test
@@ -25,5 +27,19 @@ class DamageTest {
       assertThat(files.filter(file -> file.endsWith("file")).map(file -> file.toFile().length()))
           .containsExactlyInAnyOrder(9000L, 10L);
     }
+  }
+
+  @Test
+  void aFailedReadIsDamageAndAFailedWriteIsNot(@TempDir Path data) {
+    Damage damage = new Damage(data);
+    assertThat(damage.note(ioError("While appending to file: 000008.log"))).isFalse();
+    assertThat(damage.note(ioError("While fdatasync: 000008.log"))).isFalse();
+    assertThat(damage.note(ioError("While pread offset 0 len 99: 000009.sst"))).isTrue();
+  }
+
+  private static RocksDBException ioError(String what) {
+    String message = what + ": Input/output error";
+    return new RocksDBException(
+        message, new Status(Status.Code.IOError, Status.SubCode.None, message));
   }
 }

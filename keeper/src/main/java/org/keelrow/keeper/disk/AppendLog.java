@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,10 +19,10 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Damage;
+import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PlainFiles;
 
 /**
@@ -34,12 +35,12 @@ import org.keelrow.net.PlainFiles;
  */
 final class AppendLog implements AutoCloseable {
   private static final int HEADER = 2 * Integer.BYTES;
-  private static final String SUFFIX = ".log";
 
   /** For a reader it grows to this many times its usual size, if as much again is free. */
   private static final int TIMES_FOR_READERS = 4;
 
   private final Path folder;
+  private final NumberedFiles files;
   private final Limits limits;
   private final TreeSet<Integer> segments = new TreeSet<>();
 
@@ -57,12 +58,8 @@ final class AppendLog implements AutoCloseable {
     this.folder = PlainFiles.createFolder(folder);
     this.limits = limits;
 
-    try (Stream<Path> files = Files.list(folder)) {
-      files
-          .map(path -> path.getFileName().toString())
-          .filter(name -> name.matches("[0-9]{10}\\" + SUFFIX))
-          .forEach(name -> segments.add(Integer.parseInt(name, 0, 10, 10)));
-    }
+    this.files = new NumberedFiles(folder, 10, ".log");
+    files.list().forEach(segment -> segments.add(Math.toIntExact(segment)));
   }
 
   /**
@@ -240,8 +237,22 @@ final class AppendLog implements AutoCloseable {
     }
   }
 
-  /** Returns null unless a whole record was written at this address. */
-  private static byte @Nullable [] read(FileChannel from, long address) throws IOException {
+  /**
+   * Returns null unless a whole record was written at this address.
+   *
+   * @throws Damage.Found if the disk cannot read it
+   */
+  private byte @Nullable [] read(FileChannel from, long address) throws IOException {
+    try {
+      return readWhole(from, address);
+    } catch (ClosedChannelException stopping) {
+      throw stopping;
+    } catch (IOException e) {
+      throw new Damage.Found(path(segment(address)) + " cannot be read: " + e.getMessage());
+    }
+  }
+
+  private static byte @Nullable [] readWhole(FileChannel from, long address) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER);
     int offset = (int) address;
     if (!fill(header, from, offset)) {
@@ -273,7 +284,7 @@ final class AppendLog implements AutoCloseable {
   }
 
   private Path path(int segment) {
-    return folder.resolve("%010d%s".formatted(segment, SUFFIX));
+    return files.path(segment);
   }
 
   private static long address(int segment) {

@@ -13,9 +13,9 @@ import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
@@ -44,7 +44,7 @@ public final class ArchiveFiles implements Archive {
       zipped.write(new Out().u8(FORMAT).list(events).toBytes());
     }
     long last = events.getLast().number();
-    PrivateFiles.write(file(account, last), bytes.toByteArray());
+    PrivateFiles.write(filesOf(account).path(last), bytes.toByteArray());
     endsOf(account).add(last);
   }
 
@@ -56,12 +56,14 @@ public final class ArchiveFiles implements Archive {
 
   @Override
   public boolean read(int account, long after, Predicate<Event> visitor) {
+    long seen = after; // Runs overlap if a node once archived without seeing its earlier files.
     for (long last : endsOf(account).tailSet(after, false)) {
-      for (Event event : events(file(account, last))) {
-        if (event.number() > after && !visitor.test(event)) {
+      for (Event event : events(filesOf(account).path(last))) {
+        if (event.number() > seen && !visitor.test(event)) {
           return false;
         }
       }
+      seen = last;
     }
     return true;
   }
@@ -75,8 +77,8 @@ public final class ArchiveFiles implements Archive {
     }
   }
 
-  private Path file(int account, long last) {
-    return folder.resolve(Integer.toString(account)).resolve("%015d%s".formatted(last, SUFFIX));
+  private NumberedFiles filesOf(int account) {
+    return new NumberedFiles(folder.resolve(Integer.toString(account)), 15, SUFFIX);
   }
 
   private NavigableSet<Long> endsOf(int account) {
@@ -85,13 +87,10 @@ public final class ArchiveFiles implements Archive {
 
   private NavigableSet<Long> list(int account) {
     NavigableSet<Long> found = new ConcurrentSkipListSet<>();
-    Path own = folder.resolve(Integer.toString(account));
+    Path own = filesOf(account).folder();
     if (Files.exists(own)) {
-      try (Stream<Path> files = Files.list(own)) {
-        files
-            .map(file -> file.getFileName().toString())
-            .filter(name -> name.matches("\\d{15}\\.events\\.gz"))
-            .forEach(name -> found.add(Long.parseLong(name.replace(SUFFIX, ""))));
+      try {
+        found.addAll(filesOf(account).list());
       } catch (IOException e) {
         throw new UncheckedIOException("cannot list the archive's " + own, e);
       }
