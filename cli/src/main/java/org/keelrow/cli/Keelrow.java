@@ -1,9 +1,9 @@
 package org.keelrow.cli;
 
-import java.util.Locale;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.keelrow.check.CheckCommand;
 import org.keelrow.cli.client.BlotterCommands;

@@ -30,6 +30,10 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
   private static final long COPY_NANOS_PER_BYTE = 20;
 
   void run() throws IOException, InterruptedException {
+    if (loop.call(() -> replica().condition()) == Replica.Condition.DAMAGED) {
+      mend();
+      return;
+    }
     Proofs proofs = proofs();
     List<Position> after = loop.call(() -> replica().fetchAfter(null));
     while (!after.isEmpty()) {
@@ -54,6 +58,13 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
       requireSameLog(proofs().sealOf(first));
     }
     return download(first, List.of());
+  }
+
+  /** A peer that is asked for a copy makes a fresh one, so a later try may do. */
+  private void mend() throws IOException, InterruptedException {
+    if (!(peer.fetch(List.of()) instanceof Message.Copy first && copy(first))) {
+      throw new IOException("its copy is older than the damaged records here");
+    }
   }
 
   /** Takes an earlier copy, if the entries after it prove that our records were never saved. */

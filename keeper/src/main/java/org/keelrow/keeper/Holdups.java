@@ -18,6 +18,9 @@ final class Holdups {
     Set<String> reasons = new TreeSet<>();
     for (Fingerprint node : roster.peersByNode().keySet()) {
       Replica replica = vault.replica(node);
+      if (replica.condition() == Replica.Condition.UNCHECKED) {
+        reasons.add("; it is still checking its own records");
+      }
       nodes += replica.counts() && replica.holdups().isEmpty() ? 0 : 1;
       for (Holdup holdup : replica.holdups()) {
         reasons.add(

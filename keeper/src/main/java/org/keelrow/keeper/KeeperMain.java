@@ -49,6 +49,7 @@ public final class KeeperMain implements AutoCloseable {
         Monitor.start(
             config,
             new Problems()
+                .watch(server::recordsProblem)
                 .watch(server::peersProblem)
                 .watch(watch::problem)
                 .watch(server::quotaProblem)

@@ -2,11 +2,15 @@ package org.keelrow.keeper;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
+import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -17,12 +21,16 @@ import org.keelrow.net.Transport;
 
 /** A keeper's backup service: holds the logs of the nodes that it serves. */
 public final class KeeperServer implements AutoCloseable {
+  /** How long a stop waits for peers to take its pledges. */
+  private static final Duration LEAVING = Duration.ofSeconds(2);
+
   private final Transport transport;
   private final Vault vault;
   private final SyncLoop loop;
   private final Peers peers;
   private final Quotas quotas;
   private final Refills refills;
+  private final SealCheck sealCheck;
   private final Uploads uploads = new Uploads();
   private final Transport.Listener listener;
 
@@ -50,6 +58,7 @@ public final class KeeperServer implements AutoCloseable {
                 peer -> peers.roster().admitted().contains(peer),
                 new Requests(vault, loop, peers, uploads, refills, quotas));
     loop.start(peers::tick);
+    sealCheck = new SealCheck(vault, loop);
   }
 
   public Endpoint endpoint() {
@@ -69,6 +78,8 @@ public final class KeeperServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    leave();
+    sealCheck.close();
     listener.close();
     quotas.close();
     refills.close();
@@ -83,6 +94,18 @@ public final class KeeperServer implements AutoCloseable {
   @Nullable Problem peersProblem() {
     return loop.call(() -> Optional.ofNullable(Holdups.problem(vault, peers.roster())))
         .orElse(null);
+  }
+
+  /** Null unless the records of one of its nodes differ from their seal. */
+  @Nullable Problem recordsProblem() {
+    long damaged =
+        loop.call(
+            () -> replicas().filter(each -> each.condition() == Replica.Condition.DAMAGED).count());
+    return damaged == 0
+        ? null
+        : Problem.fault(
+            "disk_damaged",
+            "has damaged records of " + damaged + " of its nodes, and needs a copy from a peer");
   }
 
   void report(Scrape scrape) {
@@ -107,5 +130,20 @@ public final class KeeperServer implements AutoCloseable {
 
   SyncLoop loop() {
     return loop;
+  }
+
+  /** With a peer away, an idle pledge lets it count after a restart even if its node has died. */
+  private void leave() {
+    long giveUp = System.nanoTime() + LEAVING.toNanos();
+    loop.execute(() -> replicas().forEach(Replica::leave));
+    while (System.nanoTime() - giveUp < 0
+        && loop.call(() -> replicas().anyMatch(Replica::needsCover))) {
+      LockSupport.parkNanos(LEAVING.toNanos() / 100);
+    }
+  }
+
+  /** On the loop. */
+  private Stream<Replica> replicas() {
+    return peers.roster().peersByNode().keySet().stream().map(vault::replica);
   }
 }

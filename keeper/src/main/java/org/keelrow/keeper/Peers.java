@@ -40,6 +40,7 @@ final class Peers implements AutoCloseable {
     long age;
     long writerHeardAt = -TICKS_A_SECOND;
     boolean counted;
+    boolean damaged;
   }
 
   private final Transport transport;
@@ -127,12 +128,21 @@ final class Peers implements AutoCloseable {
       known.counted = true;
       LOG.info("Caught up for node {}, at entry {}", node.brief(), replica.head().seq());
     }
+    boolean damaged = replica.condition() == Replica.Condition.DAMAGED;
+    if (damaged && !known.damaged) {
+      known.counted = false;
+      LOG.error(
+          "The records of node {} differ from their seal, so they will be copied from a peer",
+          node.brief());
+    }
+    known.damaged = damaged;
     boolean fed = known.age - known.writerHeardAt <= TICKS_A_SECOND;
     boolean inStep = fed && replica.isInStep();
     if (!fed) {
       replica.onWriterSilent();
     }
-    if (!inStep && !closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
+    boolean due = !inStep && (!damaged || known.age % TICKS_A_SECOND == 1);
+    if (due && !closed && catchingUp.size() < MAX_CATCH_UPS && !catchingUp.contains(node)) {
       replica.nextSource().ifPresent(peer -> catchUp(node, known, roster.peers(node).get(peer)));
     }
     boolean settled =

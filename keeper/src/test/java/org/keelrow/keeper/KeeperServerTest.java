@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.client.Restore;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
@@ -150,6 +154,48 @@ class KeeperServerTest {
     keepers.wipe(0);
     keepers.start(0);
     keepers.awaitCounting(0);
+    assertRestores(latest);
+  }
+
+  @Test
+  void aKeeperThatStoppedInGoodOrderCountsAgainThoughItsNodeAndTheThirdAreDown() throws Exception {
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      keepers.stop(2);
+      node.save(10);
+      keepers.awaitPledged(0, 1);
+      keepers.stop(0);
+      node.write(1);
+    }
+    keepers.start(0);
+    keepers.awaitCounting(0);
+    node(latest).close();
+    assertRestores(latest);
+  }
+
+  @Test
+  void aKeeperWhoseDatabaseForgotItsTablesCopiesThemBeforeItCounts() throws Exception {
+    MapCache latest = new MapCache();
+    try (TestNode node = node(latest)) {
+      node.save(20);
+      Position saved = new Restore(keepers.node, latest).reached();
+      Keepers.await("keeper 0 has it all", () -> keepers.committed(0).equals(saved));
+    }
+    keepers.stop(0);
+    keepers.start(0); // A start moves its log into tables.
+    keepers.stop(0);
+    Path records = keepers.data(0).resolve("records");
+    Path manifest = records.resolve(Files.readString(records.resolve("CURRENT")).strip());
+    try (FileChannel file = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 100);
+    }
+    keepers.start(0);
+    keepers.awaitCounting(0);
+
+    keepers.stop(0, 1, 2);
+    keepers.wipe(1);
+    keepers.wipe(2);
+    keepers.start(0, 1, 2);
     assertRestores(latest);
   }
 

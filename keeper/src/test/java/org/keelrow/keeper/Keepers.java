@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -103,6 +104,11 @@ public final class Keepers implements AutoCloseable {
 
   boolean counts(int keeper) {
     return get(keeper).counts(node.fingerprint());
+  }
+
+  Position committed(int keeper) {
+    KeeperServer server = get(keeper);
+    return server.loop().call(() -> server.vault().replica(node.fingerprint()).committed());
   }
 
   void awaitCounting(int... keepers) throws InterruptedException {

@@ -122,6 +122,24 @@ class WatchTest {
     }
   }
 
+  @Test
+  void theLastSaveIsShownAfterARestartThoughItsOtherHolderStaysDead() throws Exception {
+    try (Keepers keepers = new Keepers(folder)) {
+      try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), new MapCache())) {
+        keepers.awaitCounting(0, 1, 2);
+        save(node, 3);
+        keepers.stop(1);
+        save(node, 4);
+      }
+      keepers.stop(0, 2);
+      keepers.start(0, 1);
+      try (Watch watch = watch(keepers.get(0))) {
+        watch.onBlock(BLOCK);
+        Keepers.await("the last save is shown", () -> shown.contains(4L));
+      }
+    }
+  }
+
   private Watch watch(KeeperServer server) {
     Watch watch =
         new Watch(

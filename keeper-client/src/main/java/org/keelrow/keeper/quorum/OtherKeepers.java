@@ -3,6 +3,7 @@ package org.keelrow.keeper.quorum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import org.keelrow.keeper.quorum.Holdup.Reason;
 
 /** What a {@link Replica}'s two peers have told it since its start, taken together. */
@@ -67,12 +68,23 @@ final class OtherKeepers {
                     && !(replicaIsEmpty && head.equals(Position.START)));
   }
 
-  /** Those that are ahead take turns, since one may only say so. */
-  OptionalInt nextAhead(Position head) {
+  /** Whether one is away and the other is not. */
+  boolean missOne() {
+    return get(0).isAway() != get(1).isAway();
+  }
+
+  /** Whether a log that ends here may be saved, though only the one that is away could say so. */
+  boolean leaveInDoubt(Position head) {
+    Position theirs = get(get(0).isAway() ? 1 : 0).lastHead;
+    return missOne() && theirs != null && !theirs.isAfter(head);
+  }
+
+  /** Those whose heads will do take turns, since one may only say so. */
+  OptionalInt nextSource(Predicate<Position> willDo) {
     for (int turn = 0; turn < Replica.PEERS; turn++) {
       lastSource = (lastSource + 1) % Replica.PEERS;
       Position theirs = get(lastSource).head;
-      if (theirs != null && theirs.isAfter(head)) {
+      if (theirs != null && willDo.test(theirs)) {
         return OptionalInt.of(lastSource);
       }
     }

@@ -18,11 +18,18 @@ import org.keelrow.keeper.quorum.Message.Summary;
  * <p>The restarted keeper must still learn what it saved with the third, which only its node can
  * say. So while the node is silent and this peer's log equals its own, it makes the pledge
  * <em>idle</em>: it takes no entry until it has taken the pledge back. The peer then holds every
- * save, and <em>covers</em> it.
+ * save, and <em>covers</em> it. A keeper that is about to stop does so too, node or no node.
  */
 final class Peer {
   /** After this many unanswered probes it is taken to be away. */
   private static final int AWAY_PROBES = 5;
+
+  /** How the replica stands with its node. */
+  enum Activity {
+    FED,
+    SILENT,
+    LEAVING
+  }
 
   long incarnation;
 
@@ -103,9 +110,10 @@ final class Peer {
   }
 
   /** What to do about our pledge to this peer, if we have promised this epoch. */
-  Pledge pledgeDue(Peer third, long ourPromise, Position ourHead, boolean nodeIsSilent) {
+  Pledge pledgeDue(Peer third, long ourPromise, Position ourHead, Activity activity) {
     boolean isAhead = head != null && head.isAfter(ourHead);
-    if (third.unanswered == 0 || (keepsUsIdle && (!nodeIsSilent || isAhead))) {
+    boolean wantsEntries = activity == Activity.FED || (activity == Activity.SILENT && isAhead);
+    if (third.unanswered == 0 || (keepsUsIdle && wantsEntries)) {
       return mayHoldOurPledge() ? Pledge.TAKE_BACK : Pledge.KEEP;
     }
     // With two pledges out, a later life could go on by one and leave the other standing.
@@ -118,7 +126,8 @@ final class Peer {
     if (!holdsOurPledge) {
       return Pledge.GIVE;
     }
-    return nodeIsSilent && ourHead.equals(head) && !isCovering() ? Pledge.IDLE : Pledge.KEEP;
+    boolean hasAll = head != null && !ourHead.isAfter(head);
+    return !wantsEntries && hasAll && !isCovering() ? Pledge.IDLE : Pledge.KEEP;
   }
 
   void onRestarted(long newIncarnation) {

@@ -31,6 +31,18 @@ public final class Replica {
   /** A running node is heard twice as often. */
   private static final int SILENT_TICKS = 10;
 
+  /** Long enough for a peer that takes entries to have fetched the tail. */
+  private static final int DOUBT_TICKS = 30;
+
+  /** What is known of the records that the committed entries have made. */
+  public enum Condition {
+    SOUND,
+    /** They have not been compared with their seal since the keeper's start. */
+    UNCHECKED,
+    /** They differ from their seal. They are kept, as they are, until a copy replaces them. */
+    DAMAGED
+  }
+
   /** Takes the changes. They must be on disk before anything returned afterwards is sent. */
   public interface Storage {
     void promise(Promise promise);
@@ -41,7 +53,7 @@ public final class Replica {
     /** The next entry that is known to be saved, and so may be applied to the records. */
     void commit(Entry entry);
 
-    /** {@link #shared} has grown. */
+    /** {@link #shown} may have grown. */
     default void share() {}
   }
 
@@ -65,6 +77,9 @@ public final class Replica {
   private Position fencedAt;
 
   private int silentTicks;
+  private int doubtTicks;
+  private Condition condition = Condition.SOUND;
+  private boolean leaving;
   private Position sharedUpTo = Position.START;
   private Position sent = Position.START;
   private long view;
@@ -108,8 +123,35 @@ public final class Replica {
     return holds(sharedUpTo) ? tail.upTo(sharedUpTo.seq()) : List.of();
   }
 
+  /**
+   * The part of the tail that a watchtower answers from. That is the {@link #shared} part, unless
+   * only a keeper that is away could say whether the rest was saved, and the other knows of nothing
+   * later. To hold it back then could let a stale claim stand against a confirmed version.
+   */
+  public List<Entry> shown() {
+    return doubtTicks == DOUBT_TICKS ? tail.all() : shared();
+  }
+
   public boolean counts() {
-    return counts;
+    return counts && condition == Condition.SOUND;
+  }
+
+  public Condition condition() {
+    return condition;
+  }
+
+  public void setCondition(Condition found) {
+    condition = found;
+  }
+
+  /** Its keeper is about to stop. It takes no more entries, so that its pledge can be idle. */
+  public void leave() {
+    leaving = true;
+  }
+
+  /** Whether stopping now would keep it from counting again until an absent peer is back. */
+  public boolean needsCover() {
+    return counts && peers.missOne() && !isCovered();
   }
 
   /** Whether it counts and its node, when last heard, could send it all that it lacks. */
@@ -160,6 +202,9 @@ public final class Replica {
   public State onAppend(Append append) {
     promise(Promise.unproven(append.epoch()));
     onNodeHeard(append.epoch());
+    if (append.epoch() == promise.epoch()) {
+      doubtTicks = 0; // A running node says what is saved.
+    }
     if (append.epoch() < promise.epoch() || !takesEntries()) {
       inStep &= takesEntries();
       return state(append.round(), append.epoch(), State.NO_MATCH);
@@ -191,6 +236,12 @@ public final class Replica {
   public void tick() {
     silentTicks = Math.min(silentTicks + 1, SILENT_TICKS);
     peers.tick();
+    if (peers.leaveInDoubt(head())) {
+      doubtTicks = Math.min(doubtTicks + 1, DOUBT_TICKS);
+    }
+    if (doubtTicks == DOUBT_TICKS) {
+      storage.share();
+    }
   }
 
   /** Returns null if the probe is to go unanswered. */
@@ -234,6 +285,9 @@ public final class Replica {
     }
     promise(summary.promise());
     peers.get(peer).onSummary(summary);
+    if (!peers.leaveInDoubt(head())) {
+      doubtTicks = 0;
+    }
     Position common = summary.confirmed();
     if (confirms(common) && common.isAfter(committed()) && common.isAfter(sharedUpTo)) {
       sharedUpTo = common;
@@ -272,7 +326,12 @@ public final class Replica {
 
   /** The next peer to fetch from. */
   public OptionalInt nextSource() {
-    return takesEntries() ? peers.nextAhead(head()) : OptionalInt.empty();
+    if (condition == Condition.DAMAGED) {
+      return peers.nextSource(theirs -> !committed().isAfter(theirs));
+    }
+    return takesEntries()
+        ? peers.nextSource(theirs -> theirs.isAfter(head()))
+        : OptionalInt.empty();
   }
 
   /**
@@ -308,10 +367,7 @@ public final class Replica {
 
   /** Whether it would take a full copy as of this position. */
   public boolean wantsCopy(Position position) {
-    return !refusing
-        && !peers.keepUsIdle()
-        && position.isAfter(head())
-        && position.epoch() <= promise.epoch();
+    return !refusing && gainsBy(position) && position.epoch() <= promise.epoch();
   }
 
   /**
@@ -320,7 +376,7 @@ public final class Replica {
    * @return whether it replaces this replica's records; if not it is to be thrown away
    */
   public boolean onCopy(Position position) {
-    if (!position.isAfter(head()) || peers.keepUsIdle()) {
+    if (!gainsBy(position)) {
       return false;
     }
     restartFrom(position);
@@ -342,9 +398,17 @@ public final class Replica {
     return takesEntries() && committed().isAfter(copy) && wantsCopy(last);
   }
 
+  /** The entries that it must be given again, by {@link #replay}, if it takes this copy. */
+  public List<Entry> entriesBeyond(Position copy) {
+    return holds(copy)
+        ? tail.all().stream().filter(entry -> entry.seq() > copy.seq()).toList()
+        : List.of();
+  }
+
   /** Its records are now those of a copy. If it {@link #isPassedBy} that, the entries come next. */
   public void restartFrom(Position copy) {
     tail = new Tail(copy, List.of());
+    condition = Condition.SOUND;
     checkMerged();
   }
 
@@ -352,6 +416,13 @@ public final class Replica {
   public void replay(Entry entry, long committedThen) {
     if (accept(entry)) {
       commitUpTo(committedThen);
+    }
+  }
+
+  /** Repeats the {@link Storage#commit}s up to a position, after a restart. */
+  public void replayCommit(Position saved) {
+    if (holds(saved)) {
+      commitUpTo(saved.seq());
     }
   }
 
@@ -363,6 +434,13 @@ public final class Replica {
       inStep = false;
       storage.promise(next);
     }
+  }
+
+  /** A copy that mends its records need not be later, but must cost it no entry. */
+  private boolean gainsBy(Position copy) {
+    return copy.isAfter(head())
+        ? !leaving && !peers.keepUsIdle()
+        : condition == Condition.DAMAGED && holds(copy);
   }
 
   /** Only a later log may replace our tail, and a peer's word that its log is later won't do. */
@@ -439,18 +517,23 @@ public final class Replica {
    * could confirm one that a later epoch has passed by.
    */
   private boolean takesEntries() {
-    return !refusing && !peers.keepUsIdle() && (counts || peers.haveToldAllPromises());
+    return !refusing
+        && !leaving
+        && condition != Condition.DAMAGED
+        && !peers.keepUsIdle()
+        && (counts || peers.haveToldAllPromises());
   }
 
   private boolean votes() {
-    return counts && peers.allow(promise.epoch());
+    return counts() && peers.allow(promise.epoch());
   }
 
   private Pledge pledgeDue(int peer) {
-    Pledge due =
-        peers
-            .get(peer)
-            .pledgeDue(peers.get(1 - peer), promise.epoch(), head(), silentTicks == SILENT_TICKS);
+    Peer.Activity activity =
+        leaving
+            ? Peer.Activity.LEAVING
+            : silentTicks == SILENT_TICKS ? Peer.Activity.SILENT : Peer.Activity.FED;
+    Pledge due = peers.get(peer).pledgeDue(peers.get(1 - peer), promise.epoch(), head(), activity);
     return due != Pledge.TAKE_BACK && !counts ? Pledge.KEEP : due;
   }
 

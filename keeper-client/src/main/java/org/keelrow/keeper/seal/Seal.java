@@ -1,6 +1,7 @@
 package org.keelrow.keeper.seal;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.protocol.codec.Blob;
@@ -59,6 +60,18 @@ public record Seal(
                 Hash.read(in),
                 StateDigest.Total.read(in),
                 Blob.read(in, Signatures.MAX_BYTES)));
+  }
+
+  /**
+   * Whether a stored value is a seal of this state at this position. Who signed it is not asked.
+   */
+  public static boolean names(byte @Nullable [] value, Position position, StateDigest state) {
+    try {
+      Seal seal = of(new Write(KEY, value));
+      return seal.position().equals(position) && seal.state().equals(state.total());
+    } catch (Malformed notASeal) {
+      return false;
+    }
   }
 
   Position position() {

@@ -117,6 +117,39 @@ final class Simulation {
     referee.requireAllShown();
   }
 
+  /** The power fails while one keeper is behind, and another stays dead. */
+  void runUntilAPowerCut() {
+    workFor(300);
+    cutNodesFrom(random.nextInt(Writer.KEEPERS));
+    workFor(30);
+    nodes.forEach(node -> node.alive = false);
+    for (int index = 0; index < Writer.KEEPERS; index++) {
+      restart(index, false);
+    }
+    int dead = random.nextInt(Writer.KEEPERS);
+    peerPipes.get(Replica.PEERS * dead).stalled = true;
+    peerPipes.get(Replica.PEERS * dead + 1).stalled = true;
+    if (random.nextBoolean()) {
+      startNode();
+      cutNodesFrom(dead);
+    }
+    for (int step = 0; step < STEPS; step++) {
+      work(false);
+    }
+    Position last = referee.end();
+    assertThat(keepers)
+        .as("a keeper that runs defends the last save")
+        .anyMatch(keeper -> !keeper.equals(keepers.get(dead)) && defends(keeper.replica, last));
+    mend();
+    demandProgress();
+    referee.requireAllShown();
+  }
+
+  private static boolean defends(Replica replica, Position saved) {
+    return !saved.isAfter(replica.committed())
+        || replica.shown().stream().anyMatch(entry -> entry.position().equals(saved));
+  }
+
   private void workFor(int mostSteps) {
     for (int step = random.nextInt(mostSteps); step > 0; step--) {
       work(true);

@@ -31,6 +31,15 @@ class SimulationTest {
   }
 
   @Test
+  void theLastSaveIsDefendedAfterAPowerCutWithOneKeeperDead() {
+    for (long seed = 0; seed < SEEDS / 15; seed++) {
+      assertThatCode(new Simulation(seed, false)::runUntilAPowerCut)
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
   void aSeedReplays() {
     assertThat(LongStream.range(0, 20).map(seed -> run(seed, false)).toArray())
         .isEqualTo(LongStream.range(0, 20).map(seed -> run(seed, false)).toArray());

@@ -26,6 +26,7 @@ sealed interface Change extends Writable {
       case 1 -> new Promised(node, Packet.readProof(in, in.count()));
       case 2 -> new Appended(node, in.count(), Packet.readEntry(in));
       case 3 -> new Installed(node, in.id(), Packet.readPosition(in));
+      case 4 -> new Committed(node, Packet.readPosition(in));
       default -> throw new Malformed("unknown change");
     };
   }
@@ -45,6 +46,14 @@ sealed interface Change extends Writable {
     @Override
     public void write(Out out) {
       Packet.put(begin(out, node, 2).count(committed), entry);
+    }
+  }
+
+  /** The node's log is known to be saved up to this position. */
+  record Committed(Fingerprint node, Position position) implements Change {
+    @Override
+    public void write(Out out) {
+      Packet.put(begin(out, node, 4), position);
     }
   }
 

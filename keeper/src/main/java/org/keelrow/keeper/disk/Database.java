@@ -15,11 +15,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.damage.Scrubber;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.Seal;
+import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -43,7 +47,29 @@ final class Database implements AutoCloseable {
   private static final String NEW_FILE = ".new";
 
   /** A node's records, as of the checkpoint. After a crash they may be ahead until the next. */
-  record Contents(Checkpoint checkpoint, byte @Nullable [] seal, Cursor records) {}
+  record Contents(Checkpoint checkpoint, byte @Nullable [] seal, Cursor records) {
+    /** Reads and closes the records. Those from before sealing have nothing to differ from. */
+    boolean matchesSeal(IntConsumer eachAccount) throws InterruptedException {
+      Position position = checkpoint.replica().committed();
+      StateDigest found = new StateDigest();
+      try (records) {
+        int account = -1;
+        for (Write next; position.isSealed() && (next = records.next()) != null; ) {
+          if (Thread.interrupted()) {
+            throw new InterruptedException();
+          }
+          if (Records.account(next.key()) != account) {
+            account = Records.account(next.key());
+            eachAccount.accept(account);
+          }
+          if (!Seal.isKey(next.key())) {
+            found.add(next);
+          }
+        }
+      }
+      return !position.isSealed() || Seal.names(seal, position, found);
+    }
+  }
 
   private final Path folder;
   private final Tuning tuning = new Tuning();

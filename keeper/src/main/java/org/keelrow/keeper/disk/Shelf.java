@@ -37,14 +37,14 @@ final class Shelf implements Replica.Storage {
     return space;
   }
 
-  /** A key's value in the part of the tail that is known to be saved. From any thread. */
+  /** A key's value in the part of the tail that is {@link Replica#shown}. From any thread. */
   byte @Nullable [] sharedValue(byte[] key) {
     return sharedValues.isEmpty() ? null : sharedValues.get(new Blob(key));
   }
 
   /** Brings {@link #sharedValue} up to date, and says whether any of the tail is shared. */
   boolean publishShared() {
-    List<Entry> now = replica.shared();
+    List<Entry> now = replica.shown();
     if (!now.equals(shared)) {
       Map<Blob, byte[]> values = new HashMap<>();
       for (Entry entry : now) {
@@ -103,6 +103,7 @@ final class Shelf implements Replica.Storage {
       switch (change) {
         case Change.Promised promised -> replica.promise(promised.promise());
         case Change.Appended appended -> replica.replay(appended.entry(), appended.committed());
+        case Change.Committed committed -> replica.replayCommit(committed.position());
         case Change.Installed installed -> {
           replica.restartFrom(installed.position());
           install(installed.space(), installed.position());

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -54,6 +55,10 @@ public final class Vault implements AutoCloseable {
   private final Intake intake;
   private final AtomicInteger checkpointsInIntake = new AtomicInteger();
   private final Set<Shelf> sharing = new HashSet<>();
+
+  /** Those that have committed entries since the last sync. */
+  private final Set<Shelf> advanced = new HashSet<>();
+
   private final List<Integer> dropped = new ArrayList<>();
 
   /** Where in the log each one that is catching up will go on. */
@@ -113,6 +118,8 @@ public final class Vault implements AutoCloseable {
 
   /** Puts all changes so far on disk. */
   public void sync() {
+    advanced.forEach(shelf -> log(new Change.Committed(shelf.node, shelf.replica.committed())));
+    advanced.clear();
     log.sync();
     sharing.removeIf(shelf -> !shelf.publishShared());
     // A full copy starts at a checkpoint, which must be well within the retained log.
@@ -154,12 +161,14 @@ public final class Vault implements AutoCloseable {
   /** The same, or with entries that follow it if the replica {@link Replica#isPassedBy} them. */
   public boolean install(Fingerprint node, IncomingCopy copy, Position at, List<Entry> after) {
     Shelf shelf = shelf(node);
+    List<Entry> kept = shelf.replica.entriesBeyond(at);
     if (shelf.replica.isPassedBy(at, after)) {
       shelf.replica.restartFrom(at);
     } else if (!shelf.replica.onCopy(at)) {
       return false;
     }
     shelf.install(copy.keep(), at);
+    kept.forEach(entry -> shelf.replica.replay(entry, at.seq()));
     shelf.replica.onEntries(new Message.Entries(at, 0, after));
     copy.accounts().forEach(account -> accounts.note(shelf, account));
     observers.forEach(Observer::onCopy);
@@ -212,6 +221,31 @@ public final class Vault implements AutoCloseable {
     database.close();
   }
 
+  /** The nodes that it holds a log of. Any thread may call it. */
+  public List<Fingerprint> nodes() {
+    return List.copyOf(shelves.keySet());
+  }
+
+  /**
+   * Reads all of a node's stored records, on any thread, and compares them with their seal.
+   *
+   * @return what is to be run on the vault's thread, to tell the replica
+   */
+  public Runnable compareWithSeal(Fingerprint node) throws InterruptedException {
+    Shelf shelf = Objects.requireNonNull(shelves.get(node));
+    Database.Contents contents = database.read(node);
+    if (contents == null) {
+      return () -> {};
+    }
+    // The list of accounts has no seal, and may have lost a table too.
+    boolean sound = contents.matchesSeal(account -> accounts.note(shelf, account));
+    return () -> {
+      if (shelf.space() == contents.checkpoint().space()) {
+        shelf.replica.setCondition(sound ? Replica.Condition.SOUND : Replica.Condition.DAMAGED);
+      }
+    };
+  }
+
   /** Reads all of its files once. The scrubber's thread calls it. */
   public void check(Scrubber scrubber) throws IOException, RocksDBException {
     database.check(scrubber);
@@ -232,6 +266,9 @@ public final class Vault implements AutoCloseable {
   }
 
   void onCommitted(Shelf shelf, Entry entry) {
+    if (!replaying) {
+      advanced.add(shelf);
+    }
     int space = shelf.space();
     intake.add(
         () -> {
@@ -278,6 +315,9 @@ public final class Vault implements AutoCloseable {
     awaitStored();
     for (Shelf shelf : shelves.values()) {
       spaces.add(shelf.space());
+      if (shelf.replica.committed().isSealed()) {
+        shelf.replica.setCondition(Replica.Condition.UNCHECKED);
+      }
       database.accounts(shelf.space()).forEach(account -> accounts.note(shelf, account));
       shelf.replica.stored().tail().forEach(entry -> accounts.note(shelf, entry));
     }

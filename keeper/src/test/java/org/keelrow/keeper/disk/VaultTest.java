@@ -61,6 +61,41 @@ class VaultTest {
   }
 
   @Test
+  void theNewsThatTheLastEntryIsSavedOutlastsARestart() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 0, "saved");
+      vault.replica(NODE).onAppend(new Message.Append(1, 1, Position.START, 1, 1, List.of()));
+      vault.sync();
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.values(KEY)).containsExactly("saved".getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void aCopyThatMendsDamagedRecordsCostsNoEntry() throws IOException {
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 1, "first");
+      append(vault, 1, 2, "second");
+      append(vault, 1, 2, "tail");
+      vault.replica(NODE).setCondition(Replica.Condition.DAMAGED);
+      assertThat(vault.replica(NODE).counts()).isFalse();
+      try (IncomingCopy copy = vault.beginCopy()) {
+        copy.add(writes("mended"));
+        copy.finish();
+        assertThat(vault.install(NODE, copy, new Position(1, 1))).isFalse();
+        assertThat(vault.install(NODE, copy, new Position(1, 2))).isTrue();
+      }
+      assertThat(vault.replica(NODE).counts()).isTrue();
+      vault.sync();
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.replica(NODE).head()).isEqualTo(new Position(1, 3));
+      assertThat(vault.values(KEY)).containsExactly("mended".getBytes(UTF_8));
+    }
+  }
+
+  @Test
   void aReplacedTailNeverReachesTheRecords() throws IOException {
     try (Vault vault = new Vault(folder, TINY)) {
       append(vault, 1, 0, "saved");

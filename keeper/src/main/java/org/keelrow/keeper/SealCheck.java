@@ -1,0 +1,59 @@
+package org.keelrow.keeper;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.keelrow.keeper.disk.Vault;
+import org.keelrow.net.Fingerprint;
+
+/**
+ * Compares each node's records with their seal, at the start and then now and again. Checksums do
+ * not show a table that the database has forgotten.
+ *
+ * <p>A node that signs a wrong seal causes a difference too. So only that node's records are taken
+ * to be damaged, and not the disk, which other nodes need.
+ */
+final class SealCheck implements AutoCloseable {
+  private static final long LEAST_REST_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** It cannot rest within a node's records, since it keeps replaced files on the disk. */
+  private static final int REST_PER_WORK = 99;
+
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("seal-check").factory());
+
+  SealCheck(Vault vault, SyncLoop loop) {
+    thread.execute(() -> run(vault, loop));
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    thread.close();
+  }
+
+  private static void run(Vault vault, SyncLoop loop) {
+    try {
+      while (true) {
+        long began = System.nanoTime();
+        for (Fingerprint node : smallestFirst(vault)) {
+          loop.execute(vault.compareWithSeal(node));
+        }
+        long rest = Math.max(LEAST_REST_NANOS, REST_PER_WORK * (System.nanoTime() - began));
+        Thread.sleep(Duration.ofNanos(rest));
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static List<Fingerprint> smallestFirst(Vault vault) {
+    Map<Fingerprint, Long> bytes =
+        vault.nodes().stream().collect(Collectors.toMap(node -> node, vault::bytes));
+    return bytes.keySet().stream().sorted(Comparator.comparing(bytes::get)).toList();
+  }
+}
