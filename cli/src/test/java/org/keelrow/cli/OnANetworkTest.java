@@ -94,6 +94,8 @@ class OnANetworkTest {
     as("charterer", "contract top-up T1 --to 90,000").done();
     String reroute = "contract reroute T1 --via london,athens,singapore";
     assertThat(as("charterer", reroute).failed(1)).contains("the hubs ask 25.5%", "--accept-rate");
+    as("charterer", reroute + " --accept-rate 25.4%").failed(1);
+    assertThat(as("charterer", "contract show T1").done()).doesNotContain("25.4%");
     assertThat(as("charterer", reroute + " --accept-rate 25.5%").done())
         .contains("london > athens > singapore");
     assertThat(as("shipowner", "contract accept-rate T1 --rate 30%").failed(1))
@@ -200,7 +202,8 @@ class OnANetworkTest {
     as("athens", "hub offer --rate 12%").done();
     await("parties --as charterer", "12%");
     // With this collateral no trust that another test has given approves it.
-    as("charterer", "contract open --wait 1ms --ref DEAR" + trade).failed(3);
+    assertThat(as("charterer", "contract open --json --wait 1ms --ref DEAR" + trade).failed(3))
+        .contains("--accept-rate");
     approve("shipowner", "DEAR", "--ask");
     await("contract show DEAR --as charterer", "the first end has accepted 25.5%");
     as("athens", "hub offer --rate 9%").done();
