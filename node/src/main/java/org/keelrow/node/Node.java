@@ -17,6 +17,7 @@ import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
@@ -128,14 +129,15 @@ public final class Node implements Host, AutoCloseable {
             signers,
             (account, signer) ->
                 new Setup(
-                    account,
-                    signer,
-                    network,
-                    directory,
-                    StandardRules.BOOK,
-                    books,
-                    policy,
-                    () -> overQuota));
+                        account,
+                        signer,
+                        network,
+                        directory,
+                        StandardRules.BOOK,
+                        books,
+                        policy,
+                        () -> overQuota)
+                    .reportingTo((record, invariant) -> onBreach(account, record, invariant)));
   }
 
   /** Once started, changes to these keepers, of which at most one may be new. */
@@ -358,6 +360,13 @@ public final class Node implements Host, AutoCloseable {
                 LOG.debug("The ledger refused {}: {}, {}", kind, why.code(), why.detail());
               }
             });
+  }
+
+  private void onBreach(int account, String record, String invariant) {
+    String what =
+        "%s of account %d, which breaks an invariant (%s)".formatted(record, account, invariant);
+    LOG.error("Sending nothing about {}", what);
+    problems.raise(Problem.warning("invariant", "has held back its mail about " + what));
   }
 
   private void onFenced() {

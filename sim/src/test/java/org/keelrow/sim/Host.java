@@ -17,7 +17,10 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.party.core.Breaches;
+import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.protocol.store.Instalments;
+import org.keelrow.rules.StandardRules;
 
 /** One party's machine: it starts and kills the party's process, and holds its fault dials. */
 final class Host {
@@ -27,6 +30,8 @@ final class Host {
 
   Policy policy;
   boolean overQuota;
+  RuleBook rules = StandardRules.BOOK;
+  Breaches.Listener onBreach = Breaches.Listener.FAIL;
   Instalments instalments = Instalments.STANDARD;
 
   /** The most ticks that a save takes to reach each keeper. */

@@ -14,10 +14,13 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.LedgerTime;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -25,6 +28,9 @@ import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Instalments;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+import org.keelrow.rules.BalancePayment;
+import org.keelrow.rules.BalanceRules;
+import org.keelrow.rules.BalanceTerms;
 import org.keelrow.rules.StandardRules;
 
 /** Flushes that write more than one entry of the keepers' log can hold. */
@@ -120,6 +126,37 @@ class LargeBatchesTest {
     assertThat(replies)
         .hasSizeBetween(1, posts - 10)
         .allMatch(reply -> ((Reply.Failed) reply).code() == Refusal.OVERLOADED);
+  }
+
+  @Test
+  void aBookWhoseProposalsAreAllOverdueIsWorkedThroughOverSeveralFlushes() {
+    int book = 5000;
+    Blob terms = new BalanceTerms(new Amounts(100_00, 100_00), 1_000_000).toBlob();
+    Party first = parties.get(0).party();
+    for (int i = 0; i < book; i++) {
+      first.onCommand(
+          i, "open-" + i, new Command.Open(1, BalanceRules.NAME, terms, "", Route.via(List.of(2))));
+    }
+    parties.settle();
+    parties.stop(1);
+    new Views(0, parties.network, parties.get(0).disk())
+        .contracts(
+            Hash.ZERO,
+            view -> {
+              Command pay = new Command.Update(view.address(), new BalancePayment(1).toBlob());
+              first.onCommand(-1, "pay-" + view.address(), pay);
+              return true;
+            });
+    parties.settle();
+
+    List<Integer> sends = new ArrayList<>();
+    parties.watcher = effects -> sends.add(effects.sends().size());
+    for (int i = 0; i < 20 && sends.stream().mapToInt(n -> n).sum() < book; i++) {
+      parties.nextBlock();
+      parties.settle();
+    }
+    assertThat(sends.stream().mapToInt(n -> n).sum()).isGreaterThanOrEqualTo(book);
+    assertThat(sends).allMatch(count -> count < book);
   }
 
   private static Command history(int index) {

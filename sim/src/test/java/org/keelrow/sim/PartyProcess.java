@@ -24,7 +24,6 @@ import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
-import org.keelrow.rules.StandardRules;
 
 /**
  * One life of a node with one party: the production {@link Engine} and {@link Sentry}, on a
@@ -102,14 +101,15 @@ final class PartyProcess {
     sentry = new Sentry(store, this::submit);
     engine.load(
         new Setup(
-            host.account,
-            key,
-            world.network,
-            directory,
-            StandardRules.BOOK,
-            store,
-            host.policy,
-            () -> host.overQuota));
+                host.account,
+                key,
+                world.network,
+                directory,
+                host.rules,
+                store,
+                host.policy,
+                () -> host.overQuota)
+            .reportingTo(host.onBreach));
     show(snapshot);
   }
 

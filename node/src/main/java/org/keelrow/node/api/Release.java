@@ -15,6 +15,9 @@ import org.keelrow.rules.StandardRules;
 record Release(String waitingFor, long backBy) {
   private static final String MATURITY = "the contract's maturity, or an agreed settlement";
 
+  /** Without its rules, the node cannot tell when a contract matures. */
+  private static final Release UNKNOWN = new Release("the jar with the contract's rules", 0);
+
   /** For the money in a lease's proxies. */
   static Release of(LeaseView lease, Views views, Params params) {
     if (lease.stage() == LeaseView.Stage.ACTIVE && isHub(lease)) {
@@ -29,6 +32,9 @@ record Release(String waitingFor, long backBy) {
     if (contract == null) {
       return new Release(lease.waitingFor(), lease.backBy());
     }
+    if (lacksRules(contract)) {
+      return UNKNOWN;
+    }
     return new Release(
         lease.stage() == LeaseView.Stage.INSTALLING ? lease.waitingFor() : MATURITY,
         Math.max(lease.backBy(), aloneFrom(maturity(contract), params)));
@@ -37,6 +43,9 @@ record Release(String waitingFor, long backBy) {
   /** For an end's stake in a lease that has been handed off. */
   static Release ofPot(LeaseView lease, Views views, Params params, long height) {
     ContractView contract = unsettled(lease, views);
+    if (contract != null && lacksRules(contract)) {
+      return UNKNOWN;
+    }
     return contract != null && contract.version().lease().equals(lease.address())
         ? new Release(MATURITY, aloneFrom(Math.max(height, maturity(contract)), params))
         : new Release(
@@ -58,6 +67,10 @@ record Release(String waitingFor, long backBy) {
             || contract.phase() == ContractView.Phase.FAILED
         ? null
         : contract;
+  }
+
+  private static boolean lacksRules(ContractView contract) {
+    return TermsMapping.rulesIfKnown(contract.terms()) == null;
   }
 
   private static long maturity(ContractView contract) {

@@ -40,6 +40,9 @@ import org.keelrow.rules.StripTerms;
 
 /** Terms, operations and states, between the schema's typed forms and the rules' encodings. */
 final class TermsMapping {
+  static final String NO_RULES =
+      "this node lacks the jar with its rules, and so knows neither its value nor its maturity";
+
   private TermsMapping() {}
 
   /** Terms that the named rules accept. */
@@ -163,6 +166,11 @@ final class TermsMapping {
     } catch (Malformed | Refused _) {
       return shown.build();
     }
+  }
+
+  /** Null if this node has lost their jar. */
+  static @Nullable ContractRules rulesIfKnown(ContractTerms terms) {
+    return StandardRules.BOOK.has(terms.rules()) ? StandardRules.BOOK.named(terms.rules()) : null;
   }
 
   /** A contract's state, which until it opens is the one that it would open in. */

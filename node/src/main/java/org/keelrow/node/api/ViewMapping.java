@@ -15,7 +15,6 @@ import org.keelrow.api.v1.PartySummary;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ChannelView;
@@ -30,7 +29,6 @@ import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.rules.ContractRules;
-import org.keelrow.rules.StandardRules;
 import org.keelrow.rules.StripTerms;
 
 /** Shows a party's objects in the schema's terms. */
@@ -102,8 +100,7 @@ record ViewMapping(Host host, Names names) {
   Contract show(ContractView view, boolean withDocuments) {
     ContractTerms terms = view.terms();
     ContractVersion version = view.version();
-    ContractRules rules = StandardRules.BOOK.named(terms.rules());
-    Blob state = TermsMapping.stateOf(view);
+    ContractRules rules = TermsMapping.rulesIfKnown(terms);
     Contract.Builder shown =
         Contract.newBuilder()
             .setId(hex(view.address()))
@@ -114,17 +111,21 @@ record ViewMapping(Host host, Names names) {
             .setPhase(Contract.Phase.valueOf(view.phase().name()))
             .setTerms(TermsMapping.show(terms, names))
             .setState(TermsMapping.show(terms.rules(), version).setLease(hex(version.lease())))
-            .setStakes(split(view.isOpened() ? view.stakes() : rules.stakes(terms.params(), state)))
+            .setStakes(
+                split(
+                    view.isOpened() || rules == null
+                        ? view.stakes()
+                        : rules.stakes(terms.params(), TermsMapping.stateOf(view))))
             .addAllLeases(view.leases().stream().map(Hash::toString).toList())
             .addAllAsks(
                 view.asks().stream()
                     .map(ask -> new AskMapping(names, host.directory().fixings()).show(ask, view))
                     .toList())
             .setPending(view.pending())
-            .setValue(valueOf(view, rules, state))
-            .setMaturity(rules.maturity(terms.params()))
+            .setValue(valueOf(view, rules))
+            .setMaturity(rules == null ? 0 : rules.maturity(terms.params()))
             .setPayout(view.payout())
-            .setReason(view.reason());
+            .setReason(rules == null ? TermsMapping.NO_RULES : view.reason());
     if (view.price() instanceof HubPrice(long accepted, long asked)) {
       shown.setAcceptedRatePpm(accepted);
       if (view.needsRateConsent()) {
@@ -143,12 +144,15 @@ record ViewMapping(Host host, Names names) {
   }
 
   /** A contract that has ended gained what it paid, whatever its last mark or settlement said. */
-  private static long valueOf(ContractView view, ContractRules rules, Blob state) {
+  private static long valueOf(ContractView view, @Nullable ContractRules rules) {
     ContractVersion version = view.version();
     if (view.phase() == ContractView.Phase.ENDED) {
       return view.payout() - view.stakes().of(view.side());
     }
-    long gain = version.settled() ? version.gain() : rules.value(view.terms().params(), state);
+    long gain =
+        version.settled() || rules == null
+            ? version.gain()
+            : rules.value(view.terms().params(), TermsMapping.stateOf(view));
     return view.side().pick(gain, -gain);
   }
 

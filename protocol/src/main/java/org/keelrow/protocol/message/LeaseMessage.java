@@ -25,6 +25,17 @@ public sealed interface LeaseMessage extends Message {
     };
   }
 
+  /** The address of the lease that it is about. */
+  default Hash lease() {
+    return switch (this) {
+      case Offer m -> m.terms().address();
+      case Signatures m -> m.terms().address();
+      case Complete m -> m.terms().address();
+      case Decline m -> m.lease();
+      case Releasing m -> m.release().lease();
+    };
+  }
+
   /**
    * An unsigned draft, left to right. A hub may shorten its term.
    *

@@ -170,6 +170,7 @@ public final class Party {
   /** Whether that work may hold a hand-off, a repayment, a claim or an answer to one. */
   public boolean hasLedgerWork() {
     return blockIsNew
+        || machines.contracts.hasOverdue()
         || machines.hasStatusesWaiting()
         || machines.leases.hasDue(c.height())
         || machines.leases.hasPotsToClaim()
@@ -226,6 +227,7 @@ public final class Party {
       blockIsNew = false;
       atBlock();
     }
+    machines.contracts.readyOverdue();
     for (int i = 0; i < mostInputs && !inbox.isEmpty() && c.batches.hasRoomForInput(); i++) {
       switch (inbox.remove()) {
         case Order order -> commands.run(order.ticket, order.requestId, order.command);

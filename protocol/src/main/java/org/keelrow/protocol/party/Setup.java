@@ -5,6 +5,7 @@ import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.crypto.Signer;
+import org.keelrow.protocol.party.core.Breaches;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.protocol.store.Store;
@@ -26,9 +27,10 @@ public record Setup(
     Store store,
     Policy policy,
     BooleanSupplier overQuota,
-    Credit credit) {
+    Credit credit,
+    Breaches.Listener onBreach) {
 
-  /** With no limit on its rounds, until an engine takes it. */
+  /** With no limit on its rounds, until an engine takes it. A broken invariant fails it. */
   public Setup(
       int account,
       Signer signer,
@@ -38,10 +40,26 @@ public record Setup(
       Store store,
       Policy policy,
       BooleanSupplier overQuota) {
-    this(account, signer, network, directory, rules, store, policy, overQuota, Credit.UNLIMITED);
+    this(
+        account,
+        signer,
+        network,
+        directory,
+        rules,
+        store,
+        policy,
+        overQuota,
+        Credit.UNLIMITED,
+        Breaches.Listener.FAIL);
   }
 
   public Setup with(Credit other) {
-    return new Setup(account, signer, network, directory, rules, store, policy, overQuota, other);
+    return new Setup(
+        account, signer, network, directory, rules, store, policy, overQuota, other, onBreach);
+  }
+
+  public Setup reportingTo(Breaches.Listener other) {
+    return new Setup(
+        account, signer, network, directory, rules, store, policy, overQuota, credit, other);
   }
 }

@@ -30,6 +30,10 @@ public final class RuleBook {
     return latest;
   }
 
+  public boolean has(String name) {
+    return byName.containsKey(name);
+  }
+
   public ContractRules named(String name) {
     ContractRules rules = byName.get(name);
     if (rules == null) {

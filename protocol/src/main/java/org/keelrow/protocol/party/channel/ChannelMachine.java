@@ -74,6 +74,7 @@ public final class ChannelMachine {
       ChannelProxies.restore(channel);
       channel.unwritten.dropUnless(
           slot -> removalsNeeded.contains(IntIntPair.of(channel.id(), slot)));
+      c.breaches.check(channel.id(), channel);
     }
     removalsNeeded = Set.of();
   }
@@ -261,7 +262,7 @@ public final class ChannelMachine {
   }
 
   public void flush(long batch, List<Write> writes) {
-    c.channels.flush(c.account, batch, writes, _ -> {});
+    c.channels.flush(c.account, batch, writes, channel -> c.breaches.check(channel.id(), channel));
   }
 
   public @Nullable ChannelFacts facts(int id) {

@@ -361,14 +361,19 @@ final class ChannelState extends Stored implements ChannelFacts {
     require(versions.isWhole(), "its signatures and its answer are for versions that it has");
     require(proxies >= 0, "it has no fewer proxies than none");
     require(status.isUsable() || !(phase instanceof ChannelPhase.Open), "rule 7: a claim ends it");
-    assert versions.neverReuseANumber() : "rule 1";
-    assert !isCurrent() || (counted.unapplied().isEmpty() && counted.overtaken().isEmpty())
-        : "rule 3: nothing waits once the held version counts";
-    assert status.closed() || proxies == inFlight.slots.count() : "each proxy has a slot";
-    assert status.closed() || inFlight.slots.tree.root().equals(counted.version().root())
-        : "rule 3: the tree is that of the version which counts";
-    // A fenced copy can fail this when it hears of its successor's withdrawal. It saves nothing.
-    assert !isUsable() || leastFree(side) >= 0 : "rule 2: it signs no debt of its own";
+  }
+
+  @Override
+  protected void checkExpectations() {
+    expect(versions.neverReuseANumber(), "rule 1");
+    expect(
+        !isCurrent() || (counted.unapplied().isEmpty() && counted.overtaken().isEmpty()),
+        "rule 3: nothing waits once the held version counts");
+    expect(status.closed() || proxies == inFlight.slots.count(), "each proxy has a slot");
+    expect(
+        status.closed() || inFlight.slots.tree.root().equals(counted.version().root()),
+        "rule 3: the tree is that of the version which counts");
+    expect(!isUsable() || leastFree(side) >= 0, "rule 2: it signs no debt of its own");
   }
 
   @Override

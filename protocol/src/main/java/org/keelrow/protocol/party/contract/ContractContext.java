@@ -46,6 +46,11 @@ final class ContractContext extends MachineContext {
             contract -> contract.address);
   }
 
+  /** Whether this program has lost the jar with its rules, so that it is {@link SetAside}. */
+  boolean lacksRules(ContractState contract) {
+    return contract.inFlight.rules == null && !rules.has(contract.terms.rules());
+  }
+
   ContractRules rulesOf(ContractState contract) {
     if (contract.inFlight.rules == null) {
       contract.inFlight.rules =

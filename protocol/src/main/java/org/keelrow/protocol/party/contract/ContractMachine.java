@@ -3,8 +3,10 @@ package org.keelrow.protocol.party.contract;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -25,7 +27,11 @@ import org.keelrow.protocol.store.Write;
  * adds to its facts. {@link Contracts#advance} then does what those allow.
  */
 public final class ContractMachine extends Machine<ContractState> {
+  /** The waits of a whole book may end together, and a flush holds all its writes in memory. */
+  private static final int MOST_OVERDUE = 4096;
+
   private final ContractContext c;
+  private final SequencedSet<Hash> overdue = new LinkedHashSet<>();
 
   /** Statuses that their contracts have not taken in yet. */
   private final Map<Hash, Status.Contract> unseen = new LinkedHashMap<>();
@@ -42,6 +48,7 @@ public final class ContractMachine extends Machine<ContractState> {
   /** Counts a stored contract at a start, and puts it on the agenda. */
   public void restore(Hash address, byte[] value) {
     ContractState contract = ContractRecord.decode(c.store, c.account, address, value);
+    c.breaches.check(address, contract);
     c.totals.add(contract, 1);
     boolean atRest =
         contract.versions.pending().isEmpty()
@@ -109,6 +116,7 @@ public final class ContractMachine extends Machine<ContractState> {
   /** Likewise. */
   public @Nullable Reply onCommand(long id, Command.OnContract command) {
     catchUp(command.contract());
+    SetAside.refuse(c, c.contracts.get(command.contract()), command);
     return switch (command) {
       case Command.Update update -> ContractCommands.update(c, id, update);
       case Command.Settle settle -> ContractCommands.settle(c, id, settle);
@@ -126,11 +134,14 @@ public final class ContractMachine extends Machine<ContractState> {
   public void onMessage(int from, ContractMessage message) {
     Hash address = message.contract();
     catchUp(address);
+    ContractState contract = c.contracts.get(address);
+    if (contract != null && c.lacksRules(contract)) {
+      return;
+    }
     if (message instanceof ContractMessage.Request request) {
       ContractAsks.onRequest(c, from, request);
       return;
     }
-    ContractState contract = c.contracts.get(address);
     if (contract == null || contract.peer() != from) {
       return;
     }
@@ -152,7 +163,9 @@ public final class ContractMachine extends Machine<ContractState> {
     if (contract == null && event instanceof LeaseToContract.Offered) {
       throw Refusal.NOT_FOUND.because("no such contract");
     }
-    requireNonNull(contract);
+    if (c.lacksRules(requireNonNull(contract)) && !SetAside.heeds(event)) {
+      return;
+    }
     switch (event) {
       case LeaseToContract.Offered e -> ContractMoves.onOffered(c, contract, e.terms());
       case LeaseToContract.Begun e -> ContractMoves.onBegun(contract, e.lease());
@@ -180,13 +193,27 @@ public final class ContractMachine extends Machine<ContractState> {
       if (contract.versions.isOverdue(c.height())
           || (c.height() >= contract.inFlight.nextPing.orElse(Long.MAX_VALUE)
               && !contract.inFlight.queue.isEmpty())) {
+        overdue.add(contract.address);
+      }
+    }
+  }
+
+  public boolean hasOverdue() {
+    return !overdue.isEmpty();
+  }
+
+  /** Has this flush advance some of those that {@link #atBlock} found. */
+  public void readyOverdue() {
+    for (int i = 0; i < MOST_OVERDUE && !overdue.isEmpty(); i++) {
+      ContractState contract = c.contracts.peek(overdue.removeFirst());
+      if (contract != null) {
         contract.markReady();
       }
     }
   }
 
   public void flush(long batch, List<Write> writes) {
-    c.contracts.flush(c.account, batch, writes, c.totals::update);
+    c.contracts.flush(c.account, batch, writes, this::beforeWrite);
   }
 
   public @Nullable ContractFacts facts(Hash address) {
@@ -224,8 +251,17 @@ public final class ContractMachine extends Machine<ContractState> {
     return Trust.used(c);
   }
 
+  private void beforeWrite(ContractState contract) {
+    c.totals.update(contract);
+    c.breaches.check(contract.address, contract);
+  }
+
   @Override
   protected void advance(ContractState contract, boolean repeat) {
-    Contracts.advance(c, contract, repeat);
+    if (c.lacksRules(contract)) {
+      SetAside.advance(c, contract, repeat);
+    } else {
+      Contracts.advance(c, contract, repeat);
+    }
   }
 }

@@ -60,12 +60,14 @@ record ContractReading(ContractContext c, ContractState contract, boolean upToDa
 
   @Override
   public boolean isMature() {
-    return ContractSteps.isMature(c, contract);
+    return !c.lacksRules(contract) && ContractSteps.isMature(c, contract);
   }
 
   @Override
   public long earliestMaturity() {
-    return c.rulesOf(contract).maturity(contract.terms.params());
+    return c.lacksRules(contract)
+        ? Long.MAX_VALUE
+        : c.rulesOf(contract).maturity(contract.terms.params());
   }
 
   @Override

@@ -20,6 +20,7 @@ final class ContractRepeats {
 
   static boolean isMark(ContractContext c, ContractState contract, Step step) {
     return step.kind() == Step.Kind.APPLY
+        && !c.lacksRules(contract)
         && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.MARK;
   }
 

@@ -308,17 +308,26 @@ final class ContractState extends Stored {
     require(phase.isOver() || phase.equals(Phase.of(held)), "its phase is its held version's");
     require(side == Side.FIRST || routing.candidate() == null, "only the first end drafts leases");
     require(versions.isWhole(), "its signatures and its answer are for versions that it has");
-    assert versions.neverReuseANumber() : "rule 1";
-    assert versions.pending().isEmpty() || !held.settled() : "nothing is signed above a settlement";
-    assert !isFrozen() || (versions.pending().isEmpty() && overtaken.isEmpty())
-        : "a freeze decides every proposal";
-    assert Set.copyOf(funding.leases()).size() == funding.leases().size() : "a lease is there once";
-    assert funding.leases().size() <= ContractMoves.MOST_LEASES : "its leases are few";
-    assert asks.all().stream().allMatch(ask -> ask.equals(asks.get(StepId.of(ask.step()))))
-        : "an id names one ask";
-    assert inFlight.queue.keySet().containsAll(inFlight.givenUp.keySet())
-        : "a step that is given up waits for the version that kills it";
-    assert phase.endedAt().isEmpty() || funding.trustStake() == 0 : "trust is free once it ends";
+  }
+
+  @Override
+  protected void checkExpectations() {
+    expect(versions.neverReuseANumber(), "rule 1");
+    expect(
+        versions.pending().isEmpty() || !versions.held().settled(),
+        "nothing is signed above a settlement");
+    expect(
+        !isFrozen() || (versions.pending().isEmpty() && overtaken.isEmpty()),
+        "a freeze decides every proposal");
+    expect(Set.copyOf(funding.leases()).size() == funding.leases().size(), "a lease is there once");
+    expect(funding.leases().size() <= ContractMoves.MOST_LEASES, "its leases are few");
+    expect(
+        asks.all().stream().allMatch(ask -> ask.equals(asks.get(StepId.of(ask.step())))),
+        "an id names one ask");
+    expect(
+        inFlight.queue.keySet().containsAll(inFlight.givenUp.keySet()),
+        "a step that is given up waits for the version that kills it");
+    expect(phase.endedAt().isEmpty() || funding.trustStake() == 0, "trust is free once it ends");
   }
 
   /** Its terms are written before it and deleted after it, so a reader never misses them. */

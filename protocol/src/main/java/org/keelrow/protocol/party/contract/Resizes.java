@@ -25,7 +25,10 @@ final class Resizes {
    */
   static void onStep(ContractContext c, ContractState contract, ContractVersion before, Step step) {
     LeaseFacts backing = contract.side == Side.FIRST ? c.backing(contract) : null;
-    if (backing == null || before.lease().isZero() || !differs(c, contract)) {
+    if (backing == null
+        || before.lease().isZero()
+        || c.lacksRules(contract)
+        || !differs(c, contract)) {
       return;
     }
     if (step.kind() == Step.Kind.MOVE || !backing.isHandedOff()) {
@@ -81,6 +84,7 @@ final class Resizes {
     return backing != null
         && (need == Resize.Need.AFTER_HAND_OFF || !backing.isHandedOff())
         && contract.isLive()
+        && !c.lacksRules(contract)
         && !ContractSteps.isMature(c, contract)
         && differs(c, contract);
   }

@@ -22,6 +22,7 @@ public class MachineContext {
   public final Margins margins;
   public final Directory directory;
   public final Batches batches;
+  public final Breaches breaches;
   public final Outbox outbox;
   public final Credit credit;
   public final Journal journal;
@@ -41,7 +42,8 @@ public class MachineContext {
     signer = setup.signer();
     defaultPolicy = setup.policy();
     batches = new Batches();
-    outbox = new Outbox(setup);
+    breaches = new Breaches(setup.onBreach());
+    outbox = new Outbox(setup, breaches);
     credit = setup.credit();
     self = PartyState.load(setup.store(), account);
     journal = new Journal(self, time);
@@ -55,6 +57,7 @@ public class MachineContext {
     margins = shared.margins;
     directory = shared.directory;
     batches = shared.batches;
+    breaches = shared.breaches;
     outbox = shared.outbox;
     credit = shared.credit;
     journal = shared.journal;

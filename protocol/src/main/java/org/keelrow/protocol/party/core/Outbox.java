@@ -29,6 +29,7 @@ public final class Outbox {
   private record Ranked(Item.FastHandOff item, long rank) {}
 
   private final Setup setup;
+  private final Breaches breaches;
   private final List<Write> writes = new ArrayList<>();
   private final List<Effects.Send> sends = new ArrayList<>();
   private final List<Submission> submissions = new ArrayList<>();
@@ -40,7 +41,8 @@ public final class Outbox {
   private long waitingSince = Long.MAX_VALUE;
   private long expiry = Long.MAX_VALUE;
 
-  public Outbox(Setup setup) {
+  Outbox(Setup setup, Breaches breaches) {
+    this.breaches = breaches;
     this.setup = setup;
   }
 
@@ -130,6 +132,7 @@ public final class Outbox {
   }
 
   public Effects drain(long batch, List<Write> all, long lastEvent) {
+    sends.removeIf(send -> breaches.silences(send.message()));
     return new Effects(
         batch, all, take(sends), take(submissions), take(replies), take(confirmations), lastEvent);
   }

@@ -61,6 +61,8 @@ public abstract class Stored {
   /** A wake height that is not on the agenda yet, and for which it stays in memory. */
   long heldWake = Long.MAX_VALUE;
 
+  private @Nullable String broken;
+
   public abstract byte[] key(int account);
 
   public abstract byte[] encode();
@@ -71,10 +73,20 @@ public abstract class Stored {
   }
 
   /**
-   * Throws if it must not be saved. It runs before each write, so it checks only what is cheap and
-   * holds whatever others send. The rest is asserted, and runs in the simulator and in tests.
+   * Throws if it must not be saved, which ends the node. So it checks only what holds whatever
+   * others send.
    */
   protected void checkInvariants() {}
+
+  /** Calls {@link #expect} for each of its other invariants. */
+  protected void checkExpectations() {}
+
+  /** The first expectation that it fails, if any. */
+  final @Nullable String brokenInvariant() {
+    broken = null;
+    checkExpectations();
+    return broken;
+  }
 
   /** What saves it, or deletes it. */
   protected List<Write> takeWrites(int account) {
@@ -199,6 +211,13 @@ public abstract class Stored {
   protected final void require(boolean holds, String invariant) {
     if (!holds) {
       throw new IllegalStateException(this + " breaks an invariant: " + invariant);
+    }
+  }
+
+  /** A record that fails this is still saved, but becomes one of the {@link Breaches}. */
+  protected final void expect(boolean holds, String invariant) {
+    if (!holds && broken == null) {
+      broken = invariant;
     }
   }
 

@@ -50,6 +50,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
   public void restore(Hash address, byte[] value) {
     LeaseState lease = LeaseRecord.decode(c.account, address, value, c.params);
     Repayments.onLoad(lease, c::removalsIn, c.params);
+    c.breaches.check(address, lease);
     c.totals.add(lease, 1);
     c.potClaims.queueIfOwn(c, lease.status());
     boolean atRest =
@@ -128,14 +129,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
   }
 
   public void onMessage(int from, LeaseMessage message) {
-    Hash address =
-        switch (message) {
-          case LeaseMessage.Offer m -> m.terms().address();
-          case LeaseMessage.Signatures m -> m.terms().address();
-          case LeaseMessage.Complete m -> m.terms().address();
-          case LeaseMessage.Decline m -> m.lease();
-          case LeaseMessage.Releasing m -> m.release().lease();
-        };
+    Hash address = message.lease();
     catchUp(address);
     if (message instanceof LeaseMessage.Offer offer) {
       LeaseRounds.onOffer(c, from, address, offer);
@@ -317,5 +311,6 @@ public final class LeaseMachine extends Machine<LeaseState> {
     if (lease.isDirty()) {
       Repayments.onWrite(c, lease);
     }
+    c.breaches.check(lease.address, lease);
   }
 }

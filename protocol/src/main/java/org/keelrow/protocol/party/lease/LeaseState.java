@@ -364,15 +364,22 @@ final class LeaseState extends Stored {
     require(ending.requests().size() <= Ending.MOST_REQUESTS, "a restart can read its requests");
     require(!isFirst() || proxies.on(-1) == null, "the first end has no proxy on its left");
     require(!isLast() || proxies.on(position) == null, "the last has none on its right");
-    assert !isAbandoned() || !round.hasSigned() : "rule 4: it abandons only what it never signed";
-    assert round.signedTerm() == null || round.signedTerm().version().rank() == round.signedNumber()
-        : "the term that waits is the last that it signed";
-    assert round.draft() == null || round.draft().rank() > heldRank() || holdsWhatItNeverSigned()
-        : "a draft is above the held version";
-    assert round.unfinished().stream().allMatch(term -> term.rank() > heldRank())
-            || holdsWhatItNeverSigned()
-        : "an unfinished renewal is above the held term";
-    assert pot() == null || ending.hasSeenAPot() : "rule 5: it remembers every pot";
+  }
+
+  @Override
+  protected void checkExpectations() {
+    expect(!isAbandoned() || !round.hasSigned(), "rule 4: it abandons only what it never signed");
+    expect(
+        round.signedTerm() == null || round.signedTerm().version().rank() == round.signedNumber(),
+        "the term that waits is the last that it signed");
+    expect(
+        round.draft() == null || round.draft().rank() > heldRank() || holdsWhatItNeverSigned(),
+        "a draft is above the held version");
+    expect(
+        round.unfinished().stream().allMatch(term -> term.rank() > heldRank())
+            || holdsWhatItNeverSigned(),
+        "an unfinished renewal is above the held term");
+    expect(pot() == null || ending.hasSeenAPot(), "rule 5: it remembers every pot");
   }
 
   @Override
