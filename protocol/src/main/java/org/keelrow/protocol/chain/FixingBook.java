@@ -167,6 +167,13 @@ public final class FixingBook implements Fixings {
     return found == null ? -1 : found.getValue().height();
   }
 
+  /** A date's fixings that any contract on this index could read, by revision. */
+  public NavigableMap<Long, Status.Fixing> revisions(int publisher, String index, int date) {
+    var all = new TreeMap<>(asSpelt.revisions(publisher, index, date));
+    all.putAll(byKey.revisions(publisher, IndexNames.key(index), date));
+    return all;
+  }
+
   @Override
   public List<Posting> postings(int publisher, String index, String unit, int date) {
     List<Posting> postings = new ArrayList<>(1);

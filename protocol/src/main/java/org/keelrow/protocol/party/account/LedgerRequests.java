@@ -98,31 +98,18 @@ final class LedgerRequests {
         !post.values().isEmpty() && post.values().size() <= Command.PostFixings.MAX_VALUES,
         "post 1 to 5,000 values");
     List<Command.PostFixings.Value> values = FixingPosts.checked(c.directory, c.account, post);
-    // Above every revision that is posted or on its way.
-    long revision = 0;
-    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
-      if (request.items().getLast() instanceof Item.PostFixing fixing) {
-        revision = Math.max(revision, fixing.revision());
-      }
-    }
-    for (Command.PostFixings.Value value : values) {
-      revision = Math.max(revision, revisionOf(c, value.index(), value.date()));
-    }
-    List<Item> items = new ArrayList<>();
-    for (Command.PostFixings.Value value : values) {
-      items.add(
-          new Item.PostFixing(
-              value.index(),
-              value.date(),
-              ++revision,
-              value.value(),
-              value.unit(),
-              value.holiday()));
-    }
+    List<Item.PostFixing> underWay =
+        c.self.ledgerRequests().stream()
+            .flatMap(request -> request.items().stream())
+            .filter(Item.PostFixing.class::isInstance)
+            .map(Item.PostFixing.class::cast)
+            .toList();
+    List<Item> items =
+        List.copyOf(FixingRevisions.of(c.directory.fixings(), c.account, underWay, values));
     Refusal.OVERLOADED.unless(
         new Out().list(c.self.ledgerRequests()).list(items).size() <= MOST_BYTES_UNDER_WAY,
         "too many fixings are on their way to the ledger");
-    afford(c, 0, price(c, items));
+    afford(c, 0, price(c, left(c, items)));
     start(c, id, items);
   }
 
@@ -143,7 +130,7 @@ final class LedgerRequests {
 
   static void atBlock(AccountContext c) {
     for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
-      List<Item> left = request.items().stream().filter(item -> outcome(c, item) < 0).toList();
+      List<Item> left = left(c, request.items());
       if (left.isEmpty()) {
         long number =
             request.items().stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
@@ -176,7 +163,15 @@ final class LedgerRequests {
     PartyState.LedgerRequest request =
         new PartyState.LedgerRequest(id, items, c.height(), c.margins.expiry(c.height()));
     c.self.add(request);
-    c.outbox.submitAll(items, request.expiry());
+    List<Item> left = left(c, items);
+    if (!left.isEmpty()) {
+      c.outbox.submitAll(left, request.expiry());
+    }
+  }
+
+  /** Those that the ledger does not show yet. */
+  private static List<Item> left(AccountContext c, List<Item> items) {
+    return items.stream().filter(item -> outcome(c, item) < 0).toList();
   }
 
   private static void afford(AccountContext c, long amount, long price) {
@@ -197,7 +192,7 @@ final class LedgerRequests {
 
   /** What the ledger charges for items of one kind, beyond the fee for one place. */
   private static long price(AccountContext c, List<Item> items) {
-    long each = c.directory.priceOf(items.getFirst(), c.params);
+    long each = items.isEmpty() ? 0 : c.directory.priceOf(items.getFirst(), c.params);
     return Math.clamp((long) ((double) each * items.size()) - c.params.fee(), 0, In.MAX_CENTS);
   }
 
@@ -245,10 +240,6 @@ final class LedgerRequests {
   private static long deposited(AccountContext c, Item.Deposit deposit) {
     ChannelFacts channel = requireNonNull(c.port.channel(deposit.channel()));
     return channel.status().deposited().of(channel.side());
-  }
-
-  private static long revisionOf(AccountContext c, String index, int date) {
-    return c.directory.fixings().revision(c.account, index, date);
   }
 
   private static boolean any(AccountContext c, Predicate<Item> test) {
