@@ -149,3 +149,31 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [review](review.md): Models' reviews of each release's code, also against the libraries that it uses.
 - [review-of-deals](review-of-deals.md): A model's review of promises 8 to 10.
 - [review-of-storage](review-of-storage.md): A model's review of the ledger's log, the keepers and the transport.
+
+## Bugs
+
+Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, its cause, its fix, its test and what that cost.
+
+- [check-2](check-2.md): A seed that ran out of heap counted as passed.
+- [check-3](check-3.md): The simulator was blind to a late hand-off.
+- [check-4](check-4.md): The party's invariants were off in real processes.
+- [check-5](check-5.md): A fix that only a pinned seed held.
+- [ci-1](ci-1.md): Merged files that were never deleted.
+- [desk-1](desk-1.md): An unwind's collateral stayed locked.
+- [desk-2](desk-2.md): Posting an unchanged value again restarted its correction time.
+- [desk-4](desk-4.md): Trust sold at $0 when the asker chose a coarse rounding step.
+- [desk-5](desk-5.md): A strip's matured month was priced again.
+- [desk-6](desk-6.md): A strip that was settled at $2,100 showed $2,400.
+- [desk-7](desk-7.md): A strip's month that waited for a fixing told neither end.
+- [desk-8](desk-8.md): A top-up that put a final gain at risk counted for nothing.
+- [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
+- [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
+- [exit-7](exit-7.md): Many pots pay an end together, and its node never starts again.
+- [exit-8](exit-8.md): Posts of fixings that arrive together end the node.
+- [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
+- [known-1](known-1.md): An open paid the price of a quote that nobody saw.
+- [ops-13](ops-13.md): A node that lacks a rules jar dies once such a contract freezes or matures.
+- [read-9-torn-rate](read-9-torn-rate.md): The rate of a torn renewal was not in the API.
+- [record-1](record-1.md): An unfinished renewal cost more than the accepted price.
+- [record-2](record-2.md): A re-route that kept its price took any.
+- [record-5](record-5.md): A re-route's `stay` was ignored.

@@ -89,17 +89,23 @@ function describeStep(contract, ask) {
   return ask.via.length ? `Move to the hubs ${ask.via.map((hub) => hub.name).join(', ')}` : 'Move to other hubs';
 }
 
+function mostLost({ stakes, collateral }, end) {
+  const gained = BigInt(collateral[end]) - BigInt(stakes[end]);
+  return gained > 0n
+    ? `up to ${dollars(collateral[end])}, with ${dollars(gained)} that was gained on unwound lots`
+    : `up to ${dollars(stakes[end])}`;
+}
+
 /** What an ask does to this party's money, as names and values. */
 export function effectOf(contract, { kind, operation, effect }) {
   if (!effect) return [];
-  const { first, second } = effect.stakes;
-  const [own, theirs] = contract.end === 'FIRST' ? [first, second] : [second, first];
+  const [own, theirs] = contract.end === 'FIRST' ? ['first', 'second'] : ['second', 'first'];
   const against = contract.terms.forward
     ? "if the index stays at its latest value, or with none at the forward's price" : 'against the contract as it stands';
   return [
     operation?.unwind && ['Your gain on those lots', change(effect.gain)],
-    kind !== 'SETTLE' && ['You could then lose', `up to ${dollars(own)}`],
-    kind !== 'SETTLE' && ['You could then win', `up to ${dollars(theirs)}`],
+    kind !== 'SETTLE' && ['You could then lose', mostLost(effect, own)],
+    kind !== 'SETTLE' && ['You could then win', mostLost(effect, theirs)],
     ['Worth to you', `${change(effect.against_published)} ${against}`],
   ];
 }

@@ -13,11 +13,14 @@ record Band(long middle, long reach) {
 
   /**
    * Money may move unseen only near the settlement price that each of these implies: the newest
-   * value may be a slip, and the latest that counts may be stale. The last mark is not among them,
-   * since it could be walked anywhere.
+   * value may be a slip, the latest that counts may be stale, and a coarse step can round either
+   * far from the index. The last mark is not among them, since it could be walked anywhere.
    */
   private static final List<ToLongFunction<Pricing>> MIDDLES =
-      List.of(Pricing::expectedByNewest, Pricing::expected);
+      List.of(
+          Pricing::expectedByNewest,
+          Pricing::expected,
+          pricing -> pricing.unrounded().expectedByNewest());
 
   static Band around(long middle, long ppm) {
     if (ppm == ContractRules.ANY_PRICE) {

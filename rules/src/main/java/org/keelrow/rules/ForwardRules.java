@@ -66,6 +66,11 @@ public final class ForwardRules implements ContractRules {
   }
 
   @Override
+  public Amounts collateral(Blob params, Blob state) {
+    return ForwardState.of(state).collateral(terms(params));
+  }
+
+  @Override
   public long value(Blob params, Blob state) {
     ForwardState now = ForwardState.of(state);
     return now.gainAt(terms(params), now.mark());
@@ -124,11 +129,17 @@ public final class ForwardRules implements ContractRules {
             .formatted(terms.index(), units.getFirst(), terms.unit().word());
   }
 
-  /** Short waits would leave out late values, and long ones would hold the collateral. */
+  /**
+   * Short waits would leave out late values, and long ones would hold the collateral. A coarse
+   * step, chosen dates or a month that is over would let the asker pick the settlement price.
+   */
   @Override
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     ForwardTerms terms = terms(params);
     return Waits.usual(terms.cutOff(), leaseBlocks).equals(terms.waits())
+        && terms.step() == 1
+        && terms.dates().equals(PricingDates.weekdaysOf(terms.dates().month()))
+        && !new Pricing(terms, fixings).isOver()
         && doubt(params, fixings).isEmpty();
   }
 

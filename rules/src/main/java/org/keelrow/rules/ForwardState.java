@@ -45,6 +45,11 @@ public record ForwardState(
         Math.max(0, sellerCollateral + realised));
   }
 
+  /** The most that each end of the contract can lose on the lots that are left. */
+  public Amounts collateral(ForwardTerms terms) {
+    return Amounts.seenBy(terms.buyer(), buyerCollateral, sellerCollateral);
+  }
+
   /** What the contract's first end gains in all if the lots left settle at this price. */
   public long gainAt(ForwardTerms terms, long price) {
     long buyers = buyerGainAt(terms.price(), price);

@@ -145,6 +145,23 @@ public record ForwardTerms(
         waiting);
   }
 
+  /** The same terms with a step of one cent. */
+  ForwardTerms unrounded() {
+    return new ForwardTerms(
+        buyer,
+        index,
+        publisher,
+        dates,
+        cutOff,
+        lots,
+        unit,
+        price,
+        1,
+        buyerCollateral,
+        sellerCollateral,
+        waits);
+  }
+
   /** The height by which it matures, whatever is posted. */
   public long longStop() {
     return waits == null ? cutOff : waits.longStop();

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.Fixings.Posting;
@@ -18,6 +19,21 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
   Settlement settlement() {
     Waits waits = terms.waits();
     return waits == null ? atCutOff() : afterWaiting(waits);
+  }
+
+  /** Whether the publisher has posted some of the dates, and has reached the last of them. */
+  boolean isOver() {
+    List<Integer> dates = terms.dates().all();
+    return dates.stream().anyMatch(date -> hasValue(postings(date)))
+        && StreamSupport.stream(
+                fixings.dates(terms.publisher(), terms.index()).spliterator(), false)
+            .takeWhile(date -> date >= dates.getLast())
+            .anyMatch(date -> hasValue(postings(date)));
+  }
+
+  /** The same values, with their average rounded only to a cent. */
+  Pricing unrounded() {
+    return new Pricing(terms.unrounded(), fixings);
   }
 
   /** The value for the latest date that has one which counts by now. */
@@ -40,7 +56,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     if (terms.waits() != null) {
       for (int date : fixings.dates(terms.publisher(), terms.index())) {
         List<Posting> postings = postings(date);
-        if (!postings.isEmpty() && postings.getLast().value().isPresent()) {
+        if (hasValue(postings)) {
           return ofALot(postings.getLast());
         }
       }
@@ -142,6 +158,10 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
       until = Math.min(until, posting.height());
     }
     return null;
+  }
+
+  private static boolean hasValue(List<Posting> postings) {
+    return !postings.isEmpty() && postings.getLast().value().isPresent();
   }
 
   private List<Posting> postings(int date) {

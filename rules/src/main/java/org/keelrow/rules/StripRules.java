@@ -1,5 +1,6 @@
 package org.keelrow.rules;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ public final class StripRules implements ContractRules {
   }
 
   @Override
+  public Amounts collateral(Blob params, Blob state) {
+    return StripState.of(state).whole().collateral(terms(params).first());
+  }
+
+  @Override
   public long value(Blob params, Blob state) {
     return StripState.of(state).gainAt(terms(params), StripState.Holding::mark);
   }
@@ -87,8 +93,37 @@ public final class StripRules implements ContractRules {
   }
 
   @Override
-  public String awaited(Blob params, Fixings fixings) {
-    return forward.awaited(last(params).toBlob(), fixings);
+  public List<Long> partMaturities(Blob params) {
+    StripTerms terms = terms(params);
+    List<Long> cutOffs = new ArrayList<>(terms.laterCutOffs());
+    cutOffs.addFirst(terms.first().cutOff());
+    return cutOffs;
+  }
+
+  @Override
+  public @Nullable Part part(Blob params, Blob state, int n) {
+    return StripState.of(state).months().get(n).lots() == 0
+        ? null
+        : new Part(forward, terms(params).month(n).toBlob());
+  }
+
+  /** A month keeps its lots until it is freed, and an unwind or a top-up would act on them. */
+  @Override
+  public String reopened(Blob params, Blob state, Blob next, Fixings fixings, long height) {
+    StripTerms terms = terms(params);
+    List<StripState.Holding> before = StripState.of(state).holdings(terms);
+    List<StripState.Holding> after = StripState.of(next).holdings(terms);
+    for (int n = 0; n < terms.length(); n++) {
+      ForwardTerms month = before.get(n).terms();
+      if (before.get(n).lots() > 0 && height >= month.maturity(fixings, height)) {
+        long price = price(month, fixings);
+        if (before.get(n).buyerGainAt(price) != after.get(n).buyerGainAt(price)) {
+          return "this would change what %s pays, which has matured; ask again once the nodes have freed that month"
+              .formatted(month.dates().month());
+        }
+      }
+    }
+    return "";
   }
 
   @Override

@@ -47,6 +47,11 @@ public record StripState(long buyerCollateral, long sellerCollateral, List<Month
       long sellerCollateral,
       long realised,
       long mark) {
+    /** What the buyer gains on the whole month, if the lots that are left settle at this price. */
+    long buyerGainAt(long price) {
+      return realised + openGainAt(price);
+    }
+
     /** What the buyer gains on the lots that are left, if they settle at this price. */
     public long openGainAt(long price) {
       return ForwardState.payoff(price - terms.price(), lots, buyerCollateral, sellerCollateral);

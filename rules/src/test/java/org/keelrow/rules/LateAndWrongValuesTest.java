@@ -3,6 +3,7 @@ package org.keelrow.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.YearMonth;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -27,6 +28,24 @@ class LateAndWrongValuesTest {
   private static final long BAND = 100_000;
   private static final ForwardTerms OLD_TERMS = terms("C7", LotUnit.DAY);
   private static final ForwardTerms TERMS = OLD_TERMS.with(new Waits(CORRECTION, LONG_STOP));
+  private static final ForwardTerms JANUARY =
+      TERMS.on(PricingDates.weekdaysOf(YearMonth.of(1970, 1)), CUT_OFF, TERMS.waits());
+
+  /** At a price of 0, to which an index at $2,000 rounds. */
+  private static final ForwardTerms COARSE =
+      new ForwardTerms(
+          Side.FIRST,
+          "C7",
+          PUBLISHER,
+          JANUARY.dates(),
+          CUT_OFF,
+          100,
+          LotUnit.DAY,
+          0,
+          4_000_01,
+          60_000_00,
+          60_000_00,
+          TERMS.waits());
 
   private FixingBook fixings = new FixingBook();
   private long revision;
@@ -134,16 +153,36 @@ class LateAndWrongValuesTest {
     assertThat(doubt("C5", LotUnit.TONNE)).isEqualTo("the publisher does not post C5; it posts C7");
     assertThat(doubt("C7", LotUnit.DAY))
         .isEqualTo("the publisher posts C7 by the tonne, not by the day");
-    assertThat(RULES.mayOpenUnseen(TERMS.toBlob(), fixings, LEASE)).isFalse();
+    assertThat(opensUnseen(JANUARY)).isFalse();
   }
 
   @Test
   void onlyTheUsualWaitsOpenUnseen() {
-    assertThat(RULES.mayOpenUnseen(TERMS.toBlob(), fixings, LEASE)).isTrue();
-    assertThat(OLD.mayOpenUnseen(OLD_TERMS.toBlob(), fixings, LEASE)).isFalse();
+    assertThat(opensUnseen(JANUARY)).isTrue();
+    assertThat(OLD.mayOpenUnseen(JANUARY.with(null).toBlob(), fixings, LEASE)).isFalse();
     for (Waits odd : List.of(new Waits(2, LONG_STOP), new Waits(10, 110), new Waits(10, 99_999))) {
-      assertThat(RULES.mayOpenUnseen(TERMS.with(odd).toBlob(), fixings, LEASE)).isFalse();
+      assertThat(opensUnseen(JANUARY.with(odd))).isFalse();
     }
+  }
+
+  @Test
+  void termsByWhichTheAskerPicksTheSettlementPriceNeverOpenUnseen() {
+    post(1, 2_000_00, 5);
+    assertThat(opensUnseen(JANUARY)).isTrue();
+    assertThat(opensUnseen(COARSE)).as("a coarse step").isFalse();
+    assertThat(opensUnseen(TERMS)).as("chosen dates").isFalse();
+    post(JANUARY.dates().all().getLast(), 2_000_00, 6);
+    assertThat(opensUnseen(JANUARY)).as("a month that is over").isFalse();
+  }
+
+  @Test
+  void aCoarseStepDoesNotMoveTheBandAwayFromTheIndex() {
+    post(1, 2_000_00, 5);
+    fixings.reach(5 + CORRECTION);
+    Blob params = COARSE.toBlob();
+    Blob atNothing = new ForwardOperation.Unwind(1, 0).toBlob();
+    assertThat(RULES.isFairGain(params, RULES.start(params), 0, fixings, BAND)).isFalse();
+    assertThat(RULES.isFair(params, RULES.start(params), atNothing, fixings, BAND)).isFalse();
   }
 
   @Test
@@ -266,7 +305,11 @@ class LateAndWrongValuesTest {
             60_000_00,
             60_000_00,
             TERMS.waits());
-    assertWorth(coarse, 60_000_00);
+    Blob state = RULES.start(coarse.toBlob());
+    assertThat(RULES.publishedValue(coarse.toBlob(), state, fixings)).isEqualTo(60_000_00);
+    for (long gain : List.of(0L, 60_000_00L)) {
+      assertThat(RULES.isFairGain(coarse.toBlob(), state, gain, fixings, 10_000)).isFalse();
+    }
   }
 
   /** That is what a person is shown, and trust does not settle it for nothing. */
@@ -286,6 +329,10 @@ class LateAndWrongValuesTest {
     PricingDates dates = PricingDates.of(List.of(1, 2, 3));
     return new ForwardTerms(
         Side.FIRST, index, PUBLISHER, dates, CUT_OFF, 100, unit, 2_000_00, 1, 60_000_00, 60_000_00);
+  }
+
+  private boolean opensUnseen(ForwardTerms terms) {
+    return RULES.mayOpenUnseen(terms.toBlob(), fixings, LEASE);
   }
 
   private void postAll(long value, long height) {

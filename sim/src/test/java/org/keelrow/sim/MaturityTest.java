@@ -9,8 +9,10 @@ import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,9 +30,11 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PricingDates;
 import org.keelrow.rules.Waits;
 
 /** Alice buys ten lots, and a hub off her path publishes the index. */
@@ -89,6 +93,53 @@ class MaturityTest {
     Reply outcome = scene.done(post).outcome;
     long block = world.chain.fixings.of(PUBLISHER).getFirst().height();
     assertThat(outcome).isEqualTo(Reply.Done.with(block));
+  }
+
+  @Test
+  void valuesThatArePostedAgainUnchangedCountFromTheirFirstPosting() {
+    Hash contract = open(terms("C7", LotUnit.DAY).with(WAITS));
+    Value[] file = {
+      day(100, 210_00),
+      day(100, 2_100_00),
+      new Value("C7", 100, 21_00, "tonne", false),
+      day(101, 2_100_00),
+      new Value("C7", 103, 0, "", true)
+    };
+    while (world.height() < CUT_OFF + 2 * WINDOW) {
+      List.of(post(true, file), post(true, file)).forEach(scene::done);
+    }
+    assertThat(world.chain.fixings.size()).isEqualTo(4);
+    assertAliceGained(contract, 1_000_00);
+  }
+
+  @Test
+  void aValueIsPostedAgainIfAnotherHasComeBetweenOrIsOnItsWay() {
+    scene.done(post(false, day(100, PRICE)));
+    List.of(post(false, day(100, PRICE + 1)), post(false, day(100, PRICE))).forEach(scene::done);
+    assertThat(world.chain.fixings.postings(PUBLISHER, "C7", "day", 100))
+        .last()
+        .returns(OptionalLong.of(PRICE), Fixings.Posting::value);
+    scene.done(post(true, new Value("C7", 100, 20_00, "tonne", false)));
+    scene.done(post(true, day(100, PRICE)));
+    assertThat(world.chain.fixings.latest(PUBLISHER, "C7")).as("for forward.1").hasValue(PRICE);
+  }
+
+  @Test
+  void aFrozenForwardSettlesOnlyWithinItsCollateralAndThatIsShownAsASettlement() {
+    Hash contract = open(terms("C7", LotUnit.DAY).with(WAITS));
+    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    world.run(2 * WINDOW);
+    assertRefused(
+        scene.clients.ask(ALICE, new Command.Settle(contract, STAKE + 1)), "does not cover");
+    scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 700_00L)));
+    world.run(WINDOW);
+    for (int end : List.of(ALICE, BOB)) {
+      assertThat(scene.view(end, contract).reason()).isEqualTo(ContractView.BY_AGREEMENT);
+      assertThat(events(end, Event.Kind.CONTRACT_SETTLED))
+          .map(Event::amount)
+          .containsExactly(end == ALICE ? 700_00L : -700_00L);
+    }
+    assertAliceGained(contract, 700_00);
   }
 
   @Test
@@ -190,8 +241,12 @@ class MaturityTest {
             Policy.DEFAULT.rebalancing(),
             new Policy.TrustLimits(10 * STAKE, List.of(PUBLISHER), limits.days(), false));
     scene.done(scene.clients.ask(BOB, new Command.SetPolicy(trusting)));
-    Clients.Request old = ask(terms("C7", LotUnit.DAY), false);
-    open(terms("C7", LotUnit.DAY).with(WAITS));
+    PricingDates month = PricingDates.weekdaysOf(YearMonth.of(1970, 4));
+    var usual =
+        new ForwardTerms(
+            Side.FIRST, "C7", PUBLISHER, month, CUT_OFF, 10, LotUnit.DAY, PRICE, 1, STAKE, STAKE);
+    Clients.Request old = ask(usual, false);
+    open(usual.with(WAITS));
     assertThat(scene.view(BOB, old.contract()).phase()).isEqualTo(ContractView.Phase.INVITED);
   }
 

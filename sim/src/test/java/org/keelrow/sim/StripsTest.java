@@ -9,13 +9,15 @@ import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
-import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -42,8 +44,7 @@ class StripsTest {
   private final World world = scene.world;
   private long revision;
 
-  @BeforeEach
-  void trustNobody() {
+  StripsTest() {
     for (int end : List.of(ALICE, BOB)) {
       scene.done(scene.clients.ask(end, new Command.SetPolicy(Policy.DEFAULT)));
     }
@@ -95,17 +96,110 @@ class StripsTest {
   }
 
   @Test
-  void anEndedMonthAtAnotherPriceWaitsForAPerson() {
+  void noStepChangesWhatAnEndedMonthPays() {
+    Hash strip = scene.done(offerAndApprove()).contract();
+    post(JANUARY, 9_000_00, 31);
+    runTo(MONTH + 1);
+    for (StripOperation step :
+        List.of(
+            new StripOperation(new ForwardOperation.Unwind(10, PRICE + 1), JANUARY),
+            new StripOperation(new ForwardOperation.Unwind(5, PRICE), null),
+            new StripOperation(new ForwardOperation.Collateral(3 * STAKE, 4 * STAKE), null))) {
+      assertThat(
+              scene.ended(scene.clients.ask(BOB, new Command.Update(strip, step.toBlob()))).outcome)
+          .isInstanceOfSatisfying(
+              Reply.Failed.class, failed -> assertThat(failed.detail()).contains("1970-01 pays"));
+    }
+    assertAliceGains(strip, STAKE);
+  }
+
+  @Test
+  void anUnwindThatWasAskedBeforeAMonthEndedIsNotSignedAfterIt() {
     Hash strip = scene.done(offerAndApprove()).contract();
     post(JANUARY, 2_100_00, 31);
+    runTo(MONTH - 2);
+    Clients.Request unwind = unwindHalf(strip);
     runTo(MONTH + 1);
-    var unwind = new StripOperation(new ForwardOperation.Unwind(10, 2_100_01), JANUARY);
-    scene.clients.ask(ALICE, new Command.Update(strip, unwind.toBlob()));
+    approve(strip);
+    assertThat(scene.ended(unwind).outcome).isInstanceOf(Reply.Failed.class);
+    assertAliceGains(strip, 1_000_00);
+  }
+
+  @Test
+  void aHandedOffStripFreesAnEndedMonthAndStaysOnTheLedger() {
+    Hash strip = scene.done(offerAndApprove()).contract();
+    Hash lease = scene.view(ALICE, strip).version().lease();
+    scene.done(scene.clients.ask(ALICE, new Command.HandOff(lease)));
+    post(JANUARY, 2_100_00, 31);
+    runTo(MONTH + 4 * WINDOW);
+    assertThat(lots(strip)).containsExactly(0L, 10L, 10L);
+    assertThat(scene.view(ALICE, strip).leases()).containsExactly(lease);
+    Clients.Request unwind = unwindHalf(strip);
+    world.run(1);
+    approve(strip);
+    scene.done(unwind);
+    assertAliceGains(strip, 1_000_00);
+  }
+
+  @Test
+  void twoMonthsThatAreAskedForInOneBlockAreBothFreed() {
+    Hash strip = scene.done(offerAndApprove(MONTH + 1)).contract();
+    post(JANUARY.plusMonths(1), PRICE, 31);
+    runTo(MONTH + 1);
+    post(JANUARY, PRICE, 31);
+    restartOnceJanuaryIsFreed(strip);
+    world.runUntil(MONTH, () -> lots(strip).getFirst() == 0);
     world.run(2);
-    assertThat(scene.view(BOB, strip).asks()).map(Ask::stage).containsExactly(Ask.Stage.WAITING);
+    assertThat(lots(strip)).containsExactly(0L, 0L, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bothEndsAreToldOnceOfEachMonthThatWaits(boolean frozen) {
+    Hash strip = scene.done(offerAndApprove()).contract();
+    if (frozen) {
+      scene.done(scene.clients.ask(ALICE, new Command.Freeze(strip)));
+    }
+    post(JANUARY, PRICE, 21);
+    post(JANUARY.plusMonths(1), PRICE, 31);
+    runTo(MONTH + 2);
+    scene.restart(BOB);
+    runTo(3 * MONTH + 2);
+    for (int end : List.of(ALICE, BOB)) {
+      List<Event> events = new ArrayList<>();
+      world.host(end).views().events(0, events::add);
+      events.removeIf(event -> event.kind() != Event.Kind.MATURITY_DELAYED);
+      assertThat(events)
+          .map(Event::amount)
+          .containsExactly(MONTH + 3L * WINDOW, 3L * MONTH + 3 * WINDOW);
+      assertThat(events.getFirst().text()).endsWith("for 1970-01-30");
+    }
+  }
+
+  /** Only a restart makes the first end ask again at once. */
+  private void restartOnceJanuaryIsFreed(Hash strip) {
+    if (lots(strip).getFirst() == 0) {
+      scene.restart(ALICE);
+    } else {
+      world.clock.after(1, () -> restartOnceJanuaryIsFreed(strip));
+    }
+  }
+
+  private Clients.Request unwindHalf(Hash strip) {
+    var unwind = new StripOperation(new ForwardOperation.Unwind(5, PRICE), null);
+    return scene.clients.ask(ALICE, new Command.Update(strip, unwind.toBlob()));
+  }
+
+  private void approve(Hash strip) {
+    long ask = scene.view(BOB, strip).asks().getFirst().step().id();
+    scene.done(scene.clients.ask(BOB, new Command.Decide(strip, ask, true)));
   }
 
   private Clients.Request offerAndApprove() {
+    return offerAndApprove(2L * MONTH);
+  }
+
+  private Clients.Request offerAndApprove(long februarysCutOff) {
     var first =
         new ForwardTerms(
             Side.FIRST,
@@ -120,13 +214,12 @@ class StripsTest {
             3 * STAKE,
             3 * STAKE,
             new Waits(2, MONTH + 3 * WINDOW));
-    var terms = new StripTerms(first, List.of(2L * MONTH, 3L * MONTH));
+    var terms = new StripTerms(first, List.of(februarysCutOff, 3L * MONTH));
     Clients.Request open =
         scene.clients.ask(
             ALICE, new Command.Open(BOB, StripRules.NAME, terms.toBlob(), "Q1", Route.ANY));
     world.run(1);
-    long ask = scene.view(BOB, open.contract()).asks().getFirst().step().id();
-    scene.done(scene.clients.ask(BOB, new Command.Decide(open.contract(), ask, true)));
+    approve(open.contract());
     return open;
   }
 

@@ -11,6 +11,7 @@ import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.time.Duration;
+import java.time.YearMonth;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,7 @@ import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.PricingDates;
 import org.keelrow.rules.Waits;
 
 /** How far standing policy, and an approval once given, can commit a party. */
@@ -138,6 +140,24 @@ class TrustLimitsTest {
   }
 
   @Test
+  void aFinalGainThatATopUpPutsAtRiskAgainCountsAgainstTheLimit() {
+    Hash contract = scene.openForward(3 * LEASE);
+    assertThat(takes(contract, new ForwardOperation.Unwind(9, PRICE + STAKE / 10))).isTrue();
+    world.run(WINDOW);
+    // Alice has gained nine tenths of a stake, and a tenth is left behind the last lot.
+    trust(ALICE, TRUSTING_ANYONE, STAKE / 2);
+    assertThat(takes(BOB, contract, new ForwardOperation.Collateral(STAKE / 5, STAKE / 10)))
+        .as("more than the asker's")
+        .isFalse();
+    assertThat(takes(BOB, contract, new ForwardOperation.Collateral(STAKE * 7 / 10, STAKE)))
+        .as("past the limit")
+        .isFalse();
+    assertThat(takes(BOB, contract, new ForwardOperation.Collateral(STAKE / 2, STAKE / 2)))
+        .isTrue();
+    assertThat(scene.summary(ALICE).trustUsed()).isBetween(STAKE * 4 / 10, STAKE / 2);
+  }
+
+  @Test
   void theInterestOnATrustedEndsTopUpCountsAgainstTheLimit() {
     Hash contract = scene.openForward(3 * LEASE);
     trust(ALICE, TRUSTING_ANYONE, 1);
@@ -175,7 +195,7 @@ class TrustLimitsTest {
                 Side.FIRST,
                 Workload.INDEX,
                 publisher,
-                Workload.DATES,
+                PricingDates.weekdaysOf(YearMonth.of(1970, 1)),
                 cutOff,
                 10,
                 LotUnit.DAY,
@@ -197,8 +217,12 @@ class TrustLimitsTest {
   }
 
   private boolean takes(Hash contract, ForwardOperation operation) {
+    return takes(ALICE, contract, operation);
+  }
+
+  private boolean takes(int asker, Hash contract, ForwardOperation operation) {
     Clients.Request update =
-        scene.clients.ask(ALICE, new Command.Update(contract, operation.toBlob()));
+        scene.clients.ask(asker, new Command.Update(contract, operation.toBlob()));
     world.run(2);
     assertThat(update.isDone() || !update.hasEnded()).as("%s", update).isTrue();
     return update.isDone();

@@ -81,7 +81,6 @@ final class Events {
             CONTRACT_SETTLED,
             CONTRACT_ENDED,
             CONTRACT_FAILED,
-            MATURITY_DELAYED,
             POT_PAID,
             CHANNEL_CLOSED,
             LOCKED,
@@ -90,6 +89,14 @@ final class Events {
             verdict.that(
                 Promise.EVENTS,
                 happened.add(List.of(event.getKind(), event.getSubject(), event.getChannel())),
+                party,
+                "was told twice of",
+                event);
+        // Each month of a strip can wait, and has a long-stop of its own.
+        case MATURITY_DELAYED ->
+            verdict.that(
+                Promise.EVENTS,
+                happened.add(List.of(event.getKind(), event.getSubject(), event.getAmount())),
                 party,
                 "was told twice of",
                 event);

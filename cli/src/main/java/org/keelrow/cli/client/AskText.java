@@ -38,17 +38,24 @@ final class AskText {
         + (via.isEmpty() ? "" : ", through " + via);
   }
 
+  private static String mostLost(ContractAsk.Effect effect, boolean first) {
+    long stake = first ? effect.getStakes().getFirst() : effect.getStakes().getSecond();
+    long backing = first ? effect.getCollateral().getFirst() : effect.getCollateral().getSecond();
+    return backing > stake
+        ? "up to %s, with %s that was gained on unwound lots"
+            .formatted(Dollars.of(backing), Dollars.of(backing - stake))
+        : "up to " + Dollars.of(stake);
+  }
+
   private static void addEffect(Table facts, Contract contract, ContractAsk ask) {
     ContractAsk.Effect effect = ask.getEffect();
     boolean first = contract.getEnd() == End.FIRST;
-    long own = first ? effect.getStakes().getFirst() : effect.getStakes().getSecond();
-    long theirs = first ? effect.getStakes().getSecond() : effect.getStakes().getFirst();
     if (ask.getOperation().hasUnwind()) {
       facts.row("  Your gain on those lots", Dollars.change(effect.getGain()));
     }
     if (ask.getKind() != ContractAsk.Kind.SETTLE) {
-      facts.row("  You could then lose", "up to " + Dollars.of(own));
-      facts.row("  You could then win", "up to " + Dollars.of(theirs));
+      facts.row("  You could then lose", mostLost(effect, first));
+      facts.row("  You could then win", mostLost(effect, !first));
     }
     facts.row(
         "  Worth to you",

@@ -57,6 +57,7 @@ record AskMapping(Names names, Fixings fixings) {
     return ContractAsk.Effect.newBuilder()
         .setState(TermsMapping.show(rules, after))
         .setStakes(TermsMapping.split(effect.stakes()))
+        .setCollateral(TermsMapping.split(effect.collateral()))
         .setGain(view.side().pick(gain, -gain))
         .setAgainstPublished(effect.gainOf(view.side()))
         .build();

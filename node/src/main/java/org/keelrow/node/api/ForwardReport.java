@@ -13,8 +13,8 @@ import org.keelrow.api.v1.ForwardOutcome;
 import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Fixings;
-import org.keelrow.rules.ForwardState;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.Settlement;
@@ -36,6 +36,10 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
                 : "",
             strip.months().stream().anyMatch(month -> endsEarly(month, clock))
                 ? "it matures before its last pricing date, so the later dates will be left out"
+                : "",
+            terms.step() > 1
+                ? "the average is rounded to a multiple of %s a lot"
+                    .formatted(Amounts.dollars(terms.step()))
                 : "",
             doubt())
         .filter(words -> !words.isEmpty())
@@ -68,7 +72,11 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
       return;
     }
     if (strip.isStrip()) {
-      addMonths(shown.getStateBuilder().getForwardBuilder(), state);
+      boolean agreed = view.reason().equals(ContractView.BY_AGREEMENT);
+      addMonths(
+          shown.getStateBuilder().getForwardBuilder(),
+          state,
+          agreed ? view.progressedAt() : fixings.height());
     }
     if (view.version().settled() || view.phase() == ContractView.Phase.ENDED) {
       addOutcome(shown, view, state);
@@ -89,7 +97,8 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
     }
   }
 
-  private void addMonths(ForwardPosition.Builder position, StripState state) {
+  /** The index prices only the months that have matured by that height. */
+  private void addMonths(ForwardPosition.Builder position, StripState state, long height) {
     position.addAllMonths(ForwardMapping.months(strip, state));
     for (int n = 0; n < strip.length(); n++) {
       ForwardTerms month = strip.month(n);
@@ -98,7 +107,7 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
           fixings.height() < month.cutOff()
               ? month.cutOff()
               : month.settlement(fixings).maturity());
-      if (hasMatured(month)) {
+      if (hadMatured(month, height)) {
         shown.setOutcome(byIndex(month, state));
       }
     }
@@ -115,17 +124,32 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
           strip.isStrip()
               ? ForwardOutcome.newBuilder().setByIndex(true).build()
               : byIndex(terms, state));
-    } else if (view.version().settled()) {
-      ForwardState whole = state.whole();
+    } else if (view.version().settled() || view.reason().equals(ContractView.BY_AGREEMENT)) {
       long buyers = view.side() == terms.buyer() ? shown.getValue() : -shown.getValue();
-      long open = buyers - whole.realised();
-      ForwardOutcome.Builder outcome = shown.getOutcomeBuilder();
-      if (open % whole.lots() == 0
-          && -whole.buyerCollateral() < open
-          && open < whole.sellerCollateral()) {
-        outcome.setPrice(terms.price() + open / whole.lots());
+      agreedPrice(state, buyers, view.progressedAt())
+          .ifPresent(shown.getOutcomeBuilder()::setPrice);
+    }
+  }
+
+  /** The price of the lots that were open at that height. A matured month had its own. */
+  private OptionalLong agreedPrice(StripState state, long buyersGain, long height) {
+    long open = buyersGain;
+    long lots = 0;
+    long buyers = 0;
+    long sellers = 0;
+    for (StripState.Holding month : state.holdings(strip)) {
+      open -= month.realised();
+      if (strip.isStrip() && hadMatured(month.terms(), height)) {
+        open -= month.openGainAt(byIndex(month.terms(), state).getPrice());
+      } else {
+        lots += month.lots();
+        buyers += month.buyerCollateral();
+        sellers += month.sellerCollateral();
       }
     }
+    return lots > 0 && open % lots == 0 && -buyers < open && open < sellers
+        ? OptionalLong.of(strip.first().price() + open / lots)
+        : OptionalLong.empty();
   }
 
   /** The price that the index has given a month, if it has matured. */
@@ -136,8 +160,11 @@ record ForwardReport(StripTerms strip, Fixings fixings) {
   }
 
   private boolean hasMatured(ForwardTerms month) {
-    return fixings.height() >= month.cutOff()
-        && fixings.height() >= month.settlement(fixings).maturity();
+    return hadMatured(month, fixings.height());
+  }
+
+  private boolean hadMatured(ForwardTerms month, long height) {
+    return height >= month.cutOff() && height >= month.settlement(fixings).maturity();
   }
 
   private ForwardOutcome byIndex(ForwardTerms month, StripState state) {

@@ -8,6 +8,8 @@ import java.time.YearMonth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Position;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
@@ -34,6 +36,27 @@ class MaturedMonthsTest {
 
   @Test
   void aMonthCountsAtItsIndexPriceOnceItHasMatured() {
+    ScriptedHost host = withJanuaryPosted();
+    assertMonth(host, 10, 0);
+    host.directory().apply(new Block(100, false, List.of(), List.of()));
+    assertMonth(host, 0, 1_000_00);
+  }
+
+  @Test
+  void anEarlySettlementsPriceIsForTheMonthsThatHadNotMaturedByThen() {
+    ScriptedHost host = withJanuaryPosted();
+    host.directory().apply(new Block(400, false, List.of(), List.of()));
+    long gain = 1_000_00 + 20 * 30_00;
+    ContractView ended =
+        strip(Side.FIRST, ContractView.Phase.ENDED, STAKE + gain, ContractView.BY_AGREEMENT, 120);
+    Contract shown = new ViewMapping(host, new Names(host.directory())).show(ended, false);
+    assertThat(shown.getOutcome().getPrice()).isEqualTo(2_030_00);
+    assertThat(shown.getState().getForward().getMonthsList())
+        .map(ForwardPosition.Month::hasOutcome)
+        .containsExactly(true, false, false);
+  }
+
+  private ScriptedHost withJanuaryPosted() {
     ScriptedHost host = new ScriptedHost(folder);
     List<Status> values =
         PricingDates.weekdaysOf(JANUARY).all().stream()
@@ -41,15 +64,13 @@ class MaturedMonthsTest {
                 day -> new Status.Fixing(PUBLISHER, "C5", day, 1, 2_100_00, 2, "day", false))
             .toList();
     host.directory().apply(new Block(2, false, List.of(), values));
-    assertMonth(host, 10, 0);
-    host.directory().apply(new Block(100, false, List.of(), List.of()));
-    assertMonth(host, 0, 1_000_00);
+    return host;
   }
 
   private static void assertMonth(ScriptedHost host, long lots, long gain) {
     Names names = new Names(host.directory());
     for (Side side : Side.values()) {
-      ContractView strip = frozenStrip(side);
+      ContractView strip = strip(side, ContractView.Phase.FROZEN, 0, "", 0);
       long sign = side.pick(1, -1);
       PositionBook book = new PositionBook(names);
       book.add(strip);
@@ -63,7 +84,8 @@ class MaturedMonthsTest {
     }
   }
 
-  private static ContractView frozenStrip(Side side) {
+  private static ContractView strip(
+      Side side, ContractView.Phase phase, long payout, String reason, long progressedAt) {
     var first =
         new ForwardTerms(
             Side.FIRST,
@@ -87,7 +109,7 @@ class MaturedMonthsTest {
         terms,
         side,
         "",
-        ContractView.Phase.FROZEN,
+        phase,
         version,
         null,
         new Amounts(STAKE, STAKE),
@@ -95,8 +117,9 @@ class MaturedMonthsTest {
         List.of(),
         false,
         null,
-        0,
-        "",
+        payout,
+        reason,
+        progressedAt,
         null);
   }
 }

@@ -255,6 +255,7 @@ class TradeMatchingTest {
         null,
         0,
         "",
+        0,
         null);
   }
 }

@@ -36,6 +36,7 @@ class UnknownRulesTest {
             null,
             0,
             "",
+            0,
             null);
     ScriptedHost host = new ScriptedHost(folder);
 

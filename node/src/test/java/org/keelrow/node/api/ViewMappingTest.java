@@ -52,6 +52,7 @@ class ViewMappingTest {
             null,
             payout,
             "",
+            0,
             null);
     ScriptedHost host = new ScriptedHost(folder);
     return new ViewMapping(host, new Names(host.directory())).show(view, false).getValue();

@@ -21,6 +21,8 @@ import org.keelrow.protocol.doc.Side;
  * @param pending whether this end has signed a version that is not complete
  * @param payout what the backing lease paid this end, once it has
  * @param reason why it ended, failed or is disputed; otherwise empty
+ * @param progressedAt the height of its last progress, which for one that is settled is when that
+ *     was agreed
  * @param price what the hubs may charge; null at the second end, and before the open
  */
 public record ContractView(
@@ -38,6 +40,7 @@ public record ContractView(
     Status.@Nullable Contract status,
     long payout,
     String reason,
+    long progressedAt,
     @Nullable HubPrice price) {
 
   /** The reason of one that its ends settled at a gain of their choice. */

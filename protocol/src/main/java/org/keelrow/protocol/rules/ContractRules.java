@@ -38,6 +38,14 @@ public interface ContractRules {
    */
   Amounts stakes(Blob params, Blob state);
 
+  /**
+   * The most that each end can lose beyond what is already final. That is more than its stake if
+   * the state has a gain for it which is final, and which a loss would take first.
+   */
+  default Amounts collateral(Blob params, Blob state) {
+    return stakes(params, state);
+  }
+
   /** The gain if both ends settled now on what they have signed. */
   long value(Blob params, Blob state);
 
@@ -60,6 +68,24 @@ public interface ContractRules {
 
   /** What a delayed maturity waits for, in at most 500 bytes of words for its ends. */
   default String awaited(Blob params, Fixings fixings) {
+    return "";
+  }
+
+  /** The earliest maturity of each part, in order, if parts of it mature by themselves. */
+  default List<Long> partMaturities(Blob params) {
+    return List.of(maturity(params));
+  }
+
+  /** One of those parts, counted from 0, as a contract. Null if nothing depends on it any more. */
+  default @Nullable Part part(Blob params, Blob state, int n) {
+    return new Part(this, params);
+  }
+
+  /**
+   * Why this end must not sign a step from one state to the next, although the rules allow it: it
+   * would change what a part pays that has matured by this height. Empty if it would not.
+   */
+  default String reopened(Blob params, Blob state, Blob next, Fixings fixings, long height) {
     return "";
   }
 
@@ -118,6 +144,9 @@ public interface ContractRules {
   default boolean settlesWithNoPrice() {
     return false;
   }
+
+  /** The rules and parameters that say when a part matures, and what it waits for. */
+  record Part(ContractRules rules, Blob params) {}
 
   /** Until that part has matured, the operation is empty and the height is the next to look at. */
   record Due(long height, Blob operation) {}

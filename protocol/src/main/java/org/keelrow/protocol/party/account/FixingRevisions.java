@@ -52,7 +52,8 @@ final class FixingRevisions {
       List<Value> later = byDay.getOrDefault(Day.of(value.index(), value.date()), List.of());
       later.removeFirst();
       if (later.stream().noneMatch(other -> other.holiday() || replaces(other, value))) {
-        boolean lastAsSpelt = later.stream().noneMatch(other -> other.index().equals(value.index()));
+        boolean lastAsSpelt =
+            later.stream().noneMatch(other -> other.index().equals(value.index()));
         items.add(revisions.standing(value, lastAsSpelt).orElseGet(() -> revisions.add(value)));
       }
     }
@@ -94,8 +95,7 @@ final class FixingRevisions {
   }
 
   private PostFixing add(Value value) {
-    long revision =
-        Math.max(highest, fixings.revision(publisher, value.index(), value.date())) + 1;
+    long revision = Math.max(highest, fixings.revision(publisher, value.index(), value.date())) + 1;
     PostFixing item =
         new PostFixing(
             value.index(), value.date(), revision, value.value(), value.unit(), value.holiday());

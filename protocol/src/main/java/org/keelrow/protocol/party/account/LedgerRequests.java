@@ -2,7 +2,6 @@ package org.keelrow.protocol.party.account;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.contract;
 
 import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -136,6 +137,9 @@ final class ContractAsks {
               : "it has been approved; withdraw the approval instead");
     } else if (approve) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
+      if (contract.isFrozen()) {
+        tryOut(c, contract, ask.step());
+      }
       AskBases.spend(c, contract, id);
       grant(c, contract, ask);
       reply(c, contract, ask.at(Ask.Stage.GRANTED));
@@ -173,6 +177,13 @@ final class ContractAsks {
       long expiry =
           (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
               + (own ? 0 : c.margins.window());
+      if (c.height() > expiry
+          && Endings.isByRelease(contract, ask)
+          && c.port.hasLeaseStatusesWaiting()) {
+        // One of them may say that the release has paid.
+        contract.wakeBy(c.height() + 1);
+        continue;
+      }
       if (c.height() > expiry) {
         if (ask.stage() == Ask.Stage.REJECTED) {
           contract.asks.forget(ask);
@@ -250,6 +261,10 @@ final class ContractAsks {
       if (ask.step().kind() == Step.Kind.SETTLE
           && lease.splitByGain(ask.step().gain()).of(contract.side) == contract.funding.payout()) {
         contract.asks.remove(StepId.of(ask.step()));
+        if (Endings.isByRelease(contract, ask)
+            && !contract.reason().equals(ContractView.BY_AGREEMENT)) {
+          ContractOutcomes.noteSettled(c, contract, ContractView.BY_AGREEMENT, ask.step().gain());
+        }
         if (ask.step().by() == contract.side) {
           c.requests.succeed(
               ask.step().id(),
@@ -279,13 +294,7 @@ final class ContractAsks {
   /** The same, and a trial of the step on the held state. */
   static void tryOut(ContractContext c, ContractState contract, Step step) {
     check(c, contract, step);
-    if (step.kind() == Step.Kind.MOVE) {
-      long total = new ContractSteps(c, contract).needsAfter(step).total();
-      Refusal.INVALID.unless(
-          total > 0 && total <= LeaseTerms.MAX_TOTAL, "the collateral is out of range");
-    } else if (!contract.isFrozen()) {
-      new ContractSteps(c, contract).apply(step);
-    }
+    new ContractSteps(c, contract).tryOut(step);
   }
 
   private static ContractState invite(ContractContext c, ContractMessage.Request request) {

@@ -101,6 +101,13 @@ final class ContractOutcomes {
     }
   }
 
+  /** Tells the owner that the contract is settled at this gain for its first end. */
+  static void noteSettled(ContractContext c, ContractState contract, String how, long gain) {
+    contract.explain(how);
+    c.journal.note(
+        Event.Kind.CONTRACT_SETTLED, contract.address, contract.side.pick(gain, -gain), how);
+  }
+
   /** Replies once the held version counts. */
   static void confirmLater(ContractState contract, long id, long number, Reply reply) {
     contract.inFlight.unconfirmed.add(
@@ -174,11 +181,12 @@ final class ContractOutcomes {
           c.journal.note(Event.Kind.CONTRACT_MOVED, contract.address, version.number(), "");
         }
       }
-      case SETTLE -> {
-        contract.explain(asked ? ContractView.BY_AGREEMENT : "settled at maturity");
-        long gain = contract.side.pick(version.gain(), -version.gain());
-        c.journal.note(Event.Kind.CONTRACT_SETTLED, contract.address, gain, contract.reason());
-      }
+      case SETTLE ->
+          noteSettled(
+              c,
+              contract,
+              asked ? ContractView.BY_AGREEMENT : "settled at maturity",
+              version.gain());
     }
     if (!version.settled()) {
       Resizes.onStep(c, contract, before, step);

@@ -72,6 +72,7 @@ public final class ContractRecord {
         contract.dispute().status(),
         paid ? funding.payout() : 0,
         contract.reason(),
+        contract.waits.since(),
         HubPrices.of(contract, leases));
   }
 
@@ -132,7 +133,7 @@ public final class ContractRecord {
     boolean priced = !in.isDone();
     OptionalLong signedAt = priced ? Heights.read(in) : OptionalLong.empty();
     HubPrice price = priced ? in.maybe(HubPrice::read) : null;
-    boolean toldOfDelay = priced && in.flag();
+    int partsPassed = priced ? in.id() : 0;
     // An older record does not say, so whatever was asked on an earlier version is stale.
     long changedIn = in.isDone() ? held.number() : in.count();
     long trustStake = in.isDone() ? 0 : in.cents();
@@ -158,7 +159,7 @@ public final class ContractRecord {
             new Funding(stakes, leases, leasesMade, payout, trustStake),
             new Routing(stays, candidate, declinedBy, attempts, price, pricedAt),
             resize,
-            new Waits(since, signedAt, settlingSince, toldOfDelay),
+            new Waits(since, signedAt, settlingSince, partsPassed),
             phase,
             Dispute.of(status, claimedHere),
             overtaken,
@@ -195,7 +196,7 @@ public final class ContractRecord {
       out.put(signed.proposal());
     }
     out.count(Heights.stored(waits.signedAt())).maybe(routing.price());
-    out.flag(waits.hasToldOfDelay()).count(contract.changedIn()).count(funding.trustStake());
+    out.count(waits.partsPassed()).count(contract.changedIn()).count(funding.trustStake());
     out.count(Heights.stored(routing.pricedAt())).count(Heights.stored(waits.settlingSince()));
     for (Ask ask : contract.asks.all()) {
       Long price = contract.asks.priceOf(StepId.of(ask.step()));

@@ -106,7 +106,7 @@ final class ContractState extends Stored {
         new Funding(Amounts.NONE, List.of(), 0, 0, 0),
         new Routing(stays, null, List.of(), 0, null, never),
         new Resize(Resize.Need.NONE, 0, 0),
-        new Waits(0, never, never, false),
+        new Waits(0, never, never, 0),
         Phase.Opening.NOW,
         Dispute.None.NOW,
         List.of(),

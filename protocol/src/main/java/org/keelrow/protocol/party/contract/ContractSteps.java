@@ -6,6 +6,7 @@ import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.ContractRules;
@@ -52,15 +53,13 @@ final class ContractSteps {
     AskBases.requireCurrent(ask == null || !(changed || AskBases.isStale(contract, ask)));
     switch (step.kind()) {
       case APPLY -> {
-        Blob next = stateAfter(step);
+        Blob next = signableAfter(step);
         Refusal.NO_CAPACITY.unless(
             stakes.covers(needs(next)), "the collateral does not cover this");
         state = next;
       }
       case SETTLE -> {
-        Refusal.INVALID.unless(
-            step.gain() >= -stakes.first() && step.gain() <= stakes.second(),
-            "the collateral does not cover this");
+        requireCovered(step.gain());
         settled = true;
         gain = step.gain();
       }
@@ -70,7 +69,7 @@ final class ContractSteps {
           throw Refusal.WRONG_STATE.because("the new lease has ended");
         }
         Refusal.NOT_READY.unless(target.mayBack(), "the new lease does not count yet");
-        Blob next = stateAfter(step);
+        Blob next = signableAfter(step);
         Refusal.NO_CAPACITY.unless(
             target.terms().stakes().covers(needs(next)), "the new lease is too small");
         lease = step.lease();
@@ -79,6 +78,19 @@ final class ContractSteps {
       }
     }
     changed |= !contract.asks.isEmpty() && AskBases.isChange(c, contract, step);
+  }
+
+  /** Refuses a step that could not be signed. A move has no lease yet, and a release no version. */
+  void tryOut(Step step) {
+    if (step.kind() == Step.Kind.MOVE) {
+      long total = needs(signableAfter(step)).total();
+      Refusal.INVALID.unless(
+          total > 0 && total <= LeaseTerms.MAX_TOTAL, "the collateral is out of range");
+    } else if (contract.isFrozen()) {
+      requireCovered(step.gain());
+    } else {
+      apply(step);
+    }
   }
 
   /** The stakes that the contract needs after an APPLY or a MOVE. */
@@ -157,6 +169,23 @@ final class ContractSteps {
   ContractVersion version(long number) {
     return new ContractVersion(
         contract.address, number, contract.versions.held().number(), lease, settled, gain, state);
+  }
+
+  private void requireCovered(long settledAt) {
+    Refusal.INVALID.unless(
+        settledAt >= -stakes.first() && settledAt <= stakes.second(),
+        "the collateral does not cover this");
+  }
+
+  /** What has matured is final, although the rules would let two signatures change it. */
+  private Blob signableAfter(Step step) {
+    Blob next = stateAfter(step);
+    if (!lease.isZero() && AskBases.isChange(c, contract, step)) {
+      String reopened =
+          rules.reopened(contract.terms.params(), state, next, c.directory.fixings(), c.height());
+      Refusal.WRONG_STATE.unless(reopened.isEmpty(), reopened);
+    }
+    return next;
   }
 
   private Blob stateAfter(Step step) {

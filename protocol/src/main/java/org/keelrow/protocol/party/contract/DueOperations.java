@@ -7,7 +7,6 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.Requests;
-import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.ContractRules.Due;
 
 /**
@@ -38,7 +37,7 @@ final class DueOperations {
         Requests.idOf(
             "due", out -> out.put(contract.address).count(c.height()).put(due.operation()));
     Step step = new Step(Side.FIRST, id, Step.Kind.APPLY, due.operation(), 0, Hash.ZERO);
-    if (isOnHubs(c, contract)
+    if (c.backing(contract) != null
         && !ContractSteps.isMature(c, contract)
         && ContractAsks.hasRoom(contract, Side.FIRST)
         && contract.asks.all().stream().noneMatch(ask -> isDue(c, contract, ask.step()))) {
@@ -51,12 +50,6 @@ final class DueOperations {
     Due due =
         step.kind() == Step.Kind.APPLY && contract.isOpened() ? due(c, contract, c.height()) : null;
     return due != null && due.operation().size() > 0 && due.operation().equals(step.operation());
-  }
-
-  /** A smaller lease would start the interest again that a hand-off has ended. */
-  private static boolean isOnHubs(ContractContext c, ContractState contract) {
-    LeaseFacts backing = c.backing(contract);
-    return backing != null && !backing.isHandedOff();
   }
 
   private static @Nullable Due due(ContractContext c, ContractState contract, long height) {

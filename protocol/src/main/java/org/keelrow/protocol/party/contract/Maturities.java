@@ -1,12 +1,16 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.List;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.ContractRules.Part;
+import org.keelrow.protocol.rules.Fixings;
 
 /** When a contract matures, which may wait for its publisher. */
 final class Maturities {
@@ -34,24 +38,36 @@ final class Maturities {
         : rules.maturity(params, c.directory.fixings(), c.height());
   }
 
-  /** Tells the owner, once, that the contract has passed its earliest maturity and waits. */
+  /** Tells the owner, once for each part, that it has passed its earliest maturity and waits. */
   static void tellOfDelay(ContractContext c, ContractState contract, long maturity) {
-
-    if (contract.waits.hasToldOfDelay()
-        || c.height() >= maturity
-        || contract.standing().settled()
+    ContractVersion standing = contract.standing();
+    if (c.height() >= maturity
+        || standing.lease().isZero()
+        || standing.settled()
         || contract.phase().isOver()) {
       return;
     }
     ContractRules rules = c.rulesOf(contract);
     Blob params = contract.terms.params();
-    if (c.height() >= rules.maturity(params)) {
-      contract.waits.toldOfDelay();
-      c.journal.note(
-          Event.Kind.MATURITY_DELAYED,
-          contract.address,
-          rules.latestMaturity(params),
-          rules.awaited(params, c.directory.fixings()));
+    List<Long> earliest = rules.partMaturities(params);
+    for (int n = contract.waits.partsPassed(); n < earliest.size(); n++) {
+      if (c.height() < earliest.get(n)) {
+        // A contract is woken for its last part in any case.
+        if (n < earliest.size() - 1) {
+          contract.wakeBy(earliest.get(n));
+        }
+        return;
+      }
+      contract.waits.passPart();
+      Fixings fixings = c.directory.fixings();
+      if (rules.part(params, standing.state(), n) instanceof Part(ContractRules its, Blob terms)
+          && c.height() < its.maturity(terms, fixings, c.height())) {
+        c.journal.note(
+            Event.Kind.MATURITY_DELAYED,
+            contract.address,
+            its.latestMaturity(terms),
+            its.awaited(terms, fixings));
+      }
     }
   }
 }

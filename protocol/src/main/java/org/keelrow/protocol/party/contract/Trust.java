@@ -15,8 +15,8 @@ import org.keelrow.protocol.rules.Fixings;
  *
  * <p>One limit covers them all, so that many small deals can take no more than one large one. A
  * stake that trust puts up counts until its contract ends, and what was lost of it counts for good.
- * So does what an unwind or a settlement gives up against the published price, and the interest
- * that a top-up adds.
+ * So does what an unwind or a settlement gives up against the published price, the interest that a
+ * top-up adds, and a final gain that a top-up puts at risk again.
  */
 final class Trust {
   private Trust() {}
@@ -42,15 +42,16 @@ final class Trust {
             step,
             c.directory.fixings());
     long stake = effect.stakes().of(contract.side);
-    long raised = stake - effect.stakesBefore().of(contract.side);
+    long added = effect.staked(contract.side);
+    long raised = effect.raised(contract.side);
     // A top-up that is approved again and again, and never signed, counts once.
-    long staked = Math.max(0, Math.min(raised, stake - contract.funding.trustStake()));
+    long staked = Math.max(0, Math.min(added, stake - contract.funding.trustStake()));
     // Whatever an open's price gives up comes out of its stake.
     long conceded = open ? 0 : Math.max(0, -effect.gainOf(contract.side));
     if (!limits.anyPrice() && raised > 0 && isOneSided(c, contract, effect)) {
       return false;
     }
-    conceded += addedInterest(c, contract, effect);
+    conceded += raised - added + addedInterest(c, contract, effect);
     if (staked + conceded > Math.max(0, limits.limit() - used(c))) {
       return false;
     }
@@ -85,7 +86,7 @@ final class Trust {
 
   /** At a fair price, more to lose than to win is still an option for the asker. */
   private static boolean isOneSided(ContractContext c, ContractState contract, AskEffect effect) {
-    return effect.stakes().of(contract.side) > effect.stakes().of(contract.side.other())
+    return effect.collateral().of(contract.side) > effect.collateral().of(contract.side.other())
         && !c.rulesOf(contract).publishers(contract.terms.params()).isEmpty();
   }
 

@@ -9,13 +9,13 @@ final class Waits extends Stored.Part {
   private long since;
   private OptionalLong signedAt;
   private OptionalLong settlingSince;
-  private boolean toldOfDelay;
+  private int partsPassed;
 
-  Waits(long since, OptionalLong signedAt, OptionalLong settlingSince, boolean toldOfDelay) {
+  Waits(long since, OptionalLong signedAt, OptionalLong settlingSince, int partsPassed) {
     this.since = since;
     this.signedAt = signedAt;
     this.settlingSince = settlingSince;
-    this.toldOfDelay = toldOfDelay;
+    this.partsPassed = partsPassed;
   }
 
   /** When it last made progress other than by a mark. Repeats are timed from this. */
@@ -33,9 +33,9 @@ final class Waits extends Stored.Part {
     return settlingSince;
   }
 
-  /** Whether its owner has been told that its maturity waits. */
-  boolean hasToldOfDelay() {
-    return toldOfDelay;
+  /** How many parts were found past their earliest maturity. Its owner knows of any that waited. */
+  int partsPassed() {
+    return partsPassed;
   }
 
   void progressed(long height) {
@@ -65,8 +65,8 @@ final class Waits extends Stored.Part {
     }
   }
 
-  void toldOfDelay() {
-    toldOfDelay = true;
+  void passPart() {
+    partsPassed++;
     save();
   }
 }
