@@ -21,6 +21,7 @@ import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Scrape;
 import org.keelrow.protocol.chain.Answer;
@@ -71,7 +72,7 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
   private final long spreadNanos;
 
   private final long staleAfterNanos;
-  private volatile long freshUntilNanos = System.nanoTime();
+  private volatile long freshUntilNanos = ViewClock.now();
   private volatile long blockAtNanos = System.nanoTime();
 
   // Used by the watch's thread only.
@@ -149,7 +150,7 @@ final class Watch implements Follower, Vault.Observer, AutoCloseable {
 
   /** Null while it would learn of a dispute in good time. */
   @Nullable Problem problem() {
-    return System.nanoTime() - freshUntilNanos < 0
+    return ViewClock.now() - freshUntilNanos < 0
         ? null
         : Problem.waitingFor("ledger", "news from the ledger");
   }

@@ -2,6 +2,7 @@ package org.keelrow.ledger;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
@@ -18,7 +19,7 @@ class Recorder implements Follower {
 
   @Override
   public void onBlock(Block block) {
-    seen.add(new Seen(System.nanoTime(), block));
+    seen.add(new Seen(ViewClock.now(), block));
   }
 
   @Override
@@ -44,7 +45,7 @@ class Recorder implements Follower {
 
   /** Waits until the view is known to be current as of now or later. */
   void awaitCurrent() throws Exception {
-    long now = System.nanoTime();
+    long now = ViewClock.now();
     Await.until(
         "a current view", () -> !claims.isEmpty() && claims.getLast().asOfNanos() - now > 0);
   }

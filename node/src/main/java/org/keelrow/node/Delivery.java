@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import org.keelrow.ledger.client.ViewClock;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -12,7 +13,7 @@ final class Delivery {
   private final List<Mail> mail;
   private final long bytes;
   private final Consumer<Mail> precheck;
-  private final long arrivedNanos = System.nanoTime();
+  private final long arrivedNanos = ViewClock.now();
   private final AtomicBoolean begun = new AtomicBoolean();
   private volatile boolean checked;
 

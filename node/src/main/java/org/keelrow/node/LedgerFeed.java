@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
+import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.ledger.client.Following;
 import org.keelrow.ledger.client.LedgerClient;
@@ -50,7 +51,7 @@ final class LedgerFeed implements Follower {
   private final CompletableFuture<Following> following = new CompletableFuture<>();
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
   private volatile long height;
-  private volatile long currentAsOfNanos = System.nanoTime();
+  private volatile long currentAsOfNanos = ViewClock.now();
 
   // Used by the follower's thread only, once it has started.
   private final Map<Blob, Signer> unhosted;
@@ -105,7 +106,7 @@ final class LedgerFeed implements Follower {
   }
 
   Duration lag() {
-    return Duration.ofNanos(System.nanoTime() - currentAsOfNanos);
+    return Duration.ofNanos(ViewClock.now() - currentAsOfNanos);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
@@ -201,7 +202,7 @@ final class Shard {
   private final class NodePorts implements Ports {
     @Override
     public long nanos() {
-      return System.nanoTime();
+      return ViewClock.now();
     }
 
     @Override

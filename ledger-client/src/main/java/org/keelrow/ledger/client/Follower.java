@@ -26,7 +26,7 @@ public interface Follower {
   }
 
   /**
-   * At {@code asOfNanos}, by {@link System#nanoTime}, no block existed beyond those delivered so
+   * At {@code asOfNanos}, by {@link ViewClock#now}, no block existed beyond those delivered so
    * far. Comes several times in each third of a window while a quorum can be reached.
    */
   default void onCurrent(long asOfNanos) {}

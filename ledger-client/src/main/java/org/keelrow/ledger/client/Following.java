@@ -142,7 +142,7 @@ public final class Following implements AutoCloseable {
       this.link = link;
       this.inbox = inbox;
       long intervalMs = Math.min(network.params().staleAfterMs() / PROBES_PER_THIRD, 1000);
-      this.freshness = new Freshness(Duration.ofMillis(intervalMs), System.nanoTime());
+      this.freshness = new Freshness(Duration.ofMillis(intervalMs), ViewClock.now());
       synchronized (Following.this) {
         this.covering = covered;
         List<Integer> wanted = followsAll() ? null : List.copyOf(accounts);
@@ -153,13 +153,13 @@ public final class Following implements AutoCloseable {
 
     void run() throws IOException, InterruptedException {
       while (!closed && !shouldMakeWay()) {
-        if (freshness.takeTurn(System.nanoTime())) {
+        if (freshness.takeTurn(ViewClock.now())) {
           link.send(Frames.request(PROBE_ID, network.id(), new Request.Probe()));
         }
         byte[] frame = inbox.next(WAKE_MS);
         if (frame != null) {
           receive(new In(frame));
-        } else if (freshness.isOverdue(System.nanoTime(), replicas.patience(failures))) {
+        } else if (freshness.isOverdue(ViewClock.now(), replicas.patience(failures))) {
           throw new IOException("it does not confirm its height");
         }
         if (covering.isDone() && covering.equals(covered)) {
