@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.BlockTimes;
 
@@ -12,6 +13,7 @@ import org.keelrow.protocol.chain.BlockTimes;
  */
 record BlockClock(long height, Instant now, int blockMs, BlockTimes times) {
   private static final long FARTHEST_MS = Duration.ofDays(365_000).toMillis();
+  private static final Duration AGREED_WITHIN = Duration.ofHours(1);
 
   BlockClock(long height, Instant now, int blockMs) {
     this(height, now, blockMs, new BlockTimes());
@@ -22,10 +24,23 @@ record BlockClock(long height, Instant now, int blockMs, BlockTimes times) {
     return new BlockClock(host.health().height(), Instant.now(), blockMs, host.directory().times());
   }
 
+  /** Whether the ledger's time is so far from this machine's that one of them is wrong. */
+  boolean isDisputed() {
+    long ledgerMs = times.of(height, blockMs).orElse(now.toEpochMilli());
+    return Math.abs(ledgerMs - now.toEpochMilli()) > AGREED_WITHIN.toMillis();
+  }
+
+  /** While the time is disputed, this goes by this machine's clock, as its users do. */
   long heightAt(Instant time) {
-    return times
-        .heightAt(time.toEpochMilli(), blockMs)
-        .orElseGet(() -> height + Math.ceilDiv(Duration.between(now, time).toMillis(), blockMs));
+    long counted = height + Math.ceilDiv(Duration.between(now, time).toMillis(), blockMs);
+    return isDisputed() ? counted : times.heightAt(time.toEpochMilli(), blockMs).orElse(counted);
+  }
+
+  /** The blocks that {@link #timeOf} dates from one time up to but without another. */
+  List<BlockTimes.Span> between(Instant from, Instant to) {
+    return times.of(height, blockMs).isPresent()
+        ? times.between(from.toEpochMilli(), to.toEpochMilli(), blockMs)
+        : List.of(new BlockTimes.Span(heightAt(from), heightAt(to)));
   }
 
   String timeOf(long block) {

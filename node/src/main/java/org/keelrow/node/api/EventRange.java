@@ -1,21 +1,53 @@
 package org.keelrow.node.api;
 
-import java.time.LocalDate;
-import java.time.ZoneOffset;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.protocol.party.Views;
 
-/** The events numbered above {@code after}, up to and with {@code last}. */
-record EventRange(long after, long last) {
-  /** Those of them from one day to another, in UTC. An empty day is no limit. */
+/**
+ * The events numbered above {@code after}, up to and with {@code last}.
+ *
+ * @param gaps those among them that are left out, because a wrong clock dated them on other days
+ */
+record EventRange(long after, long last, List<EventRange> gaps) {
+  EventRange(long after, long last) {
+    this(after, last, List.of());
+  }
+
+  /** Those of them from one day to another, in UTC, each by its own time. Empty is no limit. */
   EventRange within(String from, String to, Views views, BlockClock clock) {
-    int first = from.isEmpty() ? 0 : Inputs.date("from", from);
+    int first = from.isEmpty() ? Integer.MIN_VALUE : Inputs.date("from", from);
     int end = to.isEmpty() ? Integer.MAX_VALUE : Inputs.date("to", to) + 1;
     Inputs.require(first < end, "from must not be later than to");
-    EventRange rest = from.isEmpty() ? this : from(heightOn(first, clock), views);
-    return to.isEmpty()
-        ? rest
-        : new EventRange(rest.after, rest.from(heightOn(end, clock), views).after);
+    if (from.isEmpty() && to.isEmpty()) {
+      return this;
+    }
+    List<EventRange> parts =
+        clock.between(startOf(first), startOf(end)).stream()
+            .map(
+                span -> {
+                  EventRange rest = span.first() <= 0 ? this : from(span.first(), views);
+                  return new EventRange(rest.after, rest.from(span.end(), views).after);
+                })
+            .filter(part -> part.after < part.last)
+            .toList();
+    if (parts.isEmpty()) {
+      long height = clock.between(startOf(first), startOf(Integer.MAX_VALUE)).getLast().first();
+      long at = from.isEmpty() ? after : from(height, views).after;
+      return new EventRange(at, at);
+    }
+    List<EventRange> between =
+        IntStream.range(1, parts.size())
+            .mapToObj(i -> new EventRange(parts.get(i - 1).last, parts.get(i).after))
+            .toList();
+    return new EventRange(parts.getFirst().after, parts.getLast().last, between);
+  }
+
+  boolean leavesOut(long number) {
+    return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> gap.after < number && number <= gap.last);
   }
 
   /** Those in a block from this height on. Events that are lost count as the next that is kept. */
@@ -47,7 +79,7 @@ record EventRange(long after, long last) {
             .formatted(first, last, last));
   }
 
-  private static long heightOn(int day, BlockClock clock) {
-    return clock.heightAt(LocalDate.ofEpochDay(day).atStartOfDay(ZoneOffset.UTC).toInstant());
+  private static Instant startOf(int day) {
+    return Instant.EPOCH.plus(Duration.ofDays(day));
   }
 }

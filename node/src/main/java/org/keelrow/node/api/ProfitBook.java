@@ -52,7 +52,10 @@ final class ProfitBook {
             next[0] = Math.min(next[0], event.number());
             return false;
           }
-          add(event);
+          cursor = event.number();
+ if (!range.leavesOut(cursor)) {
+ add(event);
+}
           return true;
         });
     if (cursor < range.last()) {
@@ -71,7 +74,6 @@ final class ProfitBook {
   }
 
   private void add(Event event) {
-    cursor = event.number();
     Booking booking = event.booking();
     long gain = booking == null ? 0 : booking.gain();
     LedgerCharges charges = LedgerCharges.of(event);

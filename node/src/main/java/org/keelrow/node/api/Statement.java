@@ -72,7 +72,7 @@ final class Statement {
     StatementRows opening = rows(0);
     opening.addHeader();
     chunks.accept(withBalances(opening, "OPENING_BALANCE"));
-    advance(last, this::show, chunks);
+    advance(last, chunk -> show(chunk, range), chunks);
     chunks.accept(withBalances(rows(0), "CLOSING_BALANCE"));
   }
 
@@ -181,10 +181,12 @@ final class Statement {
     return events;
   }
 
-  private String show(Chunk chunk) {
+  private String show(Chunk chunk, EventRange range) {
     StatementRows rows = rows(chunk.events.size());
     for (int i = 0; i < chunk.balances.length; i++) {
-      rows.addEvent(chunk.events.get(i), chunk.balances[i]);
+      if (!range.leavesOut(chunk.events.get(i).number())) {
+ rows.addEvent(chunk.events.get(i), chunk.balances[i]);
+}
     }
     return rows.text();
   }

@@ -70,6 +70,10 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
           "it was not matched in time; to renew it, import it with a lifetime (--expires-in)";
       return Move.to(note.with(State.EXPIRED, Hash.ZERO, detail));
     }
+    if (clock.isDisputed()) {
+      String detail = "the ledger's time is over an hour from this node's clock";
+      return Move.to(note.with(State.WAITING, Hash.ZERO, detail));
+    }
     return answer(idle(note, contracts), contracts, true);
   }
 
@@ -106,7 +110,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   }
 
   boolean isOver(Trade trade) {
-    return cutOff(trade) <= clock.height();
+    return !clock.isDisputed() && cutOff(trade) <= clock.height();
   }
 
   long cutOff(Trade trade) {

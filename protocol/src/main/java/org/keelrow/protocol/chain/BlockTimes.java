@@ -1,5 +1,6 @@
 package org.keelrow.protocol.chain;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,12 +41,38 @@ public final class BlockTimes {
     long next = Long.MAX_VALUE;
     for (Status.Time time : noted.descendingMap().values()) {
       if (time.epochMs() <= epochMs || time.height() == noted.firstKey()) {
-        long height = time.height() + Math.ceilDiv(epochMs - time.epochMs(), blockMs);
-        return OptionalLong.of(Math.min(height, next));
+        return OptionalLong.of(Math.min(onBeatOf(time, epochMs, blockMs), next));
       }
       next = time.height();
     }
     return OptionalLong.empty();
+  }
+
+  /** The blocks from {@code first} up to but without {@code end}. */
+  public record Span(long first, long end) {}
+
+  /**
+   * The blocks whose times are from one time up to but without another, in order. There is more
+   * than one span only where a clock was put back.
+   */
+  public List<Span> between(long fromMs, long toMs, int blockMs) {
+    List<Status.Time> times = all();
+    List<Span> spans = new ArrayList<>();
+    for (int i = 0; i < times.size(); i++) {
+      Status.Time time = times.get(i);
+      long first = Math.max(onBeatOf(time, fromMs, blockMs), i == 0 ? 0 : time.height());
+      long next = i + 1 < times.size() ? times.get(i + 1).height() : Long.MAX_VALUE;
+      long end = Math.min(onBeatOf(time, toMs, blockMs), next);
+      if (first < end) {
+        boolean joins = !spans.isEmpty() && spans.getLast().end() == first;
+        spans.add(new Span(joins ? spans.removeLast().first() : first, end));
+      }
+    }
+    return spans;
+  }
+
+  private static long onBeatOf(Status.Time time, long epochMs, int blockMs) {
+    return time.height() + Math.ceilDiv(epochMs - time.epochMs(), blockMs);
   }
 
   /** Whether a block made at this time needs a note of its own. */
