@@ -25,7 +25,7 @@ final class Allowances {
   /** Returns what to run when the request is done with. */
   Runnable admit(Object host, Request request, int frameBytes) {
     return switch (request) {
-      case Request.FromReplica _ -> () -> {};
+      case Request.AmongReplicas _ -> () -> {};
       case Request.Submit(var _, var all) ->
           submissions.take(
               host, BYTES_PER_REQUEST + frameBytes + (long) BYTES_PER_SUBMISSION * all.size());

@@ -61,8 +61,9 @@ final class Desk implements AutoCloseable {
     this.chain = chain;
     this.feed = feed;
     this.snapshots = new Snapshots(chain::snapshot);
-    // However many clients probe, they share a few entries a second.
-    this.probePace = Duration.ofMillis(Math.min(params.staleAfterMs() / 20, 200));
+    // However many clients probe, they share a few entries a second. Each block waits for one.
+    long paceMs = Math.min(params.staleAfterMs() / 20, params.blockMs() / 4);
+    this.probePace = Duration.ofMillis(Math.min(paceMs, 200));
   }
 
   CompletableFuture<? extends Writable> answer(Client client, Request request) {
@@ -73,7 +74,9 @@ final class Desk implements AutoCloseable {
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
       case Request.AskEditions _ -> CompletableFuture.completedFuture(chain.editions());
       case Request.Upgrade _ -> upgrades.upgrade();
-      case Request.Probe _ -> batcher.sync(probePace).thenApply(_ -> state());
+      case Request.Probe _ -> probe();
+      case Request.AskTime _ ->
+          CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
       case Request.AskSizes _ ->
@@ -84,8 +87,13 @@ final class Desk implements AutoCloseable {
                 Held held = find(ledger, subject);
                 return out -> out.maybe(held);
               });
-      case Request.Follow _ -> throw new IllegalArgumentException("a stream has no single reply");
+      case Request.Follow _, Request.Collect _, Request.Return _ ->
+          throw new IllegalArgumentException("this request belongs to its connection");
     };
+  }
+
+  CompletableFuture<ReplicaState> probe() {
+    return batcher.sync(probePace).thenApply(_ -> state());
   }
 
   /** Completes when this replica has every block that a client can have seen. */

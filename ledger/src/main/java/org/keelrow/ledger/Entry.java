@@ -29,7 +29,7 @@ sealed interface Entry extends Writable {
    *
    * @param ration its bound on claims that risk no bond; logs of release 0.1.0 have none
    * @param packsHandOffs false in logs of releases up to 0.2.0, where a place held one transaction
-   * @param epochMs the leader's clock; 0 under the first edition, whose blocks have no time
+   * @param epochMs the replicas' median; 0 under the first edition, whose blocks have no time
    */
   record Tick(long height, int ration, boolean packsHandOffs, long epochMs) implements Entry {
     static final int UNBOUNDED = Integer.MAX_VALUE;

@@ -19,7 +19,6 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.ledger.Capacity;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 import org.slf4j.Logger;
@@ -42,12 +41,10 @@ public final class LedgerServer implements AutoCloseable {
   private final ReplicaLinks links;
   private final Feed feed = new Feed();
   private final Chain chain;
-  private final Ticker ticker;
   private final ReplicatedLog<Chain.Applied> log;
   private final Desk desk;
   private final Problems problems = new Problems();
   private final Monitor monitor;
-  private final int ration;
   private final Duration longestGap;
   private boolean led;
 
@@ -66,9 +63,8 @@ public final class LedgerServer implements AutoCloseable {
     Hash network = genesis.network().id();
     this.transport = Transport.of(config);
     this.links = new ReplicaLinks(transport, network, config.ledger());
-    this.ration = Capacity.rationedClaimsPerBlock(genesis.params());
     this.longestGap = OVERDUE.plusMillis(genesis.params().blockMs());
-    this.ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
+    var ticker = new Ticker(genesis.params().blockMs(), System.nanoTime());
     this.chain = new Chain(genesis, book, feed, ticker);
     try {
       var group = new UUID(network.w0(), network.w1());
@@ -82,7 +78,7 @@ public final class LedgerServer implements AutoCloseable {
         new Desk(
             genesis.params(), log, batcher, intake, chain, feed, new Upgrades(links, log, chain));
     var figures = new Figures(chain, intake);
-    problems.watch(this::problem).watch(this::oldEdition);
+    problems.watch(this::problem).watch(log::slowness).watch(this::oldEdition);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
     var allowances = new Allowances(Runtime.getRuntime().maxMemory());
     transport.listen(
@@ -93,22 +89,12 @@ public final class LedgerServer implements AutoCloseable {
     for (int i = 0; i < config.threads(); i++) {
       loops.repeat("intake-" + i, intake::checkNext);
     }
-    loops.repeat("blocks", this::tick);
-    loops.repeat("health", this::checkHealth);
-  }
-
-  private void tick() throws InterruptedException {
-    // Read first: if a block is made in between, the tick is a repeat and does nothing.
-    long height = feed.height();
-    Duration wait = ticker.untilDue(System.nanoTime());
-    if (wait.isPositive()) {
-      Thread.sleep(wait);
-    } else if (log.leads()) {
-      long now = chain.rules().edition().isFirst() ? 0 : System.currentTimeMillis();
-      log.append(new Entry.Tick(height + 1, ration, true, now).encode());
-    } else {
-      Thread.sleep(GLANCE);
+    var producer = new BlockProducer(genesis.params(), log, links, desk, chain, feed, ticker);
+    loops.repeat("blocks", producer::makeNext);
+    for (int seat : links.others()) {
+      loops.repeat("relay-" + seat, () -> links.collectFrom(seat, log::serve));
     }
+    loops.repeat("health", this::checkHealth);
   }
 
   private @Nullable Problem problem() {

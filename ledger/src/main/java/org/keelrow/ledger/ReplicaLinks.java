@@ -4,9 +4,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.keelrow.ledger.client.Editions;
+import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
@@ -14,6 +19,8 @@ import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +29,14 @@ import org.slf4j.LoggerFactory;
 final class ReplicaLinks implements Peers {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLinks.class);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
+  private static final Duration COLLECT_AGAIN = Duration.ofMillis(500);
 
   private final Transport transport;
   private final Hash network;
   private final int self;
   private final int count;
   private final Map<Integer, Caller> others = new ConcurrentHashMap<>();
+  private final Map<Fingerprint, Relay> relays = new ConcurrentHashMap<>();
   private final Map<Integer, Boolean> wasConnected = new ConcurrentHashMap<>();
 
   ReplicaLinks(Transport transport, Hash network, List<Endpoint> seats) {
@@ -81,6 +90,22 @@ final class ReplicaLinks implements Peers {
         .call(new Request.AskEditions(), Editions::read, CALL_LIMIT);
   }
 
+  /** Asks what a client asks to learn whether a replica can serve it. */
+  CompletableFuture<ReplicaState> probe(int seat, Duration limit) {
+    return Objects.requireNonNull(others.get(seat))
+        .call(new Request.Probe(), ReplicaState::read, limit);
+  }
+
+  /** A replica of release 0.5.0 or earlier refuses. */
+  CompletableFuture<Long> timeAt(int seat) {
+    return Objects.requireNonNull(others.get(seat))
+        .call(new Request.AskTime(), In::i64, CALL_LIMIT);
+  }
+
+  Set<Integer> others() {
+    return others.keySet();
+  }
+
   /** Logs which replicas have come or gone since the last call. */
   void logChanges() {
     others.forEach(
@@ -104,7 +129,41 @@ final class ReplicaLinks implements Peers {
 
   @Override
   public CompletableFuture<byte[]> call(int peer, byte[] request) {
-    return Objects.requireNonNull(others.get(peer))
-        .call(new Request.FromReplica(request), in -> in.bytes(Frames.MAX_BYTES), CALL_LIMIT);
+    Caller holder = Objects.requireNonNull(others.get(peer));
+    Relay relay = relays.get(holder.endpoint().fingerprint());
+    return holder.isConnected() || relay == null
+        ? holder.call(
+            new Request.FromReplica(request), in -> in.bytes(Frames.MAX_BYTES), CALL_LIMIT)
+        : relay.call(request, CALL_LIMIT);
+  }
+
+  /** That replica collects its calls there, for as long as it cannot be dialled. */
+  void relayTo(Fingerprint replica, Relay relay) {
+    relays.put(replica, relay);
+  }
+
+  /** Waits a while for a call that another replica could not send by dialling, and serves it. */
+  void collectFrom(int seat, Function<byte[], CompletableFuture<byte[]>> server)
+      throws InterruptedException {
+    Caller holder = Objects.requireNonNull(others.get(seat));
+    try {
+      holder
+          .call(
+              new Request.Collect(),
+              in -> Optional.ofNullable(in.maybe(Relay.Parcel::read)),
+              CALL_LIMIT)
+          .get()
+          .ifPresent(
+              parcel ->
+                  CompletableFuture.completedFuture(parcel.call())
+                      .thenCompose(server)
+                      .handle(
+                          (reply, _) ->
+                              new Request.Return(
+                                  parcel.number(), reply == null ? null : new Blob(reply)))
+                      .thenCompose(reply -> holder.call(reply, In::isDone, CALL_LIMIT)));
+    } catch (ExecutionException outOfReachOrAnOlderRelease) {
+      Thread.sleep(COLLECT_AGAIN);
+    }
   }
 }

@@ -10,6 +10,7 @@ import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Writable;
@@ -32,6 +33,7 @@ final class Session {
   private final ReplicaLinks links;
   private final Desk desk;
   private final Allowances allowances;
+  private final Relay relay = new Relay();
   private final AtomicInteger openRequests = new AtomicInteger();
 
   // Used on the connection's thread only.
@@ -57,7 +59,7 @@ final class Session {
           replica || frame.length <= Frames.MAX_CLIENT_BYTES, "a request is at most 1 MiB");
       Request request = Frames.readRequest(in, network);
       Refusal.DECLINED.unless(
-          replica || !(request instanceof Request.FromReplica), "only replicas may send this");
+          replica || !(request instanceof Request.AmongReplicas), "only replicas may send this");
       Refusal.DECLINED.unless(
           !(request instanceof Request.Upgrade) || links.isOperator(connection.peer()),
           "only the operator may upgrade the ledger, with this replica's own identity");
@@ -74,13 +76,27 @@ final class Session {
 
   private void answer(long id, Request request, int frameBytes) {
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
-    CompletableFuture<? extends Writable> reply = desk.answer(Client.on(connection), request);
+    CompletableFuture<? extends Writable> reply = replyTo(request);
     openRequests.incrementAndGet();
     reply
         .thenAccept(result -> send(Frames.reply(id, result)))
         .exceptionally(thrown -> refuse(id, thrown))
         .thenRun(openRequests::decrementAndGet)
         .thenRun(done);
+  }
+
+  private CompletableFuture<? extends Writable> replyTo(Request request) {
+    return switch (request) {
+      case Request.Collect _ -> {
+        links.relayTo(connection.peer(), relay);
+        yield relay.collect().<Writable>thenApply(next -> out -> out.maybe(next.orElse(null)));
+      }
+      case Request.Return(long number, Blob reply) -> {
+        relay.answered(number, reply == null ? null : reply.bytes());
+        yield CompletableFuture.<Writable>completedFuture(_ -> {});
+      }
+      default -> desk.answer(Client.on(connection), request);
+    };
   }
 
   private void follow(long id, Request.Follow request, int frameBytes) {
@@ -131,6 +147,7 @@ final class Session {
   }
 
   void close() {
+    relay.close();
     if (subscription != null) {
       subscription.close();
     }

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.ledger.wire.Traffic;
@@ -32,6 +34,7 @@ class FaultsTest {
   private static final Duration PAUSE = Duration.ofSeconds(Long.getLong("pause.seconds", 0));
 
   @TempDir Path folder;
+  @RegisterExtension final ShowsLogs logs = new ShowsLogs(() -> folder);
   private int transfers;
 
   @Test
@@ -95,7 +98,7 @@ class FaultsTest {
 
         servers[(leader + 1) % 3].close();
         servers[(leader + 2) % 3].close();
-        long lost = System.nanoTime();
+        long lost = ViewClock.now();
         long height = atLeader.describe(0).get().orElseThrow().height();
         Thread.sleep(15L * BLOCK_MS);
         // A block that was on its way to the disks may still have landed.
@@ -105,11 +108,11 @@ class FaultsTest {
         Disks.wipe(net.data((leader + 1) % 3));
         servers[(leader + 1) % 3] = new LedgerServer(net.config((leader + 1) % 3), 10);
         servers[(leader + 2) % 3] = new LedgerServer(net.config((leader + 2) % 3), 10);
-        long back = System.nanoTime();
+        long back = ViewClock.now();
         recorder.awaitCurrent();
         Await.until("more blocks", () -> recorder.height() > height + 5);
         long made = recorder.height() - height;
-        assertThat(made).isLessThanOrEqualTo(3 + (System.nanoTime() - back) / 1_000_000 / BLOCK_MS);
+        assertThat(made).isLessThanOrEqualTo(3 + (ViewClock.now() - back) / 1_000_000 / BLOCK_MS);
         assertAllArrived(net, (leader + 1) % 3);
       } finally {
         for (LedgerServer server : servers) {

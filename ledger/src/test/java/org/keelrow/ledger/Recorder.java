@@ -2,8 +2,8 @@ package org.keelrow.ledger;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 

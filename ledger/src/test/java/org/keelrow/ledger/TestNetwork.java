@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.ratis.util.IOUtils;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.client.Subject;
@@ -41,9 +41,11 @@ final class TestNetwork implements AutoCloseable {
   static final long DEPOSIT = 1_000_000;
   static final int MAX_CHANNELS = 200;
 
-  /** Below the ports that outgoing connections take, since a replica leaves its own for a while. */
-  private static final AtomicInteger PORTS =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+  /** Below the ports of local networks, and those that outgoing connections take. */
+  private static final int FIRST_PORT = 8000;
+
+  private static final int BLOCKS = 100;
+  private static final int PORTS_A_BLOCK = 20;
 
   final Network network;
   final List<Signer> keys;
@@ -52,6 +54,8 @@ final class TestNetwork implements AutoCloseable {
   final LedgerClient client;
   final Map<Integer, Address> monitors = new ConcurrentHashMap<>();
   private final Path folder;
+  private final List<ServerSocket> guards = new ArrayList<>();
+  private int nextPort;
 
   TestNetwork(Path folder, int replicas, int accounts, Params params) throws IOException {
     this(folder, replicas, genesis(folder, accounts, params));
@@ -91,20 +95,36 @@ final class TestNetwork implements AutoCloseable {
         key.publicKey(), new Profile("party-" + id, "", Hash.ZERO, null), BALANCE);
   }
 
-  private static Endpoint newMachine(Path folder, int seat) throws IOException {
+  private Endpoint newMachine(Path folder, int seat) throws IOException {
     Identity identity = Identity.generate();
     identity.write(folder.resolve("identity-" + seat));
     Disks.wipe(folder.resolve("data-" + seat));
     return new Endpoint(Address.loopback(freePort()), identity.fingerprint());
   }
 
-  private static int freePort() {
-    try (var free =
-        new ServerSocket(PORTS.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-      return free.getLocalPort();
-    } catch (IOException taken) {
-      return freePort();
+  /** A replica leaves its port for a while, so no other test may pick from the same block. */
+  private synchronized int freePort() {
+    while (true) {
+      boolean guard = nextPort % PORTS_A_BLOCK == 0;
+      if (guard) {
+        nextPort = FIRST_PORT + ThreadLocalRandom.current().nextInt(BLOCKS) * PORTS_A_BLOCK;
+      }
+      try {
+        var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress());
+        if (!guard) {
+          socket.close();
+          return socket.getLocalPort();
+        }
+        guards.add(socket);
+      } catch (IOException taken) {
+        nextPort = guard ? 0 : nextPort;
+      }
     }
+  }
+
+  /** Nothing listens there. */
+  Address unusedAddress() {
+    return Address.loopback(freePort());
   }
 
   /** Gives a seat to a machine with another key, another port and an empty disk. */
@@ -175,5 +195,6 @@ final class TestNetwork implements AutoCloseable {
   public void close() {
     client.close();
     transport.close();
+    guards.forEach(guard -> IOUtils.cleanup(null, guard));
   }
 }

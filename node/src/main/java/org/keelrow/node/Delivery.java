@@ -1,9 +1,9 @@
 package org.keelrow.node;
 
-import org.keelrow.ledger.client.ViewClock;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.keelrow.ledger.client.ViewClock;
 
 /**
  * Some mail for one shard. The arithmetic of its signatures is done once, by its party or by a

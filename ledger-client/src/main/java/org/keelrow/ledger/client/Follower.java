@@ -26,8 +26,8 @@ public interface Follower {
   }
 
   /**
-   * At {@code asOfNanos}, by {@link ViewClock#now}, no block existed beyond those delivered so
-   * far. Comes several times in each third of a window while a quorum can be reached.
+   * At {@code asOfNanos}, by {@link ViewClock#now}, no block existed beyond those delivered so far.
+   * Comes several times in each third of a window while a quorum can be reached.
    */
   default void onCurrent(long asOfNanos) {}
 }

@@ -27,6 +27,9 @@ public sealed interface Request extends Writable {
       case 9 -> new AskEditions();
       case 10 -> new Upgrade();
       case 11 -> new AskSizes();
+      case 12 -> new AskTime();
+      case 13 -> new Collect();
+      case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       default -> throw new Malformed("unknown request");
     };
   }
@@ -133,8 +136,35 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** A call of the replicated log, and its reply. Only replicas may send it. */
-  record FromReplica(byte[] call) implements Request {
+  /** The replica's clock, in milliseconds since 1970. */
+  record AskTime() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(12);
+    }
+  }
+
+  /** Only replicas may send these. */
+  sealed interface AmongReplicas extends Request {}
+
+  /** A call of the replicated log that could not be sent by dialling, if there is one. */
+  record Collect() implements AmongReplicas {
+    @Override
+    public void write(Out out) {
+      out.u8(13);
+    }
+  }
+
+  /** Nothing. It carries the reply to a collected call, which is absent if the call failed. */
+  record Return(long number, @Nullable Blob reply) implements AmongReplicas {
+    @Override
+    public void write(Out out) {
+      out.u8(14).count(number).maybe(reply);
+    }
+  }
+
+  /** A call of the replicated log, and its reply. */
+  record FromReplica(byte[] call) implements AmongReplicas {
     @Override
     public void write(Out out) {
       out.u8(7).bytes(call);

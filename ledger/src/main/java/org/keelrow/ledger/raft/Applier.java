@@ -51,6 +51,7 @@ final class Applier<R> extends BaseStateMachine {
   private final Map<Long, CompletableFuture<Applied<R>>> awaited = new ConcurrentHashMap<>();
 
   private @Nullable ReceivedSnapshots received;
+  private @Nullable LogNames names;
   private Hash running = Hash.ZERO;
   private volatile long begun;
 
@@ -154,7 +155,21 @@ final class Applier<R> extends BaseStateMachine {
     super.initialize(server, group, storage);
     checkpoints.snapshots.init(storage);
     received = new ReceivedSnapshots(storage.getStorageDir());
+    names = new LogNames(storage.getStorageDir().getCurrentDir().toPath());
+    names.syncFolders();
     reinitialize();
+  }
+
+  /** Ratis calls this whenever it syncs the log, before those entries count. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      requireNonNull(names).sync();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      standing.diskFailed(e);
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** After a failed write Ratis refuses every later one, but it goes on running. */

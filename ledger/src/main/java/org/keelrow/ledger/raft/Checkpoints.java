@@ -1,8 +1,10 @@
 package org.keelrow.ledger.raft;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +58,7 @@ final class Checkpoints {
   private final Path storage;
   private final int entriesPerSnapshot;
   private final Digests digests;
+  private final Standing standing;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("snapshot").factory());
   private final AtomicLong newlyKept = new AtomicLong(NONE);
@@ -68,7 +71,8 @@ final class Checkpoints {
   private volatile boolean wanted;
   private volatile @Nullable Candidate candidate;
 
-  Checkpoints(Path storage, int entriesPerSnapshot, Digests digests) {
+  Checkpoints(Path storage, int entriesPerSnapshot, Digests digests, Standing standing) {
+    this.standing = standing;
     this.storage = storage;
     this.entriesPerSnapshot = entriesPerSnapshot;
     this.digests = digests;
@@ -129,7 +133,9 @@ final class Checkpoints {
       var written = SnapshotFile.write(storage.resolve("candidate"), at.getIndex(), running, state);
       digests.add(written.state());
       candidate = new Candidate(at, written.file());
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | UncheckedIOException e) {
+      standing.diskFailed(e);
+    } catch (RuntimeException e) {
       LOG.error("Cannot write a snapshot, so the log goes on growing", e);
     }
   }
@@ -167,8 +173,11 @@ final class Checkpoints {
       settled = index;
       newlyKept.set(index);
       new StoredLog(storage).deleteSnapshotsBefore(index);
-    } catch (IOException | UncheckedIOException e) {
+    } catch (FileNotFoundException | NoSuchFileException e) {
+      // Ratis moves the whole folder when it puts a snapshot from the leader in place.
       LOG.error("Cannot keep a snapshot, so the log goes on growing", e);
+    } catch (IOException | UncheckedIOException e) {
+      standing.diskFailed(e);
     }
   }
 

@@ -35,10 +35,12 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
 
   private final Peers peers;
   private final Standing standing;
+  private final Delays delays;
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
   private @Nullable Ballot ballot;
 
-  PeerRpc(Peers peers, Standing standing) {
+  PeerRpc(Peers peers, Standing standing, Delays delays) {
+    this.delays = delays;
     this.peers = peers;
     this.standing = standing;
   }
@@ -123,7 +125,7 @@ final class PeerRpc implements RaftServerRpc, ServerFactory {
   private byte[] call(int peer, byte[] request) throws IOException {
     try {
       try {
-        return peers.call(peer, request).get();
+        return delays.timed(peers, peer, request).get();
       } catch (ExecutionException e) {
         Thread.sleep(PAUSE_AFTER_FAILURE_MS);
         throw new IOException("replica " + peer + " did not answer", e);

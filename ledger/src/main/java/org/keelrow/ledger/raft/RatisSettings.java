@@ -16,6 +16,7 @@ final class RatisSettings {
   /** Room for a round trip between continents and for a busy machine. */
   static final long ELECTION_MIN_MS = 500;
 
+  /** {@link ElectionTimeout} raises this while disks or links are slow. */
   static final long ELECTION_MAX_MS = 1000;
 
   private RatisSettings() {}

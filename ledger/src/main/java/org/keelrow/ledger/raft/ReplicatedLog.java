@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
@@ -51,11 +52,16 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private final Agreement<R> agreement;
   private final Applier<R> applier;
   private final RaftServer server;
+  private final RaftServer.Division division;
+  private final Delays delays = new Delays();
   private final DivisionInfo info;
   private final PeerService service;
   private final Loops loops = new Loops();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-", 0).factory());
+
+  /** When the first append began that no success has followed. */
+  private volatile @Nullable Long unservedSinceNanos;
 
   /**
    * Recovers whatever the folder holds and joins the others.
@@ -72,8 +78,8 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     if (data.isMending()) {
       standing.damaged();
     }
-    var rpc = new PeerRpc(peers, standing);
-    var checkpoints = new Checkpoints(data.storage(), entriesPerSnapshot, digests);
+    var rpc = new PeerRpc(peers, standing, delays);
+    var checkpoints = new Checkpoints(data.storage(), entriesPerSnapshot, digests, standing);
     this.agreement =
         new Agreement<>(peers, standing, machine, digests, checkpoints, data.storage());
     this.applier =
@@ -96,31 +102,42 @@ public final class ReplicatedLog<R> implements AutoCloseable {
             .setParameters(parameters)
             .build();
     server.start();
-    RaftServer.Division division = server.getDivision(group.getGroupId());
+    this.division = server.getDivision(group.getGroupId());
     this.info = division.getInfo();
     this.service = new PeerService(division, standing);
     inBackground(() -> learnTerms(started));
-    var watch = new Watch(division, standing, checkpoints, new StoredLog(data.storage()));
+    var watch = new Watch(division, standing, peers, delays, data.storage());
+    var scrubber = new Scrubber(division, standing, checkpoints, new StoredLog(data.storage()));
     loops.repeat("agreement", agreement::compareNext);
-    loops.repeat("disk", watch::glanceAtDisk);
-    loops.repeat("scrub", watch::scrub);
+    loops.repeat("disk", watch::glance);
+    loops.repeat("pulse", watch::takePulse);
+    loops.repeat("scrub", scrubber::scrub);
   }
 
   private boolean learnTerms(long started) throws InterruptedException {
-    // An election that holds a vote from before this start must be over before terms are asked.
     Thread.sleep(
         Duration.ofMillis(RatisSettings.ELECTION_MAX_MS).minusNanos(System.nanoTime() - started));
     while (!standing.knowsTerms()) {
-      IntStream.range(0, peers.count()).filter(peer -> peer != peers.self()).forEach(this::askTerm);
+      // An election that holds a vote from before this start is over after the longest timeout.
+      boolean early = System.nanoTime() - started < ElectionTimeout.LONGEST.toNanos();
+      IntStream.range(0, peers.count())
+          .filter(peer -> peer != peers.self())
+          .forEach(peer -> askTerm(peer, early ? standing::heardEarly : standing::heard));
       Thread.sleep(RETRY_MS);
     }
     return true;
   }
 
-  private void askTerm(int peer) {
+  private void askTerm(int peer, BiConsumer<Integer, Long> heard) {
     peers
         .call(peer, Call.TERM.with(new byte[0]))
-        .thenAccept(reply -> standing.heard(peer, ByteBuffer.wrap(reply).getLong()));
+        .thenAccept(reply -> heard.accept(peer, ByteBuffer.wrap(reply).getLong()));
+  }
+
+  /** How long the log may stand still before something is wrong. It is longer on slow disks. */
+  public Duration patience() {
+    return Duration.ofMillis(
+        Math.max(STALL_LIMIT.toMillis(), division.properties().maxRpcTimeoutMs()));
   }
 
   /**
@@ -138,9 +155,12 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     byte[] request = Call.PROPOSE.with(awaited.entry());
     long applied = info.getLastAppliedIndex();
     long progressed = System.nanoTime();
+    if (unservedSinceNanos == null) {
+      unservedSinceNanos = progressed;
+    }
     Proposal last = null;
     try {
-      while (System.nanoTime() - progressed < STALL_LIMIT.toNanos()) {
+      while (System.nanoTime() - progressed < patience().toNanos()) {
         if (standing.halted() != null) {
           Thread.sleep(RETRY_MS); // Callers try again at once.
           break;
@@ -148,6 +168,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
         last = proposeUnlessUnderWay(request, last);
         try {
           Applier.Applied<R> own = awaited.result().get(RETRY_MS, MILLISECONDS);
+          unservedSinceNanos = null;
           noteCaughtUp();
           agreement.on(own.index()).get();
           return Optional.of(own.result());
@@ -222,7 +243,17 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** Whether this replica believes that it leads. One that is cut off finds out within seconds. */
   public boolean leads() {
-    return info.isLeaderReady() && standing.halted() == null;
+    return info.isLeaderReady() && standing.halted() == null && !standing.hasResigned();
+  }
+
+  /** Gives up the lead, and does not stand for a while. */
+  public void resign(String cause) {
+    standing.resign(cause);
+  }
+
+  /** Names a disk or a link that slows this replica down. */
+  public @Nullable Problem slowness() {
+    return delays.warning();
   }
 
   /** Whether it has given up its state. Only a new start brings it back. */
@@ -241,7 +272,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       return Problem.fault("halted", "has halted, since " + standing.halted());
     }
     if (standing.isDiskStalled()) {
-      return Problem.fault("disk_stalled", "has waited over 5 s for its disk to sync the log");
+      return Problem.fault("disk_stalled", "has waited too long for its disk to sync the log");
     }
     if (standing.isDamaged()) {
       return Problem.waitingFor("mending", "a quorum to copy from, since its files were damaged");
@@ -251,6 +282,10 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     }
     if (info.getLeaderId() == null) {
       return Problem.waitingFor("replicas", "a quorum, to elect a leader");
+    }
+    Long unserved = unservedSinceNanos;
+    if (unserved != null && System.nanoTime() - unserved > 2 * patience().toNanos()) {
+      return Problem.waitingFor("replicas", "the leader to take its clients' requests");
     }
     String differing = agreement.deadlock();
     return differing == null

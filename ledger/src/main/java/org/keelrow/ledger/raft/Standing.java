@@ -25,9 +25,15 @@ final class Standing {
   /** A leader that halts first passes on its log, lest it refuse its vote to shorter ones. */
   private static final Duration HAND_OVER = Duration.ofSeconds(1);
 
+  /** Time for the others to elect one of themselves. */
+  private static final Duration ABSTAIN = Duration.ofSeconds(5);
+
+  private final int others;
   private final int othersNeeded;
   private final BitSet heard = new BitSet();
+  private final BitSet heardEarly = new BitSet();
   private long highestTerm;
+  private volatile long abstainsUntilNanos = System.nanoTime();
   private volatile boolean caughtUp;
   private volatile boolean damaged;
   private volatile boolean diskStalled;
@@ -36,6 +42,7 @@ final class Standing {
   private volatile @Nullable String halted;
 
   Standing(int replicas) {
+    this.others = replicas - 1;
     this.othersNeeded = Math.min(replicas / 2 + 1, replicas - 1);
   }
 
@@ -46,8 +53,36 @@ final class Standing {
     }
   }
 
+  /**
+   * The same, while an election that holds a vote from before this start may be under way. Its
+   * candidate may be the only one that knows the term, so every other replica must be heard.
+   */
+  synchronized void heardEarly(int peer, long term) {
+    if (!knowsTerms()) {
+      heardEarly.set(peer);
+      highestTerm = Math.max(highestTerm, term);
+    }
+  }
+
   synchronized boolean knowsTerms() {
-    return heard.cardinality() >= othersNeeded;
+    return heard.cardinality() >= othersNeeded || heardEarly.cardinality() == others;
+  }
+
+  /** Follows no leader of this term any more, which makes that leader step down. */
+  synchronized void refuseTerm(long term) {
+    highestTerm = Math.max(highestTerm, term + 1);
+  }
+
+  /** Gives up the lead, if there is another replica to take it. */
+  void resign(String cause) {
+    if (others > 0) {
+      abstainsUntilNanos = System.nanoTime() + ABSTAIN.toNanos();
+      LOG.warn("This replica gives up the lead, since {}", cause);
+    }
+  }
+
+  boolean hasResigned() {
+    return System.nanoTime() - abstainsUntilNanos < 0;
   }
 
   /** The highest term that this replica can have taken part in before it started. */
@@ -65,13 +100,15 @@ final class Standing {
   }
 
   void checkMayStand() throws IOException {
-    if (damaged || halted != null || diskStalled) {
+    if (damaged || halted != null || diskStalled || hasResigned()) {
       throw new IOException("is not fit to lead");
     }
   }
 
   void checkMayGoOnLeading() throws IOException {
-    if (diskStalled || (halted != null && System.nanoTime() - haltedNanos > HAND_OVER.toNanos())) {
+    if (diskStalled
+        || hasResigned()
+        || (halted != null && System.nanoTime() - haltedNanos > HAND_OVER.toNanos())) {
       throw new IOException("is no longer fit to lead");
     }
   }
@@ -109,7 +146,7 @@ final class Standing {
   void diskFailed(Throwable cause) {
     if (!diskFailed) {
       diskFailed = true;
-      LOG.error("Cannot write the log", cause);
+      LOG.error("Cannot write to its disk", cause);
     }
   }
 

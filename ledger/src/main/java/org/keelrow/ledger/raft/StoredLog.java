@@ -35,15 +35,25 @@ record StoredLog(Path storage) {
   private static final long OPEN = Long.MAX_VALUE;
 
   /** Something is missing or changed that the replica may have acknowledged. */
-  static final class Damage extends Exception {
+  static class Damage extends Exception {
     Damage(String what) {
       super(what);
     }
   }
 
+  /** The damage is in a file that Ratis still writes, so that no snapshot replaces it. */
+  static final class DamageInUse extends Damage {
+    DamageInUse(String what) {
+      super(what);
+    }
+  }
+
+  /** Ratis's reader has no other way to stop. */
+  private static final class ReadEnough extends RuntimeException {}
+
   private record Segment(Path file, long start, long end) {
-    /** The open file is read up to a torn entry. */
-    List<TermIndex> read() throws Damage {
+    /** The open file is read up to a torn entry, or up to {@code enough} if that comes first. */
+    List<TermIndex> read(long enough) throws Damage {
       List<TermIndex> entries = new ArrayList<>();
       try {
         LogSegment.readSegmentFile(
@@ -52,9 +62,17 @@ record StoredLog(Path storage) {
             BUFFER_BYTE_LIMIT_DEFAULT,
             end == OPEN ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
             null,
-            entry -> entries.add(TermIndex.valueOf(entry)));
+            entry -> {
+              entries.add(TermIndex.valueOf(entry));
+              if (end == OPEN && entry.getIndex() >= enough) {
+                throw new ReadEnough();
+              }
+            });
+      } catch (ReadEnough _) {
+        return entries;
       } catch (IOException | RuntimeException e) {
-        throw new Damage(file + " cannot be read (" + e.getMessage() + ")");
+        String what = file + " cannot be read (" + e.getMessage() + ")";
+        throw end == OPEN ? new DamageInUse(what) : new Damage(what);
       }
       if (end != OPEN && entries.size() != end - start + 1) {
         throw new Damage(file + " is cut short");
@@ -86,11 +104,11 @@ record StoredLog(Path storage) {
         notes.add(snapshot + " does not match its checksum");
       }
     }
-    long reach = follow(base, segments, needless, notes);
+    long reach = follow(base, segments, OPEN, needless, notes);
     long had = LastAgreed.read(storage).index();
     had = snapshots.isEmpty() ? had : Math.max(had, position(snapshots.getFirst()).getIndex());
     if (reach < had) {
-      notes.add("the log in " + storage + " ends at entry " + reach + ", though it had " + had);
+      notes.add(endsEarly(reach, had));
       throw new Damage(String.join("; ", notes));
     }
     notes.forEach(note -> LOG.warn("{}, but the other files hold the same", note));
@@ -103,7 +121,7 @@ record StoredLog(Path storage) {
 
   /** Returns the last index that the segments reach from a snapshot. */
   private static long follow(
-      TermIndex base, List<Segment> segments, List<Path> needless, List<String> notes)
+      TermIndex base, List<Segment> segments, long enough, List<Path> needless, List<String> notes)
       throws Damage {
     long reach = base.getIndex();
     boolean superseded = false;
@@ -116,7 +134,7 @@ record StoredLog(Path storage) {
         notes.add(segment.file + " does not follow from entry " + reach);
         throw new Damage(String.join("; ", notes));
       }
-      List<TermIndex> entries = segment.read();
+      List<TermIndex> entries = segment.read(enough);
       // A snapshot from the leader may go beyond this log, or overrule its end.
       superseded = segment.start <= base.getIndex() && !entries.contains(base);
       if (superseded) {
@@ -128,29 +146,34 @@ record StoredLog(Path storage) {
     return reach;
   }
 
-  /** Reads the files of a running replica that it may need again. */
-  void scrub() throws IOException, Damage {
+  /**
+   * Checks that a running replica could start from its files. A file that is moved meanwhile looks
+   * like damage too.
+   *
+   * @param had an entry that is synced and committed
+   */
+  void scrub(long had) throws IOException, Damage {
     List<Path> snapshots = snapshots();
-    try {
-      if (!snapshots.isEmpty()) {
+    TermIndex base = TermIndex.valueOf(0, -1);
+    if (!snapshots.isEmpty()) {
+      try {
         SnapshotFile.verify(snapshots.getFirst());
-      }
-    } catch (IOException e) {
-      if (Files.exists(snapshots.getFirst())) {
+      } catch (IOException e) {
         throw new Damage(snapshots.getFirst() + " does not match its checksum");
       }
+      base = position(snapshots.getFirst());
     }
-    for (Segment segment : segments()) {
-      try {
-        if (segment.end != OPEN) {
-          segment.read();
-        }
-      } catch (Damage damage) {
-        if (Files.exists(segment.file)) { // Or else it was purged meanwhile.
-          throw damage;
-        }
-      }
+    long enough = Math.max(had, base.getIndex());
+    List<Segment> written = segments().stream().filter(file -> file.start <= enough).toList();
+    long reach = follow(base, written, enough, new ArrayList<>(), new ArrayList<>());
+    if (reach < had) {
+      throw new DamageInUse(endsEarly(reach, had));
     }
+    checkTermAndVote();
+  }
+
+  private String endsEarly(long reach, long had) {
+    return "the log in " + storage + " ends at entry " + reach + ", though it had " + had;
   }
 
   void deleteSnapshotsBefore(long index) throws IOException {
@@ -171,7 +194,7 @@ record StoredLog(Path storage) {
       Objects.checkIndex(Long.parseLong(saved.getProperty("term")), Long.MAX_VALUE);
       Objects.requireNonNull(saved.getProperty("votedFor"), "no vote");
     } catch (IOException | RuntimeException e) {
-      throw new Damage(file + " cannot be read (" + e + ")");
+      throw new DamageInUse(file + " cannot be read (" + e + ")");
     }
   }
 

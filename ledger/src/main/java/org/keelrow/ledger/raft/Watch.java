@@ -1,73 +1,121 @@
 package org.keelrow.ledger.raft;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Looks for the ways in which Ratis runs on without being able to do its work. */
+/** Looks for disks and links with which Ratis runs on without being able to do its work. */
 final class Watch {
-  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
   private static final Duration GLANCE = Duration.ofMillis(250);
+  private static final Duration PULSE = Duration.ofSeconds(1);
 
   /** Five seconds. Glances are counted, so that a process that was frozen blames no disk. */
   private static final int STALLED_GLANCES = 20;
 
-  private static final Duration LEAST_PAUSE = Duration.ofSeconds(3);
+  /** A new file of the log takes several syncs before its first entry counts. */
+  private static final int SYNCS_PER_STALL = 5;
 
-  /** The pause is so many times as long as the reading took. */
-  private static final int PAUSE_PER_READING = 200;
-
-  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
+  /** Of the last 32, which is two seconds of eight. */
+  private static final int HELD_UP_GLANCES = 8;
 
   private final RaftServer.Division division;
   private final RaftLog log;
   private final Standing standing;
-  private final Checkpoints checkpoints;
-  private final StoredLog files;
+  private final Peers peers;
+  private final Delays delays;
+  private final ElectionTimeout timeout;
+  private final Path pulse;
+
+  // Used by the glances only.
   private long synced;
   private int unsyncedGlances;
-  private Duration pause = LEAST_PAUSE;
+  private long othersHadLastGlance = -1;
+  private long othersHadBefore = -1;
 
-  Watch(RaftServer.Division division, Standing standing, Checkpoints checkpoints, StoredLog files)
+  /** A bit for each of the latest glances. */
+  private int heldUp;
+
+  /** Whether the sync for which it gave up the lead is still under way. */
+  private boolean gaveWay;
+
+  // Used by the pulse only.
+  private boolean termWasUnsaved;
+
+  Watch(RaftServer.Division division, Standing standing, Peers peers, Delays delays, Path storage)
       throws IOException {
     this.division = division;
     this.log = division.getRaftLog();
     this.standing = standing;
-    this.checkpoints = checkpoints;
-    this.files = files;
+    this.peers = peers;
+    this.delays = delays;
+    this.timeout = new ElectionTimeout(division);
+    this.pulse = storage.resolve("pulse");
   }
 
-  /** A leader whose disk stands still commits nothing, yet its heartbeats keep it in office. */
-  void glanceAtDisk() throws InterruptedException {
+  /** A leader commits nothing before its own sync, yet its heartbeats keep it in office. */
+  void glance() throws InterruptedException {
     Thread.sleep(GLANCE);
+    timeout.allowFor(delays.longest());
     long now = log.getFlushIndex();
     unsyncedGlances = now == synced && now < log.getNextIndex() - 1 ? unsyncedGlances + 1 : 0;
     synced = now;
-    standing.diskStalled(unsyncedGlances >= STALLED_GLANCES);
+
+    heldUp = heldUp << 1 | (now < othersHadBefore ? 1 : 0);
+    othersHadBefore = othersHadLastGlance;
+    othersHadLastGlance = syncedByEnoughOthers();
+    if (Integer.bitCount(heldUp) >= HELD_UP_GLANCES) {
+      heldUp = 0;
+      gaveWay = true;
+      standing.resign("its disk holds up entries that the others have synced");
+    }
+    gaveWay &= unsyncedGlances > 0;
+    long usual = delays.sync().multipliedBy(SYNCS_PER_STALL).dividedBy(GLANCE);
+    standing.diskStalled(
+        gaveWay || unsyncedGlances >= Math.clamp(usual, STALLED_GLANCES, 3 * STALLED_GLANCES));
   }
 
-  /** The state in memory is whole, so a new snapshot replaces any file that has gone bad. */
-  void scrub() throws InterruptedException {
-    Thread.sleep(pause);
-    long started = System.nanoTime();
-    try {
-      SnapshotInfo latest = division.getStateMachine().getLatestSnapshot();
-      files.scrub();
-      if (latest != null
-          && !Files.exists(latest.getFiles().getFirst().getPath())
-          && latest.equals(division.getStateMachine().getLatestSnapshot())) {
-        throw new StoredLog.Damage("the snapshot at entry " + latest.getIndex() + " is missing");
+  /** The last entry that a majority without this replica holds, if it leads. */
+  private long syncedByEnoughOthers() {
+    long[] held = division.getInfo().getFollowerMatchIndices();
+    int majority = peers.count() / 2 + 1;
+    return held == null || held.length < majority
+        ? -1
+        : Arrays.stream(held).sorted().toArray()[held.length - majority];
+  }
+
+  /** Times a sync and a round trip to each replica, whether or not there is a leader. */
+  void takePulse() throws InterruptedException {
+    for (int peer = 0; peer < peers.count(); peer++) {
+      if (peer != peers.self()) {
+        var _ = delays.timed(peers, peer, Call.TERM.with(new byte[0]));
       }
-    } catch (IOException | StoredLog.Damage e) {
-      LOG.warn("A file is damaged, so a new snapshot will replace it: {}", e.getMessage());
-      checkpoints.want();
     }
-    long nanos = (System.nanoTime() - started) * PAUSE_PER_READING;
-    pause = Duration.ofNanos(Math.clamp(nanos, LEAST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
+    try (var file = new RandomAccessFile(pulse.toFile(), "rw")) {
+      long started = System.nanoTime();
+      file.write(0);
+      file.getFD().sync();
+      delays.synced(started);
+      checkTermIsSaved();
+    } catch (IOException e) {
+      standing.diskFailed(e);
+    }
+    Thread.sleep(PULSE);
+  }
+
+  /** Ratis runs on after it has failed to write its term. It writes that under this lock. */
+  private void checkTermIsSaved() throws IOException {
+    boolean unsaved;
+    synchronized (division) {
+      long saved = division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
+      unsaved = saved < division.getInfo().getCurrentTerm();
+    }
+    if (unsaved && termWasUnsaved) {
+      throw new IOException("the term could not be written to raft-meta");
+    }
+    termWasUnsaved = unsaved;
   }
 }

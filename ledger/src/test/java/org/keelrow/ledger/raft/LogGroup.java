@@ -31,6 +31,7 @@ final class LogGroup implements AutoCloseable {
   private final Map<Integer, CompletableFuture<Boolean>> stalls = new ConcurrentHashMap<>();
   private final Map<Integer, Words> machines = new ConcurrentHashMap<>();
   private volatile int longestDelayMs;
+  private volatile int lagMs;
 
   LogGroup(Path folder, int size, int entriesPerSnapshot) throws IOException {
     this.folder = folder;
@@ -91,6 +92,11 @@ final class LogGroup implements AutoCloseable {
   /** Holds each request and reply for up to so long, so that they pass each other. */
   void delay(int longestMs) {
     longestDelayMs = longestMs;
+  }
+
+  /** Holds each request and reply for so long at least. */
+  void lag(int millis) {
+    lagMs = millis;
   }
 
   void stallDisk(int replica) {
@@ -193,7 +199,7 @@ final class LogGroup implements AutoCloseable {
       if (cutOff.contains(from) || cutOff.contains(to) || cutLinks.contains(List.of(from, to))) {
         return CompletableFuture.failedFuture(new IOException("no connection"));
       }
-      int delay = ThreadLocalRandom.current().nextInt(longestDelayMs + 1);
+      int delay = lagMs + ThreadLocalRandom.current().nextInt(longestDelayMs + 1);
       return delay == 0
           ? CompletableFuture.completedFuture(bytes)
           : new CompletableFuture<byte[]>().completeOnTimeout(bytes, delay, TimeUnit.MILLISECONDS);

@@ -1,11 +1,15 @@
 package org.keelrow.ledger.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.ledger.Await;
+import org.keelrow.net.Problem;
 
 class SlowDiskTest {
   private static final int NO_SNAPSHOTS = 1_000_000;
@@ -54,6 +58,33 @@ class SlowDiskTest {
       leaders.committed = -1;
       assertThat(leaders.append(100, null, 2).join()).isTrue();
       assertThat(leaders.append(100, TermIndex.valueOf(100, 1), 0).join()).isTrue();
+    }
+  }
+
+  @Test
+  void aLeaderGivesWayIfItsDiskIsSlowerThanTheOthers() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      int leader = group.settle();
+
+      Await.until(
+          "it gives way",
+          () -> {
+            SlowDisk.stall(group.network(), leader).completeOnTimeout(true, 1500, MILLISECONDS);
+            return group.answers(leader) && !group.log(leader).leads();
+          });
+
+      assertThat(group.write((leader + 1) % 3, "meanwhile")).containsExactly("meanwhile");
+    }
+  }
+
+  @Test
+  void replicasWhoseVotesTakeOverASecondElectALeaderAndSayWhatIsSlow() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      group.lag(550);
+
+      assertThat(group.write(0, "slowly")).containsExactly("slowly");
+      Await.until("a warning", () -> group.log(0).slowness() != null);
+      assertThat(group.log(0).slowness()).extracting(Problem::cause).isIn("link_slow", "disk_slow");
     }
   }
 

@@ -23,6 +23,19 @@ class StartingRulesTest {
   }
 
   @Test
+  void whileAnElectionFromBeforeItsStartMayBeUnderWayItNeedsEveryTerm() throws IOException {
+    var standing = new Standing(5);
+    standing.heardEarly(1, 7);
+    standing.heardEarly(2, 7);
+    standing.heardEarly(3, 7);
+    assertThatIOException().isThrownBy(standing::floor);
+
+    standing.heardEarly(4, 8);
+
+    assertThat(standing.floor()).isEqualTo(8);
+  }
+
+  @Test
   void exactlyOneVoteInDoubtIsStruckOut() {
     var ballot = new Ballot(1, false, false);
     assertThat(ballot.counts(false)).isTrue();

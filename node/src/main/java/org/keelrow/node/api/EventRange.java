@@ -47,7 +47,8 @@ record EventRange(long after, long last, List<EventRange> gaps) {
   }
 
   boolean leavesOut(long number) {
-    return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> gap.after < number && number <= gap.last);
+    return !gaps.isEmpty()
+        && gaps.stream().anyMatch(gap -> gap.after < number && number <= gap.last);
   }
 
   /** Those in a block from this height on. Events that are lost count as the next that is kept. */

@@ -53,9 +53,9 @@ final class ProfitBook {
             return false;
           }
           cursor = event.number();
- if (!range.leavesOut(cursor)) {
- add(event);
-}
+          if (!range.leavesOut(cursor)) {
+            add(event);
+          }
           return true;
         });
     if (cursor < range.last()) {

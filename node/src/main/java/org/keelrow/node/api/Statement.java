@@ -185,8 +185,8 @@ final class Statement {
     StatementRows rows = rows(chunk.events.size());
     for (int i = 0; i < chunk.balances.length; i++) {
       if (!range.leavesOut(chunk.events.get(i).number())) {
- rows.addEvent(chunk.events.get(i), chunk.balances[i]);
-}
+        rows.addEvent(chunk.events.get(i), chunk.balances[i]);
+      }
     }
     return rows.text();
   }

@@ -78,7 +78,7 @@ public sealed interface Status extends Writable {
     }
   }
 
-  /** A block's time by the leader's clock. Every one is kept; see {@link BlockTimes}. */
+  /** A block's time by the replicas' clocks. Every one is kept; see {@link BlockTimes}. */
   record Time(long height, long epochMs) implements Status {
     @Override
     public List<Integer> accounts() {

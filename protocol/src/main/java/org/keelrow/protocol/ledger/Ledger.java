@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
@@ -138,7 +139,7 @@ public final class Ledger {
   /**
    * Fills a block from the queue, and decides the disputes whose windows end in it.
    *
-   * @param epochMs its time by the leader's clock, or 0 if the log gives none
+   * @param epochMs its time by the replicas' clocks, or 0 if the log gives none
    * @param ration the bound on claims that risk no bond
    * @param packsHandOffs whether a place is filled up from its sender's other hand-offs
    */
@@ -154,6 +155,11 @@ public final class Ledger {
     state.endWindows(next);
     height = next;
     return new Block(next, false, byLane, state.changes.drain());
+  }
+
+  /** A block's time, which is a forecast if it is yet to be made. */
+  public OptionalLong timeOf(long block) {
+    return state.accounts.directory().times().of(block, state.params.blockMs());
   }
 
   /** The sizes of the latest blocks that this copy made, oldest first. They are not in an image. */
