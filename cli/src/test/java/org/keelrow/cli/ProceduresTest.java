@@ -26,12 +26,12 @@ import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Party;
 import org.keelrow.deploy.Blueprint.Server;
-import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -100,16 +100,40 @@ class ProceduresTest extends OnAMachineTestBase {
     assertThat(keelrow(steps.get(2)).done()).contains("keeper-2 no longer serves");
 
     // All that it knows now comes back from its keepers, under the new identity.
-    ProcessHandle process = RunLock.process(new Site(folder), alice).orElseThrow();
-    Files.move(alice.configFile(), folder.resolve("held.toml"));
-    process.onExit().join();
-    Folders.delete(alice.data());
-    Files.move(folder.resolve("held.toml"), alice.configFile());
+    Path oldDisk = swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
     awaitStatus(0, "ready");
     assertThat(contract("alice", id).getValue()).isEqualTo(-2000);
     agree(id, charge(id, 500));
     assertThat(contract("alice", id).getValue()).isEqualTo(-2500);
+    aRepeatedChangeOnAnOldDiskLosesNothing(alice, oldDisk, id);
     return id;
+  }
+
+  private void aRepeatedChangeOnAnOldDiskLosesNothing(Home alice, Path oldDisk, String id)
+      throws Exception {
+    Fingerprint leaked = alice.endpoint().fingerprint();
+    List<String> steps = commandsIn(keelrow("keys new-identity alice").done());
+    assertThat(steps).endsWith("keeper forget " + leaked);
+    assertThat(commandsIn(keelrow("keys new-identity alice").done())).isEqualTo(steps);
+
+    keelrow(steps.getFirst()).done();
+    swapDisk(alice, oldDisk);
+    awaitStatus(0, "ready");
+    keelrow(steps.getLast()).done();
+    assertThat(contract("alice", id).getValue()).isEqualTo(-2500);
+    assertThat(alice.identityFile().resolveSibling("retired-identity-" + leaked.brief() + ".pem"))
+        .exists();
+  }
+
+  /** Restarts a node on another disk, and returns the one that it had. */
+  private Path swapDisk(Home node, Path disk) throws IOException {
+    ProcessHandle process = RunLock.process(new Site(folder), node).orElseThrow();
+    Files.move(node.configFile(), folder.resolve("held.toml"));
+    process.onExit().join();
+    Path had = Files.move(node.data(), Files.createTempDirectory(folder, "disk").resolve("data"));
+    Files.move(disk, node.data());
+    Files.move(folder.resolve("held.toml"), node.configFile());
+    return had;
   }
 
   private void aSuccessorGetsAllTheMoneyOfALeakedKey(Site site, String live) throws Exception {

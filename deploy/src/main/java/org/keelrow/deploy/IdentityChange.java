@@ -1,12 +1,8 @@
 package org.keelrow.deploy;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,13 +12,16 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
-import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.node.IdentityFiles;
 import org.keelrow.node.NodeFiles;
+import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Network;
@@ -38,42 +37,66 @@ import org.keelrow.protocol.crypto.Signer;
  * Gives a node a new identity, and lists its parties under it. The node cannot do that itself,
  * since it hosts only parties that the ledger lists under the identity that it has.
  *
- * @param earlier the identities under which they were listed when this run began
+ * @param earlier every identity that it has had before
+ * @param repeated whether this change was begun by an earlier run
  */
-public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier) {
+public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean repeated) {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  /** If it fails partway, a repeat goes on with the same new identity. */
+  /** Until the node has started under the new identity, a repeat goes on with the same one. */
   public static IdentityChange make(Site site, Home node) throws InterruptedException {
     ProcessConfig config = node.config();
-    if (!Files.isDirectory(config.data().resolve("records"))) {
-      throw new DeployException(
-          ("%s has no records on its disk, and only its old identity can read those at its keepers."
-                  + " Restore %s from a backup.")
-              .formatted(node.name(), config.identity()));
-    }
     Map<Blob, Signer> keys = NodeFiles.signers(config.nodeSettings().keys());
-    Path pending = config.identity().resolveSibling("next-identity.pem");
-    if (!Files.exists(pending)) {
-      Identity.generate().write(pending);
-    }
-    Identity identity = Identity.read(pending);
+    IdentityFiles files = new IdentityFiles(config.identity());
+    boolean repeated = Files.exists(files.next());
+    Identity identity = repeated ? Identity.read(files.next()) : Identity.generate();
     Network network = site.genesis().network();
-    IdentityChange change = new IdentityChange(identity.fingerprint(), new LinkedHashSet<>());
     try (var transport = new Transport(identity, config.proxy(), 1);
         var ledger = new LedgerClient(transport, config.ledger(), network)) {
-      change.publish(ledger, network, keys);
+      publish(
+          ledger, network, keys, identity.fingerprint(), listed -> prepare(node, identity, listed));
     }
-    try {
-      Files.move(pending, config.identity(), ATOMIC_MOVE);
-      PlainFiles.syncFolder(pending.resolveSibling("."));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + config.identity(), e);
-    }
-    return change;
+    identity.write(config.identity());
+    return new IdentityChange(identity.fingerprint(), files.earlier(), repeated);
   }
 
-  private void publish(LedgerClient ledger, Network network, Map<Blob, Signer> keys)
+  /**
+   * Saves all that the node and a repeat will need. It may be run any number of times.
+   *
+   * @param listed the other identities under which the ledger lists the node's parties
+   */
+  private static void prepare(Home node, Identity next, Set<Fingerprint> listed) {
+    ProcessConfig config = node.config();
+    IdentityFiles files = new IdentityFiles(config.identity());
+    Identity current = Files.exists(files.current()) ? Identity.read(files.current()) : null;
+    Set<Fingerprint> replaced = new LinkedHashSet<>(listed);
+    if (current != null && !current.fingerprint().equals(next.fingerprint())) {
+      replaced.add(current.fingerprint());
+      if (listed.isEmpty() || listed.contains(current.fingerprint())) {
+        current.write(files.previous());
+      } else {
+        files.retire(files.current());
+      }
+    }
+    if (!Files.exists(files.next())) {
+      if (!Files.exists(files.previous())
+          && !RocksCache.holdsALog(config.data().resolve("records"))) {
+        throw new DeployException(
+            ("%s has no records on its disk, and only its old identity can read those at its keepers."
+                    + " Restore %s from a backup.")
+                .formatted(node.name(), config.identity()));
+      }
+      next.write(files.next());
+    }
+    files.noteEarlier(replaced);
+  }
+
+  private static void publish(
+      LedgerClient ledger,
+      Network network,
+      Map<Blob, Signer> keys,
+      Fingerprint next,
+      Consumer<Set<Fingerprint>> beforeSending)
       throws InterruptedException {
     Hash node = In.decode(next.bytes(), Hash::read);
     Map<Blob, Status.Listing> behind = new HashMap<>();
@@ -94,11 +117,15 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier) {
           }
         }
         behind.values().removeIf(listing -> listing.profile().node().equals(node));
+        beforeSending.accept(
+            behind.values().stream()
+                .map(listing -> Fingerprint.of(listing.profile().node().encode()))
+                .collect(Collectors.toSet()));
         long expiry = block.height() + network.params().window();
         behind.forEach(
             (key, listing) -> {
               Profile old = listing.profile();
-              earlier.add(Fingerprint.of(old.node().encode()));
+
               Profile profile = new Profile(old.name(), old.address(), node, old.offer());
               List<Item> items = List.of(new Item.Publish(listing.revision() + 1, profile));
               Signer signer = requireNonNull(keys.get(key));

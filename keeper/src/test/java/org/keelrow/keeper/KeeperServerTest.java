@@ -271,11 +271,11 @@ class KeeperServerTest {
   @Test
   void everyKeeperIsReplacedWhileTheNodeRuns() throws Exception {
     MapCache latest = new MapCache();
-    try (TestNode node = node(latest)) {
+    try (TestNode node = new TestNode(keepers.node, keepers::endpoints, latest)) {
       for (int keeper = 0; keeper < 3; keeper++) {
         node.write(100);
         keepers.replace(keeper);
-        node.log.useKeepers(keepers.endpoints());
+
         node.save(100);
         Keepers.await("all are in step", () -> node.log.keepersInStep() == 3);
       }

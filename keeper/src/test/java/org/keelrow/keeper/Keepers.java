@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -39,7 +40,7 @@ public final class Keepers implements AutoCloseable {
   private final Path folder;
   private final Limits limits;
   private final List<Identity> identities = new ArrayList<>();
-  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final List<Endpoint> endpoints = new CopyOnWriteArrayList<>();
   private final Map<Integer, KeeperServer> running = new HashMap<>();
   private int quotaMb = 100_000;
 

@@ -1,6 +1,7 @@
 package org.keelrow.keeper;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,9 @@ final class MapCache implements Cache {
   private final Path spareFile =
       Path.of(System.getProperty("java.io.tmpdir"), "copy-" + UUID.randomUUID());
   int fullCopies;
+  private boolean damaged;
+  final List<Map<Blob, Blob>> setAside = new ArrayList<>();
+  private long epoch;
   private byte @Nullable [] watermark;
 
   MapCache copy() {
@@ -58,6 +62,29 @@ final class MapCache implements Cache {
 
   @Override
   public void sync() {}
+
+  @Override
+  public void setAside(@Nullable String damage) {
+    setAside.add(Map.copyOf(records));
+    damaged |= damage != null;
+    records.clear();
+    watermark = null;
+  }
+
+  @Override
+  public boolean hasDamagedRecords() {
+    return damaged;
+  }
+
+  @Override
+  public long lastEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public void noteEpoch(long next) {
+    epoch = next;
+  }
 
   @Override
   public void clear() {

@@ -3,6 +3,7 @@ package org.keelrow.keeper;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
@@ -22,10 +23,15 @@ final class TestNode implements KeeperLog.Listener, AutoCloseable {
   private int saved;
 
   TestNode(Identity identity, List<Endpoint> keepers, MapCache cache) throws InterruptedException {
+    this(identity, () -> keepers, cache);
+  }
+
+  TestNode(Identity identity, Supplier<List<Endpoint>> keepers, MapCache cache)
+      throws InterruptedException {
     this.cache = cache;
     this.transport = new Transport(identity, null, 1);
     try {
-      this.log = KeeperLog.open(transport, keepers, cache, this);
+      this.log = KeeperLog.open(transport, keepers, cache, cache, this);
     } catch (IllegalStateException e) {
       transport.close();
       throw e;

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.quorum.Entry;
@@ -148,6 +150,38 @@ class UntrustedKeepersTest {
     node(disk).close();
     assertThat(disk.records).isEqualTo(before.records);
     assertRestores(before);
+  }
+
+  /** The more that the other run saves, the less its last position says of where it began. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void aRunOnOldKeepersAndAnEmptyDiskDoesNotReplaceTheNodesOwn(int saves) throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(1);
+    }
+    keepers.stop(0, 1, 2);
+    List<Path> backups = List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
+    keepers.start(0, 1, 2);
+    try (TestNode node = node(disk)) {
+      node.save(1);
+    }
+    MapCache before = disk.copy();
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.rollBack(keeper, backups.get(keeper));
+    }
+    keepers.start(0, 1, 2);
+    try (TestNode unmounted = node(new MapCache())) {
+      for (int save = 0; save < saves; save++) {
+        unmounted.save(1);
+      }
+    }
+    keepers.stop(0, 1, 2);
+    keepers.start(0, 1, 2);
+
+    assertThatThrownBy(() -> node(disk).close())
+        .hasMessageContaining("lacks this disk's last saves");
+    assertThat(disk.records).isEqualTo(before.records);
   }
 
   @Test

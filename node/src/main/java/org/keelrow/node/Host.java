@@ -69,6 +69,12 @@ public interface Host {
 
   Health health();
 
+  /**
+   * Whether its keepers confirm that no newer copy of the node had started at this call, so that
+   * the saved records hold all that was confirmed before it. It waits a moment for them.
+   */
+  boolean isLatestCopy();
+
   /** All that keeps the node or a party of it from its job, its {@link Health#problem} too. */
   Problems problems();
 

@@ -13,6 +13,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.keelrow.keeper.client.KeeperLog;
+import org.keelrow.keeper.client.Succession;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.net.Endpoint;
@@ -83,12 +85,15 @@ public final class Node implements Host, AutoCloseable {
   private final Crew crew;
   private final Checkup checkup;
 
+  private volatile List<Endpoint> keepers;
+
   /** As of the last tick, so that parties take no lock for it. */
   private volatile boolean overQuota;
 
   /** Reads the node's files and opens its disk. It answers {@code OVERLOADED} until started. */
   public Node(ProcessConfig config) {
     this.config = config;
+    this.keepers = config.keepers();
     this.genesis = GenesisFile.read(config.genesis());
     this.network = genesis.network();
     this.staleAfter = Duration.ofMillis(network.params().staleAfterMs());
@@ -140,15 +145,20 @@ public final class Node implements Host, AutoCloseable {
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant)));
   }
 
-  /** Once started, changes to these keepers, of which at most one may be new. */
-  public void useKeepers(List<Endpoint> keepers) {
-    saver.useKeepers(keepers);
+  /** Changes to these keepers, also while it starts. */
+  public void useKeepers(List<Endpoint> next) {
+    keepers = KeeperLog.checked(next);
   }
 
   /** Catches up from the keepers and the ledger, however long that takes, and starts to serve. */
   public void start() throws InterruptedException, ExecutionException {
     long began = System.nanoTime();
-    saver.open(transport, config.keepers(), cache);
+    var takeover = new IdentityTakeover(config, transport, new Succession(() -> keepers, cache));
+    try (var _ = new StartingWatch(cache, ledger, this::toLedger)) {
+      takeover.prepare();
+      saver.open(transport, () -> keepers, cache);
+    }
+    takeover.finish();
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
       return;
@@ -262,6 +272,16 @@ public final class Node implements Host, AutoCloseable {
     Duration lag = feed.lag();
     boolean fresh = now == State.SERVING && lag.compareTo(staleAfter) < 0;
     return new Health(now, feed.height(), lag, fresh, saver.keepersInStep());
+  }
+
+  @Override
+  public boolean isLatestCopy() {
+    try {
+      return saver.isLatestCopy();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   @Override

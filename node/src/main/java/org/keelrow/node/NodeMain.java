@@ -25,6 +25,7 @@ public final class NodeMain {
     SignatureLibrary.assertHealthy();
     Node node = new Node(config);
     node.fenced().thenRun(() -> Runtime.getRuntime().halt(EXIT_FENCED));
+    var reloader = new ConfigWatch(configFile, edited -> node.useKeepers(edited.keepers()));
     // Both take seconds, and neither needs the other.
     FutureTask<Node> started =
         new FutureTask<>(
@@ -40,7 +41,7 @@ public final class NodeMain {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof Exception cause ? cause : e;
     }
-    var reloader = new ConfigWatch(configFile, edited -> node.useKeepers(edited.keepers()));
+
     return () -> {
       reloader.close();
       monitor.close();

@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.client.KeeperLog;
@@ -58,7 +59,8 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
    * Fences earlier copies of the node, and blocks until the store has caught up and holds no part
    * of a batch without the rest.
    */
-  void open(Transport transport, List<Endpoint> keepers, Cache cache) throws InterruptedException {
+  void open(Transport transport, Supplier<List<Endpoint>> keepers, Cache cache)
+      throws InterruptedException {
     log = KeeperLog.open(transport, keepers, cache, store, this);
     long[] ticket = {0};
     Instalments.resume(store, piece -> ticket[0] = appendPiece(piece));
@@ -111,8 +113,9 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open == null || open.isFull() || store.isFull();
   }
 
-  void useKeepers(List<Endpoint> keepers) {
-    Objects.requireNonNull(log).useKeepers(keepers);
+  boolean isLatestCopy() throws InterruptedException {
+    KeeperLog open = log;
+    return open != null && open.isLatestCopy();
   }
 
   boolean isOverQuota() {

@@ -11,6 +11,7 @@ import org.keelrow.protocol.store.Write;
 final class NodeDisk implements Cache {
   Disk records = new Disk();
   private byte @Nullable [] watermark;
+  private long epoch;
 
   @Override
   public byte @Nullable [] watermark() {
@@ -25,6 +26,26 @@ final class NodeDisk implements Cache {
 
   @Override
   public void sync() {}
+
+  @Override
+  public void setAside(@Nullable String damage) {
+    throw new AssertionError("records that were only ever restored are set aside: " + damage);
+  }
+
+  @Override
+  public boolean hasDamagedRecords() {
+    return false;
+  }
+
+  @Override
+  public long lastEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public void noteEpoch(long next) {
+    epoch = next;
+  }
 
   @Override
   public void clear() {

@@ -60,7 +60,8 @@ public final class KeyCommands {
 
   @Command(
       name = "new-identity",
-      description = "Replace a node's lost or leaked identity.pem. Its disk must be whole")
+      description =
+          "Replace a node's lost or leaked identity.pem. If it is lost, the disk must be whole")
   void newIdentity(
       @Parameters(paramLabel = "NODE", description = "Its folder's name") String node,
       @Mixin SiteOption folder,
@@ -68,6 +69,9 @@ public final class KeyCommands {
       throws InterruptedException {
     Home home = nodeNamed(node, folder);
     IdentityChange change = IdentityChange.make(folder.existing(), home);
+    if (change.repeated()) {
+      screen.say("The node has not started under the last new identity yet, so that one is kept.");
+    }
     screen.say("Its parties are listed under a new " + home.config().identity() + ". Back it up.");
     screen.say("1. On the machine of each of its keepers:");
     screen.say(

@@ -98,6 +98,15 @@ final class OneJvmNetwork implements AutoCloseable {
     Objects.requireNonNull(nodes.remove(name)).close();
   }
 
+  void stopKeepers() throws Exception {
+    for (AutoCloseable server : List.copyOf(servers)) {
+      if (server instanceof KeeperMain) {
+        servers.remove(server);
+        server.close();
+      }
+    }
+  }
+
   /** Repeats a command while its outcome is open, and requires that it is done in the end. */
   Reply.Done run(String node, int account, String requestId, Command command) throws Exception {
     long end = System.nanoTime() + PATIENCE.toNanos();

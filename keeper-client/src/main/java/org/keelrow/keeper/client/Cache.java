@@ -24,6 +24,22 @@ public interface Cache extends Store {
   /** Removes the watermark and all records. A full copy follows. */
   void clear();
 
+  /**
+   * Does as {@link #clear}, but keeps the files for the operator, since they may be the last copy.
+   *
+   * @param damage what is wrong with them, or null if they are only being replaced
+   */
+  void setAside(@Nullable String damage);
+
+  /** Whether records that were set aside as damaged are still there. */
+  boolean hasDamagedRecords();
+
+  /** The last epoch that was noted, or 0. */
+  long lastEpoch();
+
+  /** Returns once a power cut cannot make it forget this epoch. */
+  void noteEpoch(long epoch);
+
   /** Applies the writes in order, then stores the watermark if there is one. */
   void apply(List<Write> writes, byte @Nullable [] watermark);
 

@@ -1,6 +1,8 @@
 package org.keelrow.keeper.client;
 
 import java.util.List;
+import java.util.function.Supplier;
+import org.keelrow.keeper.quorum.Writer;
 import org.keelrow.keeper.seal.Sealer;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
@@ -9,8 +11,8 @@ import org.keelrow.protocol.store.Write;
 
 /**
  * The one log of a node process. A batch is <em>saved</em> once it and every earlier batch are
- * synced to disk at two of the node's three keepers. All methods may be called from any thread and
- * none waits for a keeper.
+ * synced to disk at two of the node's three keepers. All methods may be called from any thread, and
+ * none waits for a keeper unless it says so.
  */
 public interface KeeperLog extends AutoCloseable {
   /** The most that one batch may hold, counting keys, values and six bytes a write. */
@@ -25,30 +27,45 @@ public interface KeeperLog extends AutoCloseable {
    * transport's identity, from which its records' keys are derived.
    *
    * @throws IllegalStateException if a newer copy of the node starts meanwhile, or the keepers hold
-   *     a later log that was begun without the cache's records
+   *     a later log that lacks the cache's records
    */
   static KeeperLog open(Transport transport, List<Endpoint> keepers, Cache cache, Listener listener)
       throws InterruptedException {
-    return open(transport, keepers, cache, cache, listener);
+    return open(transport, () -> keepers, cache, cache, listener);
   }
 
   /**
    * The same, for a node that keeps its newest records in front of its cache.
    *
+   * @param keepers is asked again and again, also during the start. A keeper that is dropped counts
+   *     as a lost disk until the new one is in step.
    * @param saved the cache's records and every batch that the listener has been told of
    */
   static KeeperLog open(
-      Transport transport, List<Endpoint> keepers, Cache cache, Store saved, Listener listener)
+      Transport transport,
+      Supplier<List<Endpoint>> keepers,
+      Cache cache,
+      Store saved,
+      Listener listener)
       throws InterruptedException {
     Restore restore = new Restore(transport.identity(), cache);
-    ReplicatedLog log = new ReplicatedLog(transport, restore, saved, listener);
+    ReplicatedLog log = new ReplicatedLog(transport, keepers, cache, restore, saved, listener);
     try {
-      log.start(keepers, cache, restore);
+      log.start(restore);
       return log;
     } catch (InterruptedException | RuntimeException e) {
       log.close();
       throw e;
     }
+  }
+
+  /** Returns its argument, or throws {@link IllegalArgumentException}. */
+  static List<Endpoint> checked(List<Endpoint> keepers) {
+    if (keepers.size() != Writer.KEEPERS
+        || keepers.stream().map(Endpoint::fingerprint).distinct().count() != Writer.KEEPERS) {
+      throw new IllegalArgumentException("a node needs three different keepers");
+    }
+    return keepers;
   }
 
   /**
@@ -91,10 +108,10 @@ public interface KeeperLog extends AutoCloseable {
   List<Endpoint> keepersOutOfStep();
 
   /**
-   * Changes to these keepers, of which at most one may be new. The keeper that is dropped counts as
-   * a lost disk until the new one is in step.
+   * Asks the keepers, and waits a moment for their word that no newer copy of this node had started
+   * when this was called. Only then do its saved records hold all that has been confirmed.
    */
-  void useKeepers(List<Endpoint> keepers);
+  boolean isLatestCopy() throws InterruptedException;
 
   @Override
   void close();

@@ -8,12 +8,18 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Writer;
 import org.keelrow.keeper.quorum.Writer.Phase;
 import org.keelrow.keeper.seal.Notary;
@@ -57,10 +63,18 @@ final class ReplicatedLog implements KeeperLog {
   /** Epochs count milliseconds from here, in 2023, and have room until 2093. */
   private static final long ERA_MILLIS = 1_700_000_000_000L;
 
+  /** A start that has lasted this long gives way to a copy that began meanwhile and still runs. */
+  private static final long LATE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final Duration ROLL_CALL = Duration.ofSeconds(2);
+
   private record Unsaved(
       long lastTicket, Watermark after, List<Sealer.Batch> batches, long sentNanos) {}
 
   private final Transport transport;
+  private final Supplier<List<Endpoint>> wanted;
+  private final Cache cache;
+  private final long beganNanos = System.nanoTime();
   private final Listener listener;
   private final GroupCommit commits;
   private final Notary notary;
@@ -76,13 +90,26 @@ final class ReplicatedLog implements KeeperLog {
   private @Nullable Future<?> ticker;
   private boolean closed;
 
+  /** For the readers that came after the roll call under way began. */
+  private @Nullable CompletableFuture<Boolean> nextRollCall;
+
+  private @Nullable CompletableFuture<Boolean> rollCall;
+
   // Once the log is open, used by one commit at a time.
   private StateDigest digest = new StateDigest();
   private long origin;
   private volatile long unsavedBytes;
   private volatile boolean fenced;
 
-  ReplicatedLog(Transport transport, Restore restore, Store saved, Listener listener) {
+  ReplicatedLog(
+      Transport transport,
+      Supplier<List<Endpoint>> wanted,
+      Cache cache,
+      Restore restore,
+      Store saved,
+      Listener listener) {
+    this.wanted = wanted;
+    this.cache = cache;
     this.transport = transport;
     this.listener = listener;
     this.commits = new GroupCommit(transport.scheduler(), listener::gather, this::commit);
@@ -92,17 +119,17 @@ final class ReplicatedLog implements KeeperLog {
     this.writer =
         new Writer(
             this::send,
-            floor -> notary.promise(epochAbove(floor)),
+            this::promiseAbove,
             new Proofs(transport.identity().fingerprint()),
             WINDOW_BYTES,
             restore.reached());
   }
 
-  void start(List<Endpoint> endpoints, Cache cache, Restore restore) throws InterruptedException {
-    connect(checked(endpoints));
-    new Start(this, writer, transport, endpoints, cache, restore).run(this::adopt);
+  void start(Restore restore) throws InterruptedException {
+    connect(KeeperLog.checked(wanted.get()));
+    new Start(this, writer, transport, this::endpoints, cache, restore).run(this::adopt);
     synchronized (this) {
-      restore.reach(new Watermark(self(), writer.saved(), origin, digest.copy()), List.of());
+      restore.reach(new Watermark(self(), writer.saved(), origin, digest.copy(), true), List.of());
     }
   }
 
@@ -142,19 +169,22 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
-  public synchronized void useKeepers(List<Endpoint> endpoints) {
-    List<Endpoint> added = new ArrayList<>(checked(endpoints));
-    keepers.forEach(keeper -> added.remove(keeper.link.endpoint()));
-    if (added.size() > 1) {
-      throw new IllegalArgumentException("replace one keeper at a time");
-    }
-    for (KeeperLink old : List.copyOf(keepers)) {
-      if (!endpoints.contains(old.link.endpoint())) {
-        LOG.info("Keeper {} replaces {}", added.getFirst(), old.link.endpoint());
-        old.link.close();
-        writer.onDisconnected(old.index);
-        keepers.set(old.index, new KeeperLink(old.index, added.getFirst()));
+  public boolean isLatestCopy() throws InterruptedException {
+    CompletableFuture<Boolean> answer;
+    synchronized (this) {
+      if (closed || !writer.hearsAQuorum()) {
+        return false;
       }
+      if (nextRollCall == null) {
+        nextRollCall = new CompletableFuture<>();
+      }
+      answer = nextRollCall;
+      goOnWithRollCalls();
+    }
+    try {
+      return answer.get(ROLL_CALL.toMillis(), MILLISECONDS);
+    } catch (ExecutionException | TimeoutException unanswered) {
+      return false;
     }
   }
 
@@ -167,9 +197,69 @@ final class ReplicatedLog implements KeeperLog {
     }
   }
 
+  /** One at a time, however many read. */
+  private void goOnWithRollCalls() {
+    if (rollCall != null && writer.isRollCallAnswered()) {
+      rollCall.complete(true);
+      rollCall = null;
+    }
+    if (rollCall == null && nextRollCall != null) {
+      rollCall = nextRollCall;
+      nextRollCall = null;
+      writer.callRoll();
+    }
+  }
+
+  /** Of several new keepers it takes one at a time, and drops none that saves may still need. */
+  private void followWanted() {
+    List<Endpoint> target = wanted.get();
+    List<Endpoint> added = new ArrayList<>(target);
+    added.removeAll(endpoints());
+    for (KeeperLink old : List.copyOf(keepers)) {
+      // One that has only moved keeps its place, or it would count twice meanwhile.
+      Optional<Endpoint> next =
+          added.stream()
+              .filter(each -> each.fingerprint().equals(old.link.endpoint().fingerprint()))
+              .findFirst()
+              .or(() -> successor(old, target, added));
+      if (next.isPresent()) {
+        LOG.info("Keeper {} replaces {}", next.get(), old.link.endpoint());
+        old.link.close();
+        writer.onDisconnected(old.index);
+        keepers.set(old.index, new KeeperLink(old.index, next.get()));
+        return;
+      }
+    }
+  }
+
+  private Optional<Endpoint> successor(
+      KeeperLink old, List<Endpoint> target, List<Endpoint> added) {
+    boolean mayGo =
+        added.size() == 1 || !writer.isInStep(old.index) || keepersInStep() == Writer.KEEPERS;
+    return mayGo && !isAmong(old.link.endpoint(), target)
+        ? added.stream().filter(each -> !isAmong(each, endpoints())).findFirst()
+        : Optional.empty();
+  }
+
+  private static boolean isAmong(Endpoint keeper, List<Endpoint> others) {
+    return others.stream().anyMatch(other -> other.fingerprint().equals(keeper.fingerprint()));
+  }
+
+  private synchronized List<Endpoint> endpoints() {
+    return keepers.stream().map(keeper -> keeper.link.endpoint()).toList();
+  }
+
+  /** The disk hears of an epoch before any keeper does, so no later start on it can be below. */
+  private Promise promiseAbove(long floor) {
+    long epoch = epochAbove(Math.max(floor, cache.lastEpoch()));
+    cache.noteEpoch(epoch);
+    return notary.promise(epoch);
+  }
+
   /**
-   * The clock only makes it likely that a new epoch is above one that an earlier copy promised at a
-   * single keeper before it died. The random bits keep two copies from choosing the same one.
+   * The clock only makes it likely that a new epoch is above one that a copy on another disk
+   * promised at a single keeper before it died. The random bits keep two copies from choosing the
+   * same one.
    */
   private static long epochAbove(long floor) {
     int randomBits = 20;
@@ -177,14 +267,6 @@ final class ReplicatedLog implements KeeperLog {
         (Position.FIRST_SEALED_EPOCH >> randomBits) + System.currentTimeMillis() - ERA_MILLIS;
     long base = Math.max((Math.max(floor, Position.FIRST_SEALED_EPOCH) >> randomBits) + 1, byClock);
     return base << randomBits | RANDOM.nextInt(1 << randomBits);
-  }
-
-  private static List<Endpoint> checked(List<Endpoint> endpoints) {
-    if (endpoints.size() != Writer.KEEPERS
-        || endpoints.stream().map(Endpoint::fingerprint).distinct().count() != Writer.KEEPERS) {
-      throw new IllegalArgumentException("a node needs three different keepers");
-    }
-    return endpoints;
   }
 
   private synchronized void connect(List<Endpoint> endpoints) {
@@ -248,7 +330,7 @@ final class ReplicatedLog implements KeeperLog {
     unsaved.add(
         new Unsaved(
             group.lastTicket(),
-            new Watermark(self(), writer.head(), origin, after),
+            new Watermark(self(), writer.head(), origin, after, true),
             group.batches(),
             now));
     unsavedBytes = writer.unsavedBytes();
@@ -264,6 +346,9 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   private synchronized void tick() {
+    if (!closed) {
+      followWanted();
+    }
     writer.tick();
   }
 
@@ -277,6 +362,9 @@ final class ReplicatedLog implements KeeperLog {
 
   private void onState(int index, Message.State state) {
     Phase before = writer.phase();
+    if (before != Phase.WRITING && System.nanoTime() - beganNanos > LATE_NANOS) {
+      writer.onLate();
+    }
     writer.onState(index, state);
     thrift.onMatched(index, state.matched(), System.nanoTime());
     if (before != Phase.WRITING) {
@@ -298,6 +386,7 @@ final class ReplicatedLog implements KeeperLog {
       listener.onSaved(done.getLast().lastTicket(), done.getLast().after().encode());
       done.forEach(entry -> entry.batches().forEach(sealer::onStored));
     }
+    goOnWithRollCalls();
   }
 
   private final class KeeperLink implements FrameHandler {

@@ -29,11 +29,22 @@ import org.slf4j.LoggerFactory;
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
 
+  private static final String CHOICE =
+      "To go on from the keepers' records, move this node's data away. To go on from this disk's,"
+          + " move the data of all three keepers away. Keep what you move";
+  private static final String DAMAGE = "its records are not those that it saved";
+
   private final Identity node;
   private final Cache cache;
   private final RecordCipher cipher;
   private final Proofs proofs;
   private Watermark at;
+
+  /** Whether the cache was written under another identity, and nothing of this one is in it yet. */
+  private boolean foreign;
+
+  /** Whether the cache differs from its watermark. It then stays until a copy is proven. */
+  private boolean damaged;
 
   public Restore(Identity node, Cache cache) {
     this.node = node;
@@ -52,16 +63,14 @@ public final class Restore {
             : Watermark.decode(node.fingerprint(), stored);
     if (stored == null) {
       cache.clear(); // It may hold part of a copy that was never proven.
-    } else if (!at.node().equals(node.fingerprint())) {
-      LOG.warn(
-          "This disk was written under identity {}, so it begins a new log", at.node().brief());
-      sealAs(reached(), reached().epoch());
+    } else if (at.position().isSealed()) {
+      checkCache();
     }
   }
 
-  /** Where the log in the cache ends. */
+  /** Where the log in the cache ends. A damaged cache is worth no more than an empty one. */
   public Position reached() {
-    return at.position();
+    return damaged ? Position.START : at.position();
   }
 
   public StateDigest digest() {
@@ -80,6 +89,9 @@ public final class Restore {
    * @throws IllegalStateException if that log is later but was begun without the cache's records
    */
   public void from(Source keeper, Position claim) throws IOException, InterruptedException {
+    if (damaged && at.saved() && at.position().isAfter(claim)) {
+      throw new IOException(lessThanDamaged());
+    }
     boolean needsCopy = !reached().isSealed();
     try {
       while (claim.isAfter(reached())) {
@@ -104,15 +116,34 @@ public final class Restore {
 
   /** Makes the cache's records, as they are, a state of this identity's log. */
   void sealAs(Position position, long origin) {
-    StateDigest digest = new StateDigest();
-    cache.scan(
-        new byte[0],
-        new byte[0],
-        (key, value) -> {
-          digest.add(cipher.seal(new Write(key, value)));
-          return true;
-        });
-    reach(new Watermark(node.fingerprint(), position, origin, digest), List.of());
+    reach(at.movedTo(position, origin, new Sealer(node, cache).digestOfStore()), List.of());
+  }
+
+  /**
+   * Throws {@link IllegalStateException} unless the log may go on from the cache.
+   *
+   * @param claims where the keepers' logs end
+   */
+  void requireAdoptable(List<Position> claims) {
+    if (damaged) {
+      throw new IllegalStateException(lessThanDamaged());
+    }
+    if (reached().equals(Position.START) && cache.hasDamagedRecords()) {
+      throw new IllegalStateException(
+          "this node has set damaged records aside, and its keepers have none, so it begins no empty"
+              + " log. Put back the files in data/damaged, here or at the keepers, or restore a"
+              + " backup. To begin with nothing, move data/damaged away");
+    }
+    if (foreign
+        && claims.stream()
+                .filter(end -> !end.equals(Position.START) && reached().isAfter(end))
+                .count()
+            > 1) {
+      throw new IllegalStateException(
+          "this disk was written under another identity and is ahead of keepers that have records,"
+              + " so it may be another node's. Nothing was changed. "
+              + CHOICE);
+    }
   }
 
   Watermark watermark() {
@@ -122,11 +153,58 @@ public final class Restore {
   void reach(Watermark next, List<Write> writes) {
     cache.apply(writes, next.encode());
     at = next;
+    foreign = false;
   }
 
-  void replace(Spool copy, Watermark next) throws IOException {
-    copy.replaceCache(next);
+  /** Sets the cache's records aside, unless the copy is known to have all that they were. */
+  void replace(Spool copy, Watermark next, Lineage lineage) throws IOException {
+    if (damaged && !next.position().isSealed()) {
+      throw new IOException(lessThanDamaged());
+    }
+    copy.replaceCache(
+        next,
+        () -> {
+          if (damaged || (lineage != Lineage.CONTINUES && !reached().equals(Position.START))) {
+            cache.setAside(damaged ? DAMAGE : null);
+          }
+        });
     at = next;
+    foreign = false;
+    damaged = false;
+  }
+
+  /**
+   * A database can lose whole tables and keep a later watermark, and no checksum shows that. The
+   * digest of another identity was made with other keys, so only its sizes can be compared.
+   */
+  private void checkCache() {
+    StateDigest found = new Sealer(node, cache).digestOfStore();
+    StateDigest.Total is = found.total();
+    StateDigest.Total was = at.digest().total();
+    foreign = !at.node().equals(node.fingerprint());
+    if (foreign) {
+      LOG.warn("This disk was written under identity {}, so it is sealed anew", at.node().brief());
+    }
+    if (foreign ? is.records() != was.records() || is.bytes() != was.bytes() : !is.equals(was)) {
+      onDamage();
+    }
+    at =
+        new Watermark(
+            node.fingerprint(),
+            at.position(),
+            at.origin(),
+            damaged ? at.digest() : found,
+            at.saved());
+  }
+
+  private void onDamage() {
+    LOG.error("This node's disk is not as it was saved, so a full copy will replace it");
+    damaged = true;
+  }
+
+  private static String lessThanDamaged() {
+    return "this node's disk is damaged, and its keepers have less than it had. Nothing was changed."
+        + " Restore the keepers' disks, or move this node's data away to go on from what they have";
   }
 
   /** Returns false, and changes nothing, if the cache is not what its watermark says. */
@@ -140,7 +218,7 @@ public final class Restore {
       List<Write> opened = open(Writes.decode(entry.writes()));
       next.digest().add(sealer.seal(opened).change());
       if (!next.digest().total().equals(seal.state())) {
-        LOG.error("This node's disk is not as it was saved, so a full copy will replace it");
+        onDamage();
         return false;
       }
       writes.addAll(opened);
@@ -153,7 +231,7 @@ public final class Restore {
   private void copy(Source keeper, Copy first) throws IOException, InterruptedException {
     Seal seal = proofs.sealOf(first);
     long origin = seal == null ? 0 : seal.origin();
-    if (reached().equals(Position.START)) {
+    if (at.position().equals(Position.START)) {
       try {
         StateDigest digest = proofs.readCopy(keeper, first, part -> cache.apply(open(part), null));
         reach(at.movedTo(first.position(), origin, digest), List.of());
@@ -163,29 +241,64 @@ public final class Restore {
       }
       return;
     }
-    LOG.info("This node's disk is too old, so all records are copied from a keeper");
+    LOG.info("A keeper cannot go on from this node's disk, so all records are copied from it");
     try (Spool spool = new Spool(cache)) {
       StateDigest digest = proofs.readCopy(keeper, first, part -> spool.add(open(part)));
-      Position beyondOurs = new Position(reached().epoch(), reached().seq() + 1);
-      List<Entry> entries = keeper.entriesAfter(first, beyondOurs);
+      List<Entry> entries = keeper.entriesAfter(first, leastToReplace());
       for (Entry entry : entries) {
         origin = sealOf(entry).origin();
       }
-      requireSameLog(origin);
-      replace(spool, at.movedTo(first.position(), origin, digest));
+      Lineage lineage = lineageOf(keeper, first, entries);
+      requireSameLog(origin, lineage);
+      replace(spool, at.movedTo(first.position(), origin, digest), lineage);
       if (!entries.isEmpty() && !apply(entries)) {
         throw new IOException("the copy changed on this node's disk");
       }
     }
   }
 
-  private void requireSameLog(long origin) {
-    boolean holdsRecords = !reached().isSealed() || at.digest().bytes() > 0;
-    if (holdsRecords && origin != at.origin()) {
+  /** How far a keeper's log must reach to take the place of the cache's. */
+  private Position leastToReplace() {
+    Position ours = at.position();
+    if (damaged) {
+      return at.saved() ? ours : Position.START;
+    }
+    return new Position(ours.epoch(), ours.seq() + 1);
+  }
+
+  private Lineage lineageOf(Source keeper, Copy first, List<Entry> after)
+      throws IOException, InterruptedException {
+    Position ours = at.position();
+    if (!ours.isSealed()) {
+      return Lineage.UNKNOWN;
+    }
+    List<Position> theirs = new ArrayList<>(List.of(first.position()));
+    after.forEach(entry -> theirs.add(entry.position()));
+    if (Lineage.of(ours, theirs) == Lineage.UNKNOWN
+        && keeper.fetch(List.of(Position.anyAt(ours.seq() - 1))) instanceof Entries retained
+        && !retained.entries().isEmpty()) {
+      var _ = sealOf(retained.entries().getFirst());
+      theirs.add(retained.entries().getFirst().position());
+    }
+    return Lineage.of(ours, theirs);
+  }
+
+  private void requireSameLog(long origin, Lineage lineage) {
+    if (at.position().isSealed() && at.digest().bytes() == 0) {
+      return;
+    }
+    // At a change of identity, release 0.5 made the disk's last epoch the origin.
+    if (origin != at.origin() && !(foreign && origin == at.position().epoch())) {
       throw new IllegalStateException(
-          "a keeper holds a later log of this node, begun on an empty disk without this disk's"
-              + " records. Nothing was changed. To keep this disk's, empty all three keepers; to"
-              + " keep the keepers', move this node's data away");
+          "a keeper holds a later log of this node, begun on an empty disk or from other records"
+              + " than this disk's. Nothing was changed. "
+              + CHOICE);
+    }
+    if (lineage == Lineage.FORKED && at.saved()) {
+      throw new IllegalStateException(
+          "a keeper holds a later log of this node that lacks this disk's last saves, as when the"
+              + " node has run on keepers with old disks. Nothing was changed. "
+              + CHOICE);
     }
   }
 

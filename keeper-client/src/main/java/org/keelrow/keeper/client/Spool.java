@@ -12,28 +12,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.PlainFiles;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.store.Write;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A full copy in a file beside the cache, which keeps its own records until the copy is proven and
- * on disk. The file is runs of writes, each after its length, then -1 and the watermark.
+ * on disk. The file is runs of writes, each after its length, then -2, the watermark after its
+ * length, and a CRC-32C of it all. Release 0.5 ended it with -1 and the bare watermark.
  */
 final class Spool implements AutoCloseable {
-  private static final int END = -1;
+  private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+  private static final int UNCHECKED_END = -1;
+  private static final int END = -2;
 
   private final Cache cache;
   private final Path partial;
   private final FileOutputStream file;
+  private final CRC32C checksum = new CRC32C();
   private final DataOutputStream out;
 
   Spool(Cache cache) throws IOException {
     this.cache = cache;
     this.partial = Path.of(cache.spareFile() + ".new");
     this.file = new FileOutputStream(partial.toFile());
-    this.out = new DataOutputStream(file);
+    this.out = new DataOutputStream(new CheckedOutputStream(file, checksum));
   }
 
   /** Ends a replacement of the cache's records, if a crash cut one short. */
@@ -41,7 +51,14 @@ final class Spool implements AutoCloseable {
     Path whole = cache.spareFile();
     if (Files.exists(whole)) {
       if (cache.watermark() == null) {
-        install(cache, whole);
+        try {
+          install(cache, whole);
+        } catch (IOException | Malformed e) {
+          LOG.error("{} is damaged, so the keepers are asked again: {}", whole, e.toString());
+          cache.clear();
+          Files.move(whole, Path.of(whole + ".damaged"), ATOMIC_MOVE);
+          return;
+        }
       }
       discard(cache, whole);
     }
@@ -58,13 +75,21 @@ final class Spool implements AutoCloseable {
     read(partial, visitor);
   }
 
-  void replaceCache(Watermark watermark) throws IOException {
+  /**
+   * @param beforeClearing is run once the copy is whole on disk, while the cache is as it was
+   */
+  void replaceCache(Watermark watermark, Runnable beforeClearing) throws IOException {
+    byte[] encoded = watermark.encode();
     out.writeInt(END);
-    out.write(watermark.encode());
+    out.writeInt(encoded.length);
+    out.write(encoded);
+    out.writeInt((int) checksum.getValue());
     file.getFD().sync();
+    read(partial, _ -> {});
     Path whole = Files.move(partial, cache.spareFile(), ATOMIC_MOVE);
     PlainFiles.syncFolder(
         requireNonNull(whole.toAbsolutePath().getParent())); // The cache is cleared next.
+    beforeClearing.run();
     install(cache, whole);
     discard(cache, whole);
   }
@@ -77,7 +102,11 @@ final class Spool implements AutoCloseable {
 
   private static void install(Cache cache, Path whole) throws IOException {
     cache.clear();
-    cache.apply(List.of(), read(whole, writes -> cache.apply(writes, null)));
+    byte[] watermark = read(whole, writes -> cache.apply(writes, null));
+    if (watermark == null) {
+      throw new IOException(whole + " is cut short");
+    }
+    cache.apply(List.of(), watermark);
   }
 
   /** Until the cache has synced, the file is the only whole copy on this disk. */
@@ -89,16 +118,33 @@ final class Spool implements AutoCloseable {
   /** Returns the watermark, if the file has one yet. */
   private static byte @Nullable [] read(Path path, Consumer<List<Write>> visitor)
       throws IOException {
-    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
+    CRC32C found = new CRC32C();
+    try (var in =
+        new DataInputStream(
+            new CheckedInputStream(new BufferedInputStream(Files.newInputStream(path)), found))) {
       for (long left = Files.size(path); left > 0; ) {
         int length = in.readInt();
-        if (length == END) {
+        if (length == UNCHECKED_END) {
           return in.readAllBytes();
         }
-        visitor.accept(Writes.decode(in.readNBytes(length)));
+        if (length == END) {
+          byte[] watermark = in.readNBytes(checked(in.readInt(), left));
+          if ((int) found.getValue() != in.readInt()) {
+            throw new IOException(path + " does not match its checksum");
+          }
+          return watermark;
+        }
+        visitor.accept(Writes.decode(in.readNBytes(checked(length, left))));
         left -= Integer.BYTES + (long) length;
       }
       return null;
     }
+  }
+
+  private static int checked(int length, long left) throws IOException {
+    if (length < 0 || length > left) {
+      throw new IOException("a length in a copy is out of range");
+    }
+    return length;
   }
 }

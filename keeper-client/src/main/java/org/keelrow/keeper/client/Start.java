@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Position;
@@ -39,7 +40,7 @@ final class Start {
   private final Object lock;
   private final Writer writer;
   private final Transport transport;
-  private final List<Endpoint> keepers;
+  private final Supplier<List<Endpoint>> keepers;
   private final Cache cache;
   private final Restore restore;
   private final Unsealed unsealed;
@@ -49,12 +50,13 @@ final class Start {
 
   /**
    * @param lock guards the writer, and is notified when a keeper answers
+   * @param keepers as the writer numbers them now
    */
   Start(
       Object lock,
       Writer writer,
       Transport transport,
-      List<Endpoint> keepers,
+      Supplier<List<Endpoint>> keepers,
       Cache cache,
       Restore restore) {
     this.lock = lock;
@@ -72,7 +74,7 @@ final class Start {
    * @param adopt has the writer adopt the cache's log; it is called with the lock
    */
   void run(Consumer<Restore> adopt) throws InterruptedException {
-    if (restore.reached().equals(Position.START)) {
+    if (restore.watermark().position().equals(Position.START)) {
       LOG.info("This node's disk is empty, so it will copy all that its keepers hold");
     }
     try {
@@ -94,14 +96,15 @@ final class Start {
           throw new IllegalStateException("a newer copy of this node has started");
         }
         if (writer.mayAdopt()) {
+          List<Position> claims =
+              IntStream.range(0, Writer.KEEPERS)
+                  .mapToObj(writer::claimOf)
+                  .filter(Objects::nonNull)
+                  .toList();
           if (unsealed.isInCache()) {
-            List<Position> claims =
-                IntStream.range(0, Writer.KEEPERS)
-                    .mapToObj(writer::claimOf)
-                    .filter(Objects::nonNull)
-                    .toList();
             return () -> seal(claims);
           }
+          restore.requireAdoptable(claims);
           adopt.accept(restore);
         }
         OptionalInt source = writer.nextSource();
@@ -140,7 +143,7 @@ final class Start {
         }
       }
     } catch (IOException e) {
-      WARNINGS.warn("Cannot restore from keeper {}: {}", keepers.get(keeper), e.getMessage());
+      WARNINGS.warn("Cannot restore from keeper {}: {}", endpoint(keeper), e.getMessage());
       Thread.sleep(PAUSE_MILLIS);
     }
     onRead(keeper);
@@ -167,14 +170,14 @@ final class Start {
   }
 
   private void refill(int keeper, Watermark state) {
-    WARNINGS.warn("Refilling keeper {} from this node's disk, which has more", keepers.get(keeper));
+    WARNINGS.warn("Refilling keeper {} from this node's disk, which has more", endpoint(keeper));
     try {
       try (Download to = connect(keeper)) {
         new Refill(transport.identity(), to, state).send(cache);
       } catch (IOException e) {
         WARNINGS.warn(
             "Keeper {} was not refilled, and its log says why: {}",
-            keepers.get(keeper),
+            endpoint(keeper),
             e.getMessage());
       }
       Thread.sleep(10 * PAUSE_MILLIS); // Until it has said where it stands now.
@@ -186,11 +189,15 @@ final class Start {
   private void complain() {
     if (System.nanoTime() - complainAt >= 0) {
       complainAt = System.nanoTime() + COMPLAIN_NANOS;
-      LOG.warn("Waiting for two keepers that are up and have caught up, of {}", keepers);
+      LOG.warn("Waiting for two keepers that are up and have caught up, of {}", keepers.get());
     }
   }
 
   private Download connect(int keeper) {
-    return new Download(transport, keepers.get(keeper), transport.identity().fingerprint());
+    return new Download(transport, endpoint(keeper), transport.identity().fingerprint());
+  }
+
+  private Endpoint endpoint(int keeper) {
+    return keepers.get().get(keeper);
   }
 }

@@ -94,7 +94,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     }
     try (Spool spool = new Spool(cache)) {
       requireAlike(download(one, head, spool).equals(expected));
-      restore.replace(spool, Watermark.unsealed(node.fingerprint(), head));
+      restore.replace(spool, Watermark.unsealed(node.fingerprint(), head), Lineage.CONTINUES);
     }
   }
 

@@ -7,8 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What is known of damage in a data folder. A process that finds any leaves a note and stops. Its
- * next start sets the files aside, and goes on as one with an empty disk. Those files may yet be
- * the best copy, so the largest earlier set is kept beside the latest.
+ * next start sets the files aside, and goes on as one with an empty disk.
  */
 public record Damage(Path data) {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
@@ -67,18 +64,8 @@ public record Damage(Path data) {
       return;
     }
     try {
-      Path note = data.resolve(NOTE);
-      Instant found = Files.getLastModifiedTime(note).toInstant();
-      Path aside = PlainFiles.createFolder(aside().resolve(found.toString().replace(':', '-')));
-      for (String part : parts) {
-        if (Files.exists(data.resolve(part))) {
-          Files.move(data.resolve(part), aside.resolve(part));
-        }
-      }
-      PlainFiles.syncFolder(data);
-      Files.move(note, aside.resolve(NOTE));
-      PlainFiles.syncFolder(data);
-      deleteAllButLargestBefore(aside);
+      Instant found = Files.getLastModifiedTime(data.resolve(NOTE)).toInstant();
+      Path aside = aside().take(found, Stream.concat(Stream.of(parts), Stream.of(NOTE)).toList());
       LOG.warn("Moved damaged files to {}. Their contents will be copied from keepers", aside);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot set aside the damaged files in " + data, e);
@@ -90,29 +77,14 @@ public record Damage(Path data) {
     if (isNoted()) {
       return Problem.fault("disk_damaged", "has a damaged file, and stops in order to mend it");
     }
-    return Files.exists(aside())
+    return Files.exists(aside().folder())
         ? Problem.warning(
             "disk_damaged", "set damaged files aside: once it is ready, delete data/damaged")
         : null;
   }
 
-  private void deleteAllButLargestBefore(Path latest) throws IOException {
-    Map<Path, Long> sizes = new HashMap<>();
-    try (Stream<Path> sets = Files.list(aside())) {
-      for (Path set : sets.filter(each -> !each.equals(latest)).toList()) {
-        try (Stream<Path> files = Files.walk(set)) {
-          sizes.put(set, files.mapToLong(file -> file.toFile().length()).sum());
-        }
-      }
-    }
-    sizes.entrySet().stream()
-        .sorted(Map.Entry.<Path, Long>comparingByValue().reversed())
-        .skip(1)
-        .forEach(set -> PlainFiles.deleteTree(set.getKey()));
-  }
-
-  private Path aside() {
-    return data.resolve("damaged");
+  private Aside aside() {
+    return new Aside(data, "damaged");
   }
 
   /**

@@ -17,6 +17,9 @@ final class Keeper {
   /** Its view has changed since this round began. */
   boolean needsRound;
 
+  /** It has promised a later epoch than the writer's, to a copy that it does not hear. */
+  boolean overtaken;
+
   void onState(State next) {
     needsRound |= next.view() != state.view();
     state = next;

@@ -33,6 +33,9 @@ public sealed interface Message {
   record State(long round, long view, boolean counts, Promise promise, Position head, long matched)
       implements Message {
     public static final long NO_MATCH = -1;
+
+    /** In place of a match, to an earlier epoch: the copy with the promised one is running. */
+    public static final long RIVAL_RUNS = -2;
   }
 
   /** What a probe does to its sender's pledge, which {@link Peer} explains. */

@@ -12,6 +12,11 @@ public record Position(long epoch, long seq) implements Comparable<Position> {
   /** Epochs from here on have sealed records and signed entries. Release 0.4 stayed below it. */
   public static final long FIRST_SEALED_EPOCH = 1L << 61;
 
+  /** In a {@link Message.Fetch}, stands for whichever entry the keeper has with this number. */
+  public static Position anyAt(long seq) {
+    return new Position(0, seq);
+  }
+
   public boolean isSealed() {
     return epoch >= FIRST_SEALED_EPOCH;
   }

@@ -77,6 +77,7 @@ public final class Replica {
   private Position fencedAt;
 
   private int silentTicks;
+  private long heardEpoch;
   private int doubtTicks;
   private Condition condition = Condition.SOUND;
   private boolean leaving;
@@ -509,6 +510,7 @@ public final class Replica {
   private void onNodeHeard(long epoch) {
     if (epoch >= promise.epoch()) {
       silentTicks = 0;
+      heardEpoch = epoch;
     }
   }
 
@@ -538,7 +540,10 @@ public final class Replica {
   }
 
   private State state(long round, long askersEpoch, long matched) {
-    Promise shown = promise.epoch() > askersEpoch ? promise : Promise.unproven(promise.epoch());
-    return new State(round, view, votes(), shown, head(), matched);
+    if (promise.epoch() <= askersEpoch) {
+      return new State(round, view, votes(), Promise.unproven(promise.epoch()), head(), matched);
+    }
+    boolean runs = heardEpoch == promise.epoch() && silentTicks < SILENT_TICKS;
+    return new State(round, view, votes(), promise, head(), runs ? State.RIVAL_RUNS : matched);
   }
 }

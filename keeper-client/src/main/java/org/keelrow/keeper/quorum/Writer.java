@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Message.Append;
 import org.keelrow.keeper.quorum.Message.Fence;
@@ -63,7 +64,13 @@ public final class Writer {
   private Phase phase = Phase.FENCING;
   private Promise promise;
   private int adoptingTicks;
-  private long round = 1;
+  private boolean late;
+
+  /** What requests carry. It grows with each round, and within one with each roll call. */
+  private long stamp = 1;
+
+  private long roundBegan = 1;
+  private long rollCalled;
 
   /** Where the log on the node's own disk ends, which is all that it ever adopts. */
   private Position adopted;
@@ -129,10 +136,7 @@ public final class Writer {
   public boolean mayAdopt() {
     return phase == Phase.FENCING
         && hearing.isOver(adopted)
-        && Arrays.stream(keepers)
-                .filter(keeper -> votes(keeper) && !keeper.state.head().isAfter(adopted))
-                .count()
-            >= QUORUM;
+        && isQuorum(keeper -> votes(keeper) && !keeper.state.head().isAfter(adopted));
   }
 
   /** Continues the log on the node's disk with this entry, once {@link #mayAdopt}. */
@@ -175,6 +179,32 @@ public final class Writer {
     return keepers[index].isInStep(backlog.oldest());
   }
 
+  /**
+   * The start has taken so long that a later epoch may be that of a copy which replaced this one.
+   */
+  public void onLate() {
+    late = true;
+  }
+
+  /** Whether two keepers that count have been answering. */
+  public boolean hearsAQuorum() {
+    return isQuorum(keeper -> keeper.answers() && counts(keeper));
+  }
+
+  /** Asks each keeper whether this is still the epoch that it has promised. */
+  public void callRoll() {
+    rollCalled = ++stamp;
+    for (int index = 0; index < KEEPERS; index++) {
+      ask(index);
+    }
+  }
+
+  /** Whether two have said so since, so that no later epoch had saved anything at the call. */
+  public boolean isRollCallAnswered() {
+    return phase == Phase.WRITING
+        && isQuorum(keeper -> votes(keeper) && keeper.state.round() >= rollCalled);
+  }
+
   /** Whether the keeper answers and holds all that is saved. */
   private boolean holdsSaved(int index) {
     return keepers[index].answers() && keepers[index].state.matched() >= saved;
@@ -215,7 +245,7 @@ public final class Writer {
     keepers[index] = new Keeper();
     keepers[index].connected = true;
     if (phase == Phase.ADOPTING || phase == Phase.WRITING) {
-      network.send(index, new Fence(round, promise)); // For its proof.
+      network.send(index, new Fence(stamp, promise)); // For its proof.
     }
     ask(index);
   }
@@ -234,11 +264,7 @@ public final class Writer {
     }
     keeper.silentTicks = 0;
     if (state.promise().epoch() > epoch()) {
-      if (phase == Phase.WRITING) {
-        phase = Phase.FENCED;
-      } else {
-        fenceAbove(state.promise().epoch());
-      }
+      onLaterEpoch(keeper, state);
       return;
     }
     if (state.promise().epoch() < epoch()) {
@@ -270,12 +296,27 @@ public final class Writer {
         ask(index);
       }
     }
-    if (phase == Phase.FENCING && Arrays.stream(keepers).filter(this::counts).count() >= QUORUM) {
+    if (phase == Phase.FENCING && isQuorum(this::counts)) {
       hearing.tick();
     }
     if (phase == Phase.ADOPTING && ++adoptingTicks >= ADOPTING_TICKS) {
       fenceAbove(epoch());
     }
+  }
+
+  /** A copy that runs is heard by two keepers, so of any two one would say so. */
+  private void onLaterEpoch(Keeper keeper, State state) {
+    keeper.overtaken = true;
+    if (phase == Phase.WRITING || (late && state.matched() == State.RIVAL_RUNS)) {
+      phase = Phase.FENCED;
+    } else if (!late
+        || isQuorum(each -> each.overtaken || each.state.promise().epoch() == epoch())) {
+      fenceAbove(state.promise().epoch());
+    }
+  }
+
+  private boolean isQuorum(Predicate<Keeper> test) {
+    return Arrays.stream(keepers).filter(test).count() >= QUORUM;
   }
 
   private boolean isImpossible(int index, State state) {
@@ -293,12 +334,13 @@ public final class Writer {
     hearing.onNewEpoch();
     for (Keeper keeper : keepers) {
       keeper.sent = State.NO_MATCH;
+      keeper.overtaken = false;
     }
     newRound();
   }
 
   private void newRound() {
-    round++;
+    roundBegan = ++stamp;
     for (int index = 0; index < KEEPERS; index++) {
       keepers[index].needsRound = false;
       ask(index);
@@ -326,7 +368,7 @@ public final class Writer {
   }
 
   private boolean votes(Keeper keeper) {
-    return counts(keeper) && keeper.state.round() == round && !keeper.needsRound;
+    return counts(keeper) && keeper.state.round() >= roundBegan && !keeper.needsRound;
   }
 
   private boolean counts(Keeper keeper) {
@@ -364,7 +406,7 @@ public final class Writer {
       return;
     }
     if (phase == Phase.FENCING) {
-      network.send(index, new Fence(round, promise));
+      network.send(index, new Fence(stamp, promise));
       return;
     }
     // A keeper that lies about its head would keep this one from ever merging.
@@ -380,6 +422,6 @@ public final class Writer {
 
   private void send(int index, List<Entry> entries) {
     keepers[index].toldSaved = saved;
-    network.send(index, new Append(round, epoch(), adopted, backlog.oldest(), saved, entries));
+    network.send(index, new Append(stamp, epoch(), adopted, backlog.oldest(), saved, entries));
   }
 }

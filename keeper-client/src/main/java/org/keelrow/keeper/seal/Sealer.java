@@ -53,6 +53,8 @@ public final class Sealer {
   /** About 6 MB when all are taken. */
   private static final int RECENT_SLOTS = 1 << 15;
 
+  private static final int PART_BYTES = 1 << 20;
+
   private final ThreadLocal<RecordCipher> ciphers;
   private final Store store;
   private final Map<Blob, Latest> unstored = new ConcurrentHashMap<>();
@@ -89,6 +91,35 @@ public final class Sealer {
       written.add(latest);
     }
     return new Batch(Writes.encode(sealed), change, written);
+  }
+
+  /** Reads the whole store, and seals it on all cores. */
+  public StateDigest digestOfStore() {
+    StateDigest digest = new StateDigest();
+    List<Write> part = new ArrayList<>();
+    long[] bytes = {0};
+    store.scan(
+        new byte[0],
+        new byte[0],
+        (key, value) -> {
+          part.add(new Write(key, value));
+          bytes[0] += key.length + value.length;
+          if (bytes[0] >= PART_BYTES) {
+            digest.add(digestOf(part));
+            part.clear();
+            bytes[0] = 0;
+          }
+          return true;
+        });
+    return digest.add(digestOf(part));
+  }
+
+  private StateDigest digestOf(List<Write> records) {
+    return records.parallelStream()
+        .collect(
+            StateDigest::new,
+            (digest, record) -> digest.add(ciphers.get().seal(record)),
+            StateDigest::add);
   }
 
   /** The store now shows this batch, and all that were sealed before it with any of its keys. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -105,6 +106,23 @@ class RestoreTest {
     assertThat(disk.records).isEqualTo(diskAt(2).records).hasSize(3);
   }
 
+  @Test
+  void aCopyThatIsDamagedWhileItWaitsOnTheDiskIsNotInstalled() throws Exception {
+    Disk disk = diskAt(1);
+    disk.failing = true;
+    assertThatThrownBy(() -> new Restore(NODE, disk).from(keeper(2, copyOf(NODE, 2)), position(2)));
+    disk.failing = false;
+    byte[] whole = Files.readAllBytes(disk.spareFile());
+
+    for (int at = 0; at < 80; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 4;
+      Files.write(disk.spareFile(), damaged);
+      assertThat(new Restore(NODE, disk).reached()).as("byte %d", at).isEqualTo(Position.START);
+      assertThat(disk.records).isEmpty();
+    }
+  }
+
   private static Position position(int state) {
     return new Position(Position.FIRST_SEALED_EPOCH, state);
   }
@@ -152,6 +170,7 @@ class RestoreTest {
     final Map<Blob, Blob> records = new HashMap<>();
     boolean failing;
     private boolean synced;
+    private long epoch;
     private byte @Nullable [] watermark;
 
     @Override
@@ -174,6 +193,26 @@ class RestoreTest {
       if (!synced) {
         clear();
       }
+    }
+
+    @Override
+    public void setAside(@Nullable String damage) {
+      clear();
+    }
+
+    @Override
+    public boolean hasDamagedRecords() {
+      return false;
+    }
+
+    @Override
+    public long lastEpoch() {
+      return epoch;
+    }
+
+    @Override
+    public void noteEpoch(long next) {
+      epoch = next;
     }
 
     @Override
@@ -202,7 +241,9 @@ class RestoreTest {
 
     @Override
     public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-      throw new UnsupportedOperationException("a copy needs no old record");
+      var _ =
+          records.entrySet().stream()
+              .allMatch(each -> visitor.test(each.getKey().bytes(), each.getValue().bytes()));
     }
   }
 }

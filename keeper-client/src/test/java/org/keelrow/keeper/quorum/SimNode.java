@@ -9,11 +9,13 @@ import org.keelrow.keeper.quorum.Writer.Phase;
 final class SimNode {
   private static final int WINDOW_BYTES = 150;
   private static final int ID_BITS = 16;
+  private static final int LATE_TICKS = 20;
 
   final Writer writer;
   final List<Connection> connections = new ArrayList<>();
   private final List<SimKeeper> keepers;
   private final SavedLog referee;
+  private int ticks;
   boolean alive = true;
   long appended;
 
@@ -69,6 +71,9 @@ final class SimNode {
 
   /** Also reads from a keeper that is ahead, and refills those that are behind. */
   void tick() {
+    if (++ticks == LATE_TICKS) {
+      writer.onLate();
+    }
     writer.tick();
     writer.nextSource().ifPresent(this::read);
     adoptIfDue();

@@ -25,6 +25,14 @@ final class EntryIndex {
         && epoch.getValue() == position.epoch();
   }
 
+  /** The position that {@link Position#anyAt} stands for, if it is one. Others stay as they are. */
+  Position resolve(Position asked) {
+    var epoch = epochs.floorEntry(asked.seq());
+    return epoch != null && asked.equals(Position.anyAt(asked.seq()))
+        ? new Position(epoch.getValue(), asked.seq())
+        : asked;
+  }
+
   /** Adds an entry in place of any with this or a later number. */
   void add(Entry entry, long address) {
     Position previous = entry.previous();

@@ -91,8 +91,9 @@ public final class Vault implements AutoCloseable {
    * Plans a reply, and keeps the log that follows it until the reader asks again or {@link
    * #forgetReader ends}. Otherwise a copy that outlasts the log would have to be made again.
    */
-  public Upload upload(Object reader, Fingerprint node, List<Position> after) {
+  public Upload upload(Object reader, Fingerprint node, List<Position> asked) {
     Shelf shelf = shelf(node);
+    List<Position> after = asked.stream().map(shelf.index::resolve).toList();
     shelf.index.forgetBelow(log.start());
     readers.put(
         reader,

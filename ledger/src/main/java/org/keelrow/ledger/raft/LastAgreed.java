@@ -20,8 +20,13 @@ record LastAgreed(long index, Hash running) {
   private static final int FORMAT = 1;
   private static final int BYTES = 1 + Long.BYTES + 32 + 32;
 
-  static LastAgreed read(Path storage) throws IOException {
-    byte[] bytes = Files.exists(in(storage)) ? Files.readAllBytes(in(storage)) : new byte[0];
+  static LastAgreed read(Path storage) {
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(in(storage));
+    } catch (IOException missingOrUnreadable) {
+      return NONE;
+    }
     if (bytes.length != BYTES) {
       return NONE;
     }

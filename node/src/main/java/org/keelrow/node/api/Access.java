@@ -26,10 +26,15 @@ record Access(Host host, Names names) {
     return account;
   }
 
-  /** The same for a query, which only a node that has caught up may answer. */
+  /** The same for a query, which only a node that has caught up and is not replaced may answer. */
   int reader(Caller caller, String named, Role least) {
     int account = party(caller, named, least);
     requireServing();
+    if (!host.isLatestCopy()) {
+      throw new ApiError(
+          ErrorCode.NOT_READY,
+          "the node waits for two of its keepers, to be sure that no newer copy of it has started");
+    }
     return account;
   }
 

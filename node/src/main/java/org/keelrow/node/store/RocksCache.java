@@ -2,16 +2,20 @@ package org.keelrow.node.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
+import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.net.PlainFiles;
@@ -32,15 +36,20 @@ import org.rocksdb.Slice;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records in RocksDB. Writes are not synced: after a crash RocksDB keeps some prefix of what was
  * applied, and the watermark in that prefix tells the keepers what to send.
  */
 public final class RocksCache implements Cache, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksCache.class);
+
   // A record's key starts with an account, which is never negative, so these sort after them all.
   private static final byte[] END_OF_RECORDS = {(byte) 0x80};
   private static final byte[] WATERMARK_KEY = {(byte) 0x80, 'w'};
+  private static final byte[] EPOCH_KEY = {(byte) 0x80, 'e'};
   private static final byte[] FORMAT_KEY = {(byte) 0x80, 'f'};
   private static final byte[] FORMAT = {1};
 
@@ -55,7 +64,7 @@ public final class RocksCache implements Cache, AutoCloseable {
   private final SstFileManager deletions = gradualDeletions();
   private final Options options;
   private final Damage damage;
-  private final Scrubber scrubber;
+  private volatile Scrubber scrubber;
 
   // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -87,8 +96,21 @@ public final class RocksCache implements Cache, AutoCloseable {
     this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
     RocksDB opened = openUndamaged();
     this.db = opened;
-    this.scrubber =
-        new Scrubber(damage, pass -> pass.check(opened, List.of(opened.getDefaultColumnFamily())));
+    this.scrubber = scrub(opened);
+  }
+
+  /** Whether a folder holds a state of a node's log. The node may be running. */
+  public static boolean holdsALog(Path folder) {
+    if (!Files.exists(folder.resolve("CURRENT"))) {
+      return false;
+    }
+    try (Options plain = new Options();
+        RocksDB db = RocksDB.openReadOnly(plain, folder.toString())) {
+      return db.get(WATERMARK_KEY) != null;
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(
+          "cannot read " + folder + ": " + e.getMessage(), new IOException(e));
+    }
   }
 
   /** Of the data folder, in which this cache's folder is. */
@@ -173,6 +195,52 @@ public final class RocksCache implements Cache, AutoCloseable {
   }
 
   @Override
+  public void setAside(@Nullable String why) {
+    long epoch = lastEpoch();
+    scrubber.close();
+    lock.writeLock().lock();
+    try {
+      Objects.requireNonNull(db).close();
+      db = null;
+      if (why == null) {
+        Path aside =
+            new Aside(damage.data(), "replaced")
+                .take(Instant.now(), List.of(folder.getFileName().toString()));
+        LOG.warn("The keepers' copy replaces this disk's records, which are now in {}", aside);
+      } else {
+        damage.note(new Damage.Found(folder + ": " + why));
+      }
+      RocksDB opened = openUndamaged();
+      db = opened;
+      scrubber = scrub(opened);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot set aside " + folder, e);
+    } finally {
+      lock.writeLock().unlock();
+    }
+    noteEpoch(epoch);
+  }
+
+  @Override
+  public boolean hasDamagedRecords() {
+    return damage.problem() != null;
+  }
+
+  @Override
+  public long lastEpoch() {
+    byte[] stored = get(EPOCH_KEY);
+    return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+  }
+
+  @Override
+  public void noteEpoch(long epoch) {
+    apply(
+        List.of(new Write(EPOCH_KEY, ByteBuffer.allocate(Long.BYTES).putLong(epoch).array())),
+        null);
+    sync();
+  }
+
+  @Override
   public void close() {
     scrubber.close();
     lock.writeLock().lock();
@@ -207,6 +275,11 @@ public final class RocksCache implements Cache, AutoCloseable {
     } catch (RocksDBException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private Scrubber scrub(RocksDB opened) {
+    return new Scrubber(
+        damage, pass -> pass.check(opened, List.of(opened.getDefaultColumnFamily())));
   }
 
   /** A damaged cache is set aside, and the keepers then fill an empty one. */

@@ -69,6 +69,14 @@ class ResultsTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aNodeThatMayHaveBeenReplacedAnswersNoQueryAboutAParty() {
+    LeaseQuery query = LeaseQuery.newBuilder().setParty("bob").build();
+    assertThat(operator.calls().listLeases(query).getLeasesList()).isEmpty();
+    host.latest = false;
+    assertRefused(ErrorCode.NOT_READY, () -> operator.calls().listLeases(query));
+  }
+
+  @Test
   void aRequestWaitsForAnApprovalIfItGivesATimeToWait() {
     int[] tries = {0};
     host.script = _ -> ++tries[0] < 4 ? Reply.Pending.APPROVAL : Reply.Done.with(1);

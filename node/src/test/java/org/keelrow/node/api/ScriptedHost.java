@@ -55,6 +55,7 @@ final class ScriptedHost implements Host {
 
   final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
   volatile State state = State.SERVING;
+  volatile boolean latest = true;
   volatile Duration lag = Duration.ZERO;
   volatile long height = 1;
   volatile List<Event> events = List.of();
@@ -219,6 +220,11 @@ final class ScriptedHost implements Host {
   @Override
   public long lastEvent(int account) {
     return events.size();
+  }
+
+  @Override
+  public boolean isLatestCopy() {
+    return latest;
   }
 
   @Override

@@ -28,6 +28,25 @@ class RocksCacheTest {
   @TempDir Path afterPowerCut;
 
   @Test
+  void whatIsSetAsideStaysOnTheDiskAndTheEpochIsNotForgotten() throws Exception {
+    Path records = running.resolve("records");
+    try (RocksCache cache = new RocksCache(records)) {
+      cache.noteEpoch(7);
+      assertThat(RocksCache.holdsALog(records)).isFalse();
+      cache.apply(List.of(new Write(KEPT, KEPT)), LATER);
+      assertThat(RocksCache.holdsALog(records)).isTrue();
+      cache.setAside(null);
+      assertThat(cache.get(KEPT)).isNull();
+      assertThat(cache.watermark()).isNull();
+      assertThat(cache.lastEpoch()).isEqualTo(7);
+    }
+    try (var sets = Files.list(running.resolve("replaced"));
+        RocksCache aside = new RocksCache(sets.findFirst().orElseThrow().resolve("records"))) {
+      assertThat(aside.get(KEPT)).isEqualTo(KEPT);
+    }
+  }
+
+  @Test
   void keepsNothingThatFollowsALostWrite() throws Exception {
     try (Options options = RocksCache.stoppingAtAGap().setCreateIfMissing(true);
         FlushOptions switchLog =

@@ -1,0 +1,63 @@
+package org.keelrow.keeper.client;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node must do before its log goes on under a new identity. The new log is made from the
+ * node's disk, which may be old, and only the old identity can read what that lacks.
+ */
+public record Succession(Supplier<List<Endpoint>> keepers, Cache cache) {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+  private static final long PAUSE_MILLIS = 500;
+
+  /** Whether this identity has a log yet. Unless the disk says so, it waits for two keepers. */
+  public boolean hasBegun(Transport transport) throws InterruptedException {
+    Fingerprint node = transport.identity().fingerprint();
+    byte[] stored = cache.watermark();
+    Watermark at = stored == null ? null : Watermark.decode(node, stored);
+    if (at != null && at.position().isSealed() && at.node().equals(node)) {
+      return true;
+    }
+    while (true) {
+      int begun = 0;
+      int empty = 0;
+      for (Endpoint keeper : keepers.get()) {
+        try (Download from = new Download(transport, keeper, node)) {
+          boolean isEmpty =
+              from.fetch(List.of(Position.START)) instanceof Message.Entries all
+                  && all.head().equals(Position.START);
+          if ((isEmpty ? ++empty : ++begun) > 1) {
+            return !isEmpty;
+          }
+        } catch (IOException e) {
+          LOG.warn("Keeper {} is away, or does not serve the new identity yet", keeper);
+        }
+      }
+      Thread.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  /** Fences every copy that has the old identity, and brings the disk up to date under it. */
+  public void catchUp(Transport underOldIdentity) throws InterruptedException {
+    KeeperLog.Listener deaf =
+        new KeeperLog.Listener() {
+          @Override
+          public void onSaved(long ticket, byte[] watermark) {}
+
+          @Override
+          public void onFenced() {}
+        };
+    KeeperLog.open(underOldIdentity, keepers, cache, cache, deaf).close();
+    cache.sync();
+  }
+}

@@ -1,0 +1,50 @@
+package org.keelrow.keeper.damage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.keelrow.net.PlainFiles;
+
+/**
+ * A folder in a data folder, for sets of files that are no longer used. Any may yet be the best
+ * copy, so the largest earlier set is kept beside the latest.
+ */
+public record Aside(Path data, String name) {
+  public Path folder() {
+    return data.resolve(name);
+  }
+
+  /** Moves these parts of the data folder, in order, into the set of this time, and returns it. */
+  public Path take(Instant time, List<String> parts) throws IOException {
+    Path set = PlainFiles.createFolder(folder().resolve(time.toString().replace(':', '-')));
+    for (String part : parts) {
+      if (Files.exists(data.resolve(part))) {
+        Files.move(data.resolve(part), set.resolve(part));
+        PlainFiles.syncFolder(set);
+        PlainFiles.syncFolder(data);
+      }
+    }
+    deleteAllButLargestBefore(set);
+    return set;
+  }
+
+  private void deleteAllButLargestBefore(Path latest) throws IOException {
+    Map<Path, Long> sizes = new HashMap<>();
+    try (Stream<Path> sets = Files.list(folder())) {
+      for (Path set : sets.filter(each -> !each.equals(latest)).toList()) {
+        try (Stream<Path> files = Files.walk(set)) {
+          sizes.put(set, files.mapToLong(file -> file.toFile().length()).sum());
+        }
+      }
+    }
+    sizes.entrySet().stream()
+        .sorted(Map.Entry.<Path, Long>comparingByValue().reversed())
+        .skip(1)
+        .forEach(set -> PlainFiles.deleteTree(set.getKey()));
+  }
+}

@@ -1,0 +1,77 @@
+package org.keelrow.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.PlainFiles;
+
+/** The files beside a node's identity that record a change of it. No identity is ever deleted. */
+public record IdentityFiles(Path current) {
+  /** The new identity. It is there until the node has started under it, which ends the change. */
+  public Path next() {
+    return current.resolveSibling("next-identity.pem");
+  }
+
+  /** The identity under which the node is to catch up first, unless that one is lost. */
+  public Path previous() {
+    return current.resolveSibling("previous-identity.pem");
+  }
+
+  /** Every identity that was replaced, oldest first. */
+  public Set<Fingerprint> earlier() {
+    Set<Fingerprint> all = new LinkedHashSet<>();
+    if (Files.exists(earlierFile())) {
+      PlainFiles.read(earlierFile()).lines().map(Fingerprint::parse).forEach(all::add);
+    }
+    return all;
+  }
+
+  public void noteEarlier(Collection<Fingerprint> replaced) {
+    Set<Fingerprint> all = earlier();
+    if (all.addAll(replaced)) {
+      String lines = all.stream().map(each -> each + "\n").collect(joining());
+      PlainFiles.write(earlierFile(), lines.getBytes(US_ASCII));
+    }
+  }
+
+  /** Keeps an identity that is of no more use, under a name of its own. */
+  public void retire(Path file) {
+    String name = "retired-identity-" + Identity.read(file).fingerprint().brief() + ".pem";
+    try {
+      Files.move(file, current.resolveSibling(name), ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot rename " + file, e);
+    }
+  }
+
+  boolean isChangingTo(Identity identity) {
+    return Files.exists(next())
+        && Identity.read(next()).fingerprint().equals(identity.fingerprint());
+  }
+
+  void endChange() {
+    if (Files.exists(previous())) {
+      retire(previous());
+    }
+    try {
+      Files.delete(next());
+      PlainFiles.syncFolder(current.resolveSibling("."));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete " + next(), e);
+    }
+  }
+
+  private Path earlierFile() {
+    return current.resolveSibling("earlier-identities");
+  }
+}

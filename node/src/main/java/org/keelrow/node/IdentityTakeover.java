@@ -1,0 +1,48 @@
+package org.keelrow.node;
+
+import java.nio.file.Files;
+import org.keelrow.keeper.client.Succession;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.Identity;
+import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in a change of its identity, which it does around the opening of its log. */
+record IdentityTakeover(ProcessConfig config, Transport transport, Succession succession) {
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityTakeover.class);
+
+  /** Returns once the disk is fit to begin the new identity's log, if that has not begun. */
+  void prepare() throws InterruptedException {
+    if (!files().isChangingTo(transport.identity()) || succession.hasBegun(transport)) {
+      return;
+    }
+    if (Files.exists(files().previous())) {
+      Identity previous = Identity.read(files().previous());
+      LOG.info(
+          "Catching up under the previous identity {}, which the keepers must still serve",
+          previous.fingerprint());
+      try (Transport old = new Transport(previous, config.proxy(), 1)) {
+        succession.catchUp(old);
+      }
+    } else if (succession.cache().watermark() == null) {
+      throw new ConfigException(
+          config.data(),
+          "has no records, and only the old identity can read those at the keepers. Restore this"
+              + " folder, or the old identity as "
+              + files().previous());
+    }
+  }
+
+  /** The log is open. */
+  void finish() {
+    if (files().isChangingTo(transport.identity())) {
+      files().endChange();
+    }
+  }
+
+  private IdentityFiles files() {
+    return new IdentityFiles(config.identity());
+  }
+}
