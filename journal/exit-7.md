@@ -29,3 +29,6 @@ keepers, and starts a node on a decided and an undecided batch.
 **Cost.** A batch of over 8 MB is sent to the keepers twice, and needs several times its size in heap until it is saved. Smaller ones are as before.
 There is a new kind of record, which keepers cannot tell from any other. The API can see a part of such a batch while the rest is being saved, but
 only once it is decided.
+
+**A node that was stuck.** I ran stress-2's steps on 0.5.0 until the node had died twice, and then restarted the whole network on the fixed build. The
+node came back with exactly 58,000 `POT_PAID` events, and 58,000 credits from pots.
