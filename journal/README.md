@@ -168,6 +168,12 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [desk-8](desk-8.md): A top-up that put a final gain at risk counted for nothing.
 - [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
 - [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
+- [exit-1](exit-1.md): A hub handed off from the wrong hop while its left neighbour was away.
+- [exit-2](exit-2.md): A first deposit spent its own channel's fee reserve.
+- [exit-3](exit-3.md): A hub lent 14 times its cap when opens arrived together.
+- [exit-4](exit-4.md): A neighbour cost a hub $20 in fees against a bound of 64 cents.
+- [exit-5](exit-5.md): A hub never left a silent hub once either had withdrawn its offer.
+- [exit-6](exit-6.md): Rebalancing never funded a low channel.
 - [exit-7](exit-7.md): Many pots pay an end together, and its node never starts again.
 - [exit-8](exit-8.md): Posts of fixings that arrive together end the node.
 - [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
@@ -177,3 +183,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [record-1](record-1.md): An unfinished renewal cost more than the accepted price.
 - [record-2](record-2.md): A re-route that kept its price took any.
 - [record-5](record-5.md): A re-route's `stay` was ignored.
+- [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.

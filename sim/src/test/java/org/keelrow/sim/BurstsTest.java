@@ -26,7 +26,7 @@ import org.keelrow.protocol.message.Message;
 class BurstsTest {
   private static final int CONTRACTS = 600;
 
-  private Scene scene = new Scene(1);
+  private Scene scene = Scene.withNoFees(1, Scene.LEASE);
   private final List<Hash> contracts = new ArrayList<>();
 
   @Test
@@ -47,7 +47,7 @@ class BurstsTest {
 
   @Test
   void maturedContractsSettleAtASlowHubsPace() {
-    scene = new Scene(1, 40, false, 400);
+    scene = Scene.withNoFees(1, 400);
     open(CONTRACTS, 18);
     scene.world.host(PATH.getLast()).workTicks = 3;
     int[] offered = countFromAlice(LeaseMessage.Offer.class);
@@ -60,7 +60,7 @@ class BurstsTest {
   @Test
   void renewalsThatFellDueInAnOutageBeginAtASlowHubsPaceAndNoneGoesToTheLedger() {
     int lease = 400;
-    scene = new Scene(1, 40, false, lease);
+    scene = Scene.withNoFees(1, lease);
     long due = scene.world.height() + 20;
     open(CONTRACTS, lease, new Route(PATH, 0, due, true));
     int before = scene.transactions();

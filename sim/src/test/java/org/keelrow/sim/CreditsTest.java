@@ -32,7 +32,7 @@ class CreditsTest {
 
   private final Scene scene =
       new Scene(
-          1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500));
+          1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 0, 500));
   private final World world = scene.world;
   private final List<Wires.Letter> sent = new ArrayList<>();
 

@@ -185,7 +185,7 @@ class KnownFailuresTest {
   /** go-nitro 365, 366, 637. */
   @Test
   void thousandsOfOpensAndClosesBothWaysLeakNoCapacity() {
-    Scene scene = new Scene(8);
+    Scene scene = Scene.withNoFees(8, Scene.LEASE);
     scene.world.wires.latePercent = 5;
     scene.world.wires.repeatPercent = 5;
     Dice dice = new Dice(8);

@@ -64,6 +64,12 @@ final class Scene {
     this(seed, tight, params, List.of(), StandardRules.BOOK.latest());
   }
 
+  /** For crowds of tiny leases, which a hub would decline if each could cost it a fee. */
+  static Scene withNoFees(long seed, int lease) {
+    return new Scene(
+        seed, false, new Params(Plan.BLOCK_MS, 40, WINDOW, lease, Params.AS_MANY_AS_FIT, 0, 500));
+  }
+
   /** These parties are owed nothing by the audit. They do only what the test does for them. */
   static Scene withCheats(List<Integer> cheats) {
     return new Scene(

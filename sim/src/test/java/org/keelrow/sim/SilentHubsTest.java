@@ -12,10 +12,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.crypto.Hash;
 
 /** A hub leaves a silent hub by itself, and only when the silence is that hub's. */
 class SilentHubsTest {
@@ -89,6 +91,18 @@ class SilentHubsTest {
     world.host(HUB).feedFrozenUntil = world.clock.now() + 2L * WAIT * Clock.BLOCK;
     world.run(3 * WAIT);
     scene.assertEveryChannelIsOpen();
+  }
+
+  @Test
+  void aDeadHubIsLeftAlthoughBothHaveWithdrawnTheirOffers() {
+    for (int hub : List.of(HUB, NEXT_HUB)) {
+      Profile listed = new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, null);
+      scene.done(scene.clients.ask(hub, new Command.Publish(listed)));
+    }
+    world.host(NEXT_HUB).kill();
+    scene.restart(HUB);
+    assertThat(world.runUntil(WAIT + 3 * ROUND, () -> !scene.channel(HUB, NEXT_HUB).isUsable()))
+        .isTrue();
   }
 
   @Test

@@ -134,7 +134,7 @@ class TornOpensTest {
   private static long openSmall(Scene scene, long count) {
     List<Clients.Request> opens = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      opens.add(scene.askToOpen(ALICE, Route.via(List.of(HUB)), new Amounts(1, 0), LEASE));
+      opens.add(scene.askToOpen(ALICE, Route.via(List.of(HUB)), new Amounts(10_00, 10_00), LEASE));
     }
     return opens.stream().filter(open -> scene.ended(open).isDone()).count();
   }

@@ -220,7 +220,7 @@ public final class Party {
     machines.leases.limitReady();
     long longAgo = c.height() - c.params.window() / 3 - 1;
     if (machines.leases.hasDue(longAgo) || machines.contracts.hasDue(longAgo)) {
-      time.fellBehind();
+      time.fellBehind(2L * c.params.window());
     }
     machines.channels.beginFlush();
     if (blockIsNew) {

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party;
 
 import java.util.Collection;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
@@ -167,8 +168,23 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
-  public boolean hasHeardFrom(int neighbour, long since) {
-    return channels.hasHeardFrom(neighbour, since);
+  public long silentFrom(int channel, long since) {
+    return channels.silentFrom(channel, since);
+  }
+
+  @Override
+  public Set<Integer> channelsBetweenHubs() {
+    return leases.channelsBetweenHubs();
+  }
+
+  @Override
+  public long feeReserveToFund(@Nullable ChannelFacts channel) {
+    return leases.feeReserveToFund(channel);
+  }
+
+  @Override
+  public boolean hasSpareFunds() {
+    return account.spare() > 0;
   }
 
   @Override

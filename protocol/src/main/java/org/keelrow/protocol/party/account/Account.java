@@ -82,18 +82,19 @@ public final class Account {
     LedgerRequests.publish(c, id, publish);
   }
 
-  /** Spending down to the reserve would leave the party unable to take another lease. */
   public void on(DepositWanted event) {
-    if (!LedgerRequests.isDepositing(c, event.channel())) {
-      long spare =
-          LedgerRequests.spendable(c)
-              - c.port.feeReserve()
-              - ROOM_FOR_LEASES * (c.params.fee() + c.params.bond());
-      if (spare > 0) {
-        LedgerRequests.deposit(
-            c, event.channel(), event.requestId(), Math.min(event.amount(), spare));
-      }
+    long spare = LedgerRequests.isDepositing(c, event.channel()) ? 0 : spare();
+    if (spare > 0) {
+      LedgerRequests.deposit(
+          c, event.channel(), event.requestId(), Math.min(event.amount(), spare));
     }
+  }
+
+  /** For rebalancing. Spending down to the reserve would leave no room for another lease. */
+  public long spare() {
+    return LedgerRequests.spendable(c)
+        - c.port.feeReserve()
+        - ROOM_FOR_LEASES * (c.params.fee() + c.params.bond());
   }
 
   public boolean needsBlocks() {

@@ -39,7 +39,7 @@ final class LedgerRequests {
             && !any(c, item -> item instanceof Item.OpenChannel open && open.peer() == peer),
         "there is a channel with this party already; deposit into it");
     Item open = new Item.OpenChannel(peer, id >>> 2, deposit);
-    afford(c, deposit, price(c, List.of(open)));
+    afford(c, deposit, price(c, List.of(open)), reserveFor(c, open));
     start(c, id, List.of(open));
   }
 
@@ -51,7 +51,7 @@ final class LedgerRequests {
   static void deposit(AccountContext c, ChannelFacts channel, long id, long amount) {
     Refusal.DISPUTED.unless(channel.isUsable(), "the channel is closing or closed");
     Refusal.OVERLOADED.unless(!isDepositing(c, channel), "another deposit is under way");
-    afford(c, amount, 0);
+    afford(c, amount, 0, c.port.feeReserveToFund(channel));
     long total = channel.status().deposited().of(channel.side()) + amount;
     start(c, id, List.of(new Item.Deposit(channel.id(), total)));
   }
@@ -82,8 +82,12 @@ final class LedgerRequests {
     Refusal.OVERLOADED.unless(
         publish.basis() == Command.Publish.ANY || publish.basis() == listing.revision(),
         "another change has just been made");
-    start(c, id, List.of(new Item.Publish(listing.revision() + 1, profile)));
     Profile.Offer before = listing.profile().offer();
+    // Withdrawing an offer or giving a new address protects the party, as its reserve does.
+    if (profile.offer() != null && !profile.offer().equals(before)) {
+      afford(c, 0, 0);
+    }
+    start(c, id, List.of(new Item.Publish(listing.revision() + 1, profile)));
     if (profile.offer() != null
         && (before == null || profile.offer().ratePpm() < before.ratePpm())) {
       c.self.lowersItsPrice(c.height());
@@ -118,11 +122,12 @@ final class LedgerRequests {
     return c.self.ledgerRequests().size() < MOST_UNDER_WAY ? spendable : 0;
   }
 
-  /** What the requests under way will take from the ledger account. */
+  /** What the requests under way will take from the ledger account, or add to its reserve. */
   static long underWay(AccountContext c) {
     long cents = 0;
     for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
-      cents += c.params.fee() + price(c, request.items()) + cost(c, request.items().getFirst());
+      Item first = request.items().getFirst();
+      cents += c.params.fee() + price(c, request.items()) + cost(c, first) + reserveFor(c, first);
     }
     return cents;
   }
@@ -174,14 +179,18 @@ final class LedgerRequests {
   }
 
   private static void afford(AccountContext c, long amount, long price) {
+    afford(c, amount, price, 0);
+  }
+
+  private static void afford(AccountContext c, long amount, long price, long addedReserve) {
     Refusal.INVALID.unless(amount >= 0 && amount <= In.MAX_CENTS, "the amount is out of range");
     Refusal.OVERLOADED.unless(
         c.self.ledgerRequests().size() < MOST_UNDER_WAY, "too many ledger requests are under way");
-    long spendable = Math.max(0, spendable(c));
+    long spendable = spendable(c) - addedReserve;
     if (amount + price > spendable) {
       throw Refusal.INSUFFICIENT_FUNDS.because(
           "the ledger account has "
-              + Amounts.dollars(spendable)
+              + Amounts.dollars(Math.max(0, spendable))
               + " beyond its reserve for fees and bonds"
               + (price == 0
                   ? ""
@@ -193,6 +202,15 @@ final class LedgerRequests {
   private static long price(AccountContext c, List<Item> items) {
     long each = items.isEmpty() ? 0 : c.directory.priceOf(items.getFirst(), c.params);
     return Math.clamp((long) ((double) each * items.size()) - c.params.fee(), 0, In.MAX_CENTS);
+  }
+
+  /** A channel that holds the party's money may need a claim. */
+  private static long reserveFor(AccountContext c, Item item) {
+    return switch (item) {
+      case Item.OpenChannel open when open.deposit() > 0 -> c.port.feeReserveToFund(null);
+      case Item.Deposit deposit -> c.port.feeReserveToFund(c.port.channel(deposit.channel()));
+      default -> 0;
+    };
   }
 
   private static long cost(AccountContext c, Item item) {

@@ -17,6 +17,9 @@ final class ChannelContext extends MachineContext {
   /** Channels with something to repeat or to check at each block. */
   final Set<ChannelState> busy = new LinkedHashSet<>();
 
+  /** Those below the policy's low mark, which are looked at again once there is money for them. */
+  final Set<ChannelState> low = new LinkedHashSet<>();
+
   /** The height at which each neighbour was last heard from. */
   final Map<Integer, Long> lastHeard = new HashMap<>();
 

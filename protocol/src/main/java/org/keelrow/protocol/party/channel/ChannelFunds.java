@@ -30,6 +30,7 @@ final class ChannelFunds {
     long free = channel.leastFree(channel.side);
     Refusal.INSUFFICIENT_FUNDS.unless(
         amount <= free, "the channel has " + Amounts.dollars(free) + " free");
+    requireFunds(c, c.params.fee(), "the fee of a withdrawal");
     long total = channel.status().withdrawn().of(channel.side) + amount;
     Withdrawal withdrawal =
         new Withdrawal(
@@ -41,6 +42,15 @@ final class ChannelFunds {
     channel.withdrawals.begin(withdrawal, id);
     c.busy.add(channel);
     sign(c, channel, withdrawal);
+  }
+
+  /** Refuses a request that would only wait for the ledger account to be paid. */
+  static void requireFunds(ChannelContext c, long cents, String what) {
+    if (!canPay(c, cents)) {
+      throw Refusal.INSUFFICIENT_FUNDS.because(
+          "the ledger account needs %s for %s; have it sent some by a transfer"
+              .formatted(Amounts.dollars(cents), what));
+    }
   }
 
   static void onSignature(
@@ -94,6 +104,11 @@ final class ChannelFunds {
     }
   }
 
+  /** Its bonds are about to come back. */
+  private static boolean canPay(ChannelContext c, long cents) {
+    return c.self.balance().free() + c.self.balance().bonded() >= cents;
+  }
+
   private static boolean mayCosign(ChannelContext c, ChannelState channel, Withdrawal withdrawal) {
     Side side = channel.side.other();
     Withdrawal earlier = channel.withdrawals.neighbours();
@@ -108,16 +123,18 @@ final class ChannelFunds {
 
   private static void rebalance(ChannelContext c, ChannelState channel) {
     Policy.Rebalancing marks = c.policy().rebalancing();
+    c.low.remove(channel);
     if (marks.high() == 0 || !channel.isUsable()) {
       return;
     }
     long free = channel.leastFree(channel.side);
     long middle = (marks.low() + marks.high()) / 2;
     long id = Requests.idOf("rebalance", out -> out.count(channel.id()));
-    if (free > marks.high()) {
+    if (free > marks.high() && canPay(c, c.params.fee())) {
       withdraw(c, channel, id, free - middle);
     } else if (free < marks.low() && c.isChosen(channel.status())) {
       // Only into a channel that it chose, or any stranger could draw its money in.
+      c.low.add(channel);
       c.port.send(new DepositWanted(channel, id, middle - free));
     }
   }

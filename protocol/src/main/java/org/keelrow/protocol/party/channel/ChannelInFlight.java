@@ -18,12 +18,6 @@ final class ChannelInFlight {
   /** A proposal that came while the version before it did not count yet. */
   @Nullable Proposal<ChannelVersion, Change> parked;
 
-  /** The sum of its proxies' totals. */
-  long carried;
-
-  /** The same for those of a saved version that waits to be applied. */
-  long arriving;
-
   /** The height at which the held version became complete, or -1 if that was before the start. */
   long completedAt = -1;
 

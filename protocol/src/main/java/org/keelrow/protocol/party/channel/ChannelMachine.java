@@ -22,6 +22,7 @@ import org.keelrow.protocol.party.core.Table;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.ChannelPort;
 import org.keelrow.protocol.party.seam.ChannelToLease;
+import org.keelrow.protocol.party.seam.LeasePort;
 import org.keelrow.protocol.party.seam.LeaseToChannel;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Write;
@@ -36,6 +37,7 @@ public final class ChannelMachine {
 
   private final ChannelContext c;
   private final SilentHubs silentHubs = new SilentHubs();
+  private final Probes probes = new Probes();
 
   /** While any wait, the party's view is not whole, and it does nothing else. */
   private final SequencedMap<Integer, Status.Channel> unseen = new LinkedHashMap<>();
@@ -119,6 +121,9 @@ public final class ChannelMachine {
         close.reason().getBytes(UTF_8).length <= Command.CloseChannel.MAX_REASON,
         "the reason is too long");
     ChannelState channel = admitted(close.channel());
+    if (channel.isUsable()) {
+      ChannelFunds.requireFunds(c, c.params.fee() + c.params.bond(), "the fee and bond of a claim");
+    }
     ChannelClaims.claim(
         c, channel, close.reason().isEmpty() ? "this party chose to close it" : close.reason());
     if (!channel.status().isUsable()) {
@@ -144,6 +149,7 @@ public final class ChannelMachine {
       return;
     }
     c.lastHeard.put(from, c.height());
+    probes.onHeard(from);
     ChannelProxies.applyNow(c, channel);
     switch (message) {
       case ChannelMessage.Propose m -> ChannelVersions.onProposal(c, channel, m.proposal());
@@ -171,7 +177,7 @@ public final class ChannelMachine {
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
       case LeaseToChannel.HandOffSent e -> channel.handOffSent(e.until());
       case LeaseToChannel.ProxyEnded e -> {
-        channel.proxyEnded(e.total());
+        channel.proxyEnded();
         channel.writeOff(e.writtenOff());
       }
       case LeaseToChannel.RemovalUnwritten e -> channel.unwritten.add(e.slot(), e.removal());
@@ -179,7 +185,6 @@ public final class ChannelMachine {
       case LeaseToChannel.ProxyRestored e -> {
         channel.inFlight.slots.take(e.slot(), e.proxy().lease());
         channel.inFlight.slots.tree.load(e.slot(), e.proxy().leaf());
-        channel.inFlight.carried += e.carried();
       }
       case LeaseToChannel.RemovalRestored e ->
           removalsNeeded.add(IntIntPair.of(e.channel(), e.slot()));
@@ -192,7 +197,7 @@ public final class ChannelMachine {
   }
 
   public boolean needsBlocks() {
-    return !c.busy.isEmpty() || silentHubs.isDue(c);
+    return !c.busy.isEmpty() || !c.low.isEmpty() || !probes.isEmpty() || silentHubs.isDue(c);
   }
 
   /**
@@ -201,6 +206,10 @@ public final class ChannelMachine {
    */
   public void atBlock() {
     silentHubs.atBlock(c);
+    probes.atBlock(c);
+    if (!c.low.isEmpty() && c.port.hasSpareFunds()) {
+      c.busy.addAll(c.low);
+    }
     for (ChannelState channel : List.copyOf(c.busy)) {
       if (c.batches.isFull()) {
         return;
@@ -273,9 +282,9 @@ public final class ChannelMachine {
     return c.channels.inMemory();
   }
 
-  /** Whether a neighbour has been heard from at this height or later. A start counts as that. */
-  public boolean hasHeardFrom(int neighbour, long since) {
-    return c.lastHeard.getOrDefault(neighbour, c.startedAt()) >= since;
+  /** See {@link LeasePort#silentFrom}. */
+  public long silentFrom(int channel, long since) {
+    return probes.silentFrom(c, requireNonNull(c.channels.get(channel)), since);
   }
 
   private ChannelState admitted(int id) {

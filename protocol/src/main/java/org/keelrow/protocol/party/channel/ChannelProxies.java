@@ -31,12 +31,6 @@ final class ChannelProxies {
       apply(c, channel);
       return;
     }
-    channel.inFlight.arriving = 0;
-    for (Change change : channel.counted.unapplied()) {
-      if (!channel.inFlight.slots.isTaken(change.slot())) {
-        channel.inFlight.arriving += leaseOf(c, change).total();
-      }
-    }
     c.busy.add(channel);
   }
 
@@ -56,13 +50,10 @@ final class ChannelProxies {
       c.port.send(new ChannelToLease.ProxyCounts(change.lease(), channel, change, held.number()));
       if (change.pays() != null) {
         slots.free(change.slot());
-        channel.inFlight.carried -= leaseOf(c, change).total();
       } else if (!slots.isTaken(change.slot())) {
         slots.take(change.slot(), change.lease());
-        channel.inFlight.carried += leaseOf(c, change).total();
       }
     }
-    channel.inFlight.arriving = 0;
     slots.tree.apply(ProxySlots.leaves(changes));
     c.batches.count(changes.size());
     channel.letCount(leasesShowIt);

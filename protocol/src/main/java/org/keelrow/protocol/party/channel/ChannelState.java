@@ -249,11 +249,6 @@ final class ChannelState extends Stored implements ChannelFacts {
   }
 
   @Override
-  public long carried() {
-    return inFlight.carried + inFlight.arriving;
-  }
-
-  @Override
   public void forEachLease(Consumer<Hash> visitor) {
     inFlight.slots.forEach(visitor);
   }
@@ -340,9 +335,8 @@ final class ChannelState extends Stored implements ChannelFacts {
   }
 
   /** A proxy of the closed channel has been paid or written off. */
-  void proxyEnded(long total) {
+  void proxyEnded() {
     proxies--;
-    inFlight.carried -= total;
     save();
   }
 

@@ -32,7 +32,7 @@ final class SilentHubs {
   boolean isDue(ChannelContext c) {
     return c.policy().lending().silentHubBlocks() > 0
         && c.height() >= lastRound + gapFor(c)
-        && (c.directory.offer(c.account) != null || c.policy().lending().draining());
+        && !c.port.channelsBetweenHubs().isEmpty();
   }
 
   void atBlock(ChannelContext c) {
@@ -82,11 +82,14 @@ final class SilentHubs {
     }
   }
 
-  /** The hubs, or else the traders, with their usable channels that carry a lease. */
+  /**
+   * The hubs, or else the traders, with their usable channels that carry a lease. Its place in the
+   * leases makes a party a hub, since an offer can be withdrawn while they run.
+   */
   private static Map<Integer, List<ChannelState>> neighbours(ChannelContext c, boolean hubs) {
     return c.channels.inMemory().stream()
         .filter(channel -> channel.isUsable() && channel.proxies() > 0)
-        .filter(channel -> c.directory.hubNeighbours(c.account).containsKey(channel.peer()) == hubs)
+        .filter(channel -> c.port.channelsBetweenHubs().contains(channel.id()) == hubs)
         .collect(
             Collectors.groupingBy(
                 ChannelState::peer, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));

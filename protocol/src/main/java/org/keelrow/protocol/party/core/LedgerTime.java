@@ -9,6 +9,9 @@ public final class LedgerTime {
   /** The last height at which its agenda was far behind, as after a pause or in an overload. */
   private long lateAt;
 
+  /** When the latest such spell began. */
+  private long lateSince;
+
   /** Says whether this is the first block since the party started. */
   public boolean onBlock(long block) {
     boolean first = !started;
@@ -18,7 +21,9 @@ public final class LedgerTime {
     return first;
   }
 
-  public void fellBehind() {
+  /** Its agenda is far behind. That is a new spell if it has not been for so many blocks. */
+  public void fellBehind(long calm) {
+    lateSince = height > lateAt + calm ? height : lateSince;
     lateAt = height;
   }
 
@@ -28,6 +33,11 @@ public final class LedgerTime {
 
   long startedAt() {
     return startedAt;
+  }
+
+  /** When it last started, or came back from a pause. A long overload counts only once. */
+  long resumedAt() {
+    return Math.max(startedAt, lateSince);
   }
 
   /** Since when the party has run without being held up. */

@@ -77,6 +77,11 @@ public class MachineContext {
     return time.startedAt();
   }
 
+  /** When it last started, or came back from a pause. */
+  public final long resumedAt() {
+    return time.resumedAt();
+  }
+
   public final Policy policy() {
     return self.policyOr(defaultPolicy);
   }
@@ -103,9 +108,11 @@ public class MachineContext {
     return outOfTime(since, margins.patience());
   }
 
-  /** The same for a wait of so many blocks. It lasts at least a window beyond a restart. */
+  /**
+   * The same for a wait of so many blocks. It lasts at least a window beyond a restart or a pause.
+   */
   public final long outOfTime(long since, long wait) {
-    return Math.max(since + wait, startedAt() + margins.window());
+    return Math.max(since + wait, resumedAt() + margins.window());
   }
 
   /**

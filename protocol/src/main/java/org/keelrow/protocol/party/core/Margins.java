@@ -113,6 +113,11 @@ public record Margins(Params params) {
     return 3L * window();
   }
 
+  /** How long a neighbour is pinged before it counts as silent. */
+  public long pingWait() {
+    return Math.max(2, window() / 6);
+  }
+
   /**
    * How long a signature that is worth something may go unanswered, or a lease that backs nothing
    * unclosed. Where windows are short it still outlasts the restart of a node.

@@ -6,7 +6,12 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Verdict;
 
-/** The money that a party has in one lease, which is what the lease adds to its totals. */
+/**
+ * The money that a party has in one lease, which is what the lease adds to its totals.
+ *
+ * @param hops a bit for each hop whose channel carries it, or is about to
+ * @param coversNoFee whether a hub's interest by the end of the term would not pay for a hand-off
+ */
 record Exposure(
     LeaseView.Stage stage,
     long principal,
@@ -16,8 +21,13 @@ record Exposure(
     boolean mayNeedTheLedger,
     long inPot,
     int unjudgedPots,
-    int potBonds) {
-  static final Exposure NONE = new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, false, 0, 0, 0);
+    int potBonds,
+    int hops,
+    boolean coversNoFee) {
+  static final Exposure NONE =
+      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, false, 0, 0, 0, 0, false);
+
+  private static final int EVERY_HOP = -1;
 
   private Exposure(
       LeaseView.Stage stage,
@@ -25,26 +35,38 @@ record Exposure(
       long reserve,
       long deadline,
       boolean atRisk,
-      long inPot) {
-    this(stage, principal, reserve, deadline, atRisk, true, inPot, 0, 0);
+      long inPot,
+      int hops,
+      boolean coversNoFee) {
+    this(stage, principal, reserve, deadline, atRisk, true, inPot, 0, 0, hops, coversNoFee);
   }
 
   static Exposure of(LeaseState lease, Params params) {
     Status.Unjudged pot = lease.unjudged();
     Verdict verdict = Grounds.likelyVerdict(lease, params);
-    Exposure money = verdict == null ? whileRunning(lease) : after(lease, verdict);
+    Exposure money = verdict == null ? whileRunning(lease, params) : after(lease, verdict);
     return pot == null
         ? money
         : money.withUnjudgedPot(pot.sender() == lease.partyAt(lease.position));
   }
 
-  private static Exposure whileRunning(LeaseState lease) {
+  boolean crosses(int hop) {
+    return (hops & 1 << hop) != 0;
+  }
+
+  private static Exposure whileRunning(LeaseState lease, Params params) {
     long principal = lease.isHub() ? lease.terms.total() : lease.terms.stakes().of(lease.endSide());
     Placed right = lease.proxies.on(lease.position);
     long reserve = right == null ? 0 : right.proxy().reserve();
     LeaseVersion.Active active = lease.active();
+    LeaseVersion term = active != null ? active : lease.round.draft();
+    boolean coversNoFee =
+        lease.isHub()
+            && term instanceof LeaseVersion.Active known
+            && !UnpaidWork.earnsAFee(params, lease, known, known.deadline());
     if (active == null) {
-      return new Exposure(LeaseView.Stage.INSTALLING, principal, reserve, 0, false, 0);
+      return new Exposure(
+          LeaseView.Stage.INSTALLING, principal, reserve, 0, false, 0, EVERY_HOP, coversNoFee);
     }
     boolean atRisk =
         !(lease.ending.exit() instanceof Exit.None) || lease.ending.handOffUntil().isPresent();
@@ -52,15 +74,16 @@ record Exposure(
         atRisk || lease.isLeaving() || lease.ending.isClosing()
             ? LeaseView.Stage.LEAVING
             : LeaseView.Stage.ACTIVE;
-    return new Exposure(stage, principal, reserve, active.deadline(), atRisk, 0);
+    return new Exposure(
+        stage, principal, reserve, active.deadline(), atRisk, 0, EVERY_HOP, coversNoFee);
   }
 
   private static Exposure after(LeaseState lease, Verdict verdict) {
     long owed = 0;
-    boolean any = false;
+    int hops = 0;
     for (int hop : lease.hops()) {
       if (lease.proxy(hop) != null) {
-        any = true;
+        hops |= 1 << hop;
         owed += verdict.principalOn(lease.terms, hop).of(lease.sideOn(hop));
       }
     }
@@ -69,10 +92,10 @@ record Exposure(
         unpaidEnd && verdict instanceof Verdict.HandedOff
             ? lease.terms.stakes().of(lease.endSide())
             : 0;
-    if (any) {
-      return new Exposure(LeaseView.Stage.RECOVERING, owed, 0, 0, false, inPot);
+    if (hops != 0) {
+      return new Exposure(LeaseView.Stage.RECOVERING, owed, 0, 0, false, inPot, hops, false);
     }
-    return unpaidEnd ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot) : NONE;
+    return unpaidEnd ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false) : NONE;
   }
 
   /** The sender's reserve stays until the pot is judged, since its bond is out until then. */
@@ -86,6 +109,8 @@ record Exposure(
         mayNeedTheLedger || own,
         inPot,
         1,
-        own ? 1 : 0);
+        own ? 1 : 0,
+        hops,
+        coversNoFee);
   }
 }

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.lease;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.party.core.Counts;
@@ -54,9 +55,14 @@ final class FeeReserve {
       return true; // Enough for every channel, so none need be looked at.
     }
     for (int hop : lease.hops()) {
-      left -= isAtStake(c.channelOf(lease, hop)) ? 0 : forAClaim();
+      left -= toFund(c.channelOf(lease, hop));
     }
     return left >= total(c);
+  }
+
+  /** What it rises by once this channel, or a new one if null, holds money of the party's. */
+  long toFund(@Nullable ChannelFacts channel) {
+    return channel != null && isAtStake(channel) ? 0 : forAClaim();
   }
 
   long potBonds() {

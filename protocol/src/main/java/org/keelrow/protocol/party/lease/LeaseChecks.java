@@ -222,9 +222,10 @@ final class LeaseChecks {
     Refusal.NO_CAPACITY.unless(
         c.totals.committed() + total <= lending.budget(), "over the capital budget");
     for (int hop : lease.hops()) {
-      ChannelFacts channel = c.channelOf(lease, hop);
+      int neighbour = c.channelOf(lease, hop).peer();
       Refusal.NO_CAPACITY.unless(
-          channel.carried() + total <= lending.capFor(channel.peer()), "over a neighbour's cap");
+          c.totals.crossings.totalWith(neighbour) + total <= lending.capFor(neighbour),
+          "over a neighbour's cap");
     }
 
     Refusal.OVERLOADED.unless(

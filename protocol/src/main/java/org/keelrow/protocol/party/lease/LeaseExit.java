@@ -38,18 +38,34 @@ final class LeaseExit {
     OptionalLong failedAt = exit.failedAt();
     if (failedAt.isPresent()) {
       long slot = c.margins.handOffSlot(failedAt.getAsLong(), term.deadline(), lease.address);
-      boolean first = c.height() < slot || isFirstInLine(c, lease);
-      due = Math.min(due, first ? slot : c.margins.fallback(slot, term.deadline(), lease.isHub()));
+      long asks = slot - c.margins.pingWait();
+      if (c.height() < asks && !lease.round.isDeclined()) {
+        lease.wakeBy(asks);
+      }
+      boolean first = c.height() < asks || isFirstInLine(c, lease, failedAt.getAsLong());
+      due =
+          Math.min(
+              due,
+              first || c.height() < slot
+                  ? slot
+                  : c.margins.fallback(slot, term.deadline(), lease.isHub()));
     }
-    if (lease.isHub()) {
-      due = Math.min(due, lastCall(c, lease, term));
+    long last = lease.isHub() ? lastCall(c, lease, term) : Long.MAX_VALUE;
+    due = Math.min(due, last);
+    boolean chooses = choosesItsHop(c, lease);
+    // Whatever is planned leaves time to ask the neighbours first.
+    long since = chooses && exit.dueAt().isEmpty() ? due - c.margins.pingWait() : due;
+    if (c.height() < since) {
+      lease.wakeBy(since);
+      return;
     }
-    if (c.height() < due) {
-      lease.wakeBy(due);
+    if ((chooses && awaitsItsNeighbours(c, lease, since) && c.height() < last)
+        || c.height() < due) {
+      lease.wakeBy(Math.max(due, c.height() + 1));
       return;
     }
     if (repeat || !lease.ending.mayLandAfter(c.height())) {
-      handOff(c, lease, term);
+      handOff(c, lease, term, since);
     }
     // In a mass exit most wait many blocks in the ledger's queue, and each repeat must be read.
     long third = c.margins.window() / 3;
@@ -68,9 +84,10 @@ final class LeaseExit {
     long last = term.deadline() - window / 2;
     if (lease.agreement() instanceof Agreement.Closing closing
         && closing.signedClose().version() instanceof LeaseVersion.Closed closed) {
-      // The first hub goes first. After a restart the complete version may be one message away.
+      // The first hub goes first. After a restart or a pause the complete version may be one
+      // message away.
       long unpaid = closed.asOf() + 5L * window - (lease.position == 1 ? window / 3 : 0);
-      last = Math.min(last, Math.max(unpaid, c.startedAt() + window));
+      last = Math.min(last, Math.max(unpaid, c.resumedAt() + window));
     }
     return last;
   }
@@ -103,12 +120,30 @@ final class LeaseExit {
     return lease.ending.isClosing() ? "the close did not complete" : "the renewal did not complete";
   }
 
-  private static boolean isFirstInLine(LeaseContext c, LeaseState lease) {
+  private static boolean isFirstInLine(LeaseContext c, LeaseState lease, long failedAt) {
     if (lease.round.isDeclined()) {
       return lease.round.declinedBy().getAsInt() == lease.position;
     }
     return LeaseChecks.declinesRenewal(c, lease)
-        || Arrays.stream(lease.hops()).anyMatch(hop -> isSilent(c, lease, hop));
+        || Arrays.stream(lease.hops()).anyMatch(hop -> isSilent(c, lease, hop, failedAt));
+  }
+
+  /** A hub draws on the hop of a silent neighbour, so that the other one repays it. */
+  private static boolean choosesItsHop(LeaseContext c, LeaseState lease) {
+    return lease.isHub()
+        && c.channelOf(lease, lease.position - 1).isUsable()
+        && c.channelOf(lease, lease.position).isUsable();
+  }
+
+  /**
+   * Whether its first hand-off could still go either way. With no silence it takes the right hop.
+   */
+  private static boolean awaitsItsNeighbours(LeaseContext c, LeaseState lease, long since) {
+    long left = silentFrom(c, lease, lease.position - 1, since);
+    long right = silentFrom(c, lease, lease.position, since);
+    return left != Long.MAX_VALUE
+        && c.height() < Math.min(left, right)
+        && !lease.ending.mayLandAfter(c.height());
   }
 
   /**
@@ -143,9 +178,14 @@ final class LeaseExit {
     return c.isRush() && c.height() >= due ? Math.min(c.height() + window / 3, due + window) : due;
   }
 
-  private static void handOff(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
+  private static void handOff(
+      LeaseContext c, LeaseState lease, LeaseVersion.Active term, long since) {
     int[] hops = lease.hops();
-    if (hops.length == 2 && troubleOn(c, lease, hops[0]) <= troubleOn(c, lease, hops[1])) {
+    int worse =
+        lease.isHub()
+            ? troubleOn(c, lease, hops[0], since) - troubleOn(c, lease, hops[1], since)
+            : 1;
+    if (worse <= 0) {
       hops = new int[] {hops[1], hops[0]};
     }
     for (int hop : hops) {
@@ -165,10 +205,8 @@ final class LeaseExit {
     // closes.
     int fromAnEnd = Math.min(lease.position, lease.terms.hubs() + 1 - lease.position);
     long windows = lease.isHub() ? 2L * fromAnEnd - 1 : 2;
-    boolean alike =
-        hops.length == 2 && troubleOn(c, lease, hops[0]) == troubleOn(c, lease, hops[1]);
-    int hop = alike && fromAnEnd == lease.position ? lease.position - 1 : hops[0];
-    if (c.height() >= Math.max(term.deadline(), c.startedAt()) + windows * c.margins.window()) {
+    int hop = worse == 0 && fromAnEnd == lease.position ? lease.position - 1 : hops[0];
+    if (c.height() >= Math.max(term.deadline(), c.resumedAt()) + windows * c.margins.window()) {
       c.claim(c.channelOf(lease, hop), "lease " + lease.address + " passed its deadline");
     }
   }
@@ -212,14 +250,23 @@ final class LeaseExit {
     c.outbox.submit(new Item.HandOff(lease.terms, hop, lease.best(), proxy), expiry);
   }
 
-  private static int troubleOn(LeaseContext c, LeaseState lease, int hop) {
-    return !c.channelOf(lease, hop).isUsable() ? 2 : isSilent(c, lease, hop) ? 1 : 0;
+  private static int troubleOn(LeaseContext c, LeaseState lease, int hop, long since) {
+    if (choosesItsHop(c, lease)) {
+      return c.height() >= silentFrom(c, lease, hop, since) ? 1 : 0;
+    }
+    return c.channelOf(lease, hop).isUsable() ? 0 : 1;
   }
 
-  private static boolean isSilent(LeaseContext c, LeaseState lease, int hop) {
-    OptionalLong failedAt = lease.ending.exit().failedAt();
-    return !lease.round.isDeclined()
-        && failedAt.isPresent()
-        && !c.port.hasHeardFrom(c.channelOf(lease, hop).peer(), failedAt.getAsLong());
+  /** If it is too soon to say, the lease is woken when it is not. */
+  private static boolean isSilent(LeaseContext c, LeaseState lease, int hop, long since) {
+    long from = silentFrom(c, lease, hop, since);
+    if (c.height() < from && from != Long.MAX_VALUE) {
+      lease.wakeBy(from);
+    }
+    return c.height() >= from;
+  }
+
+  private static long silentFrom(LeaseContext c, LeaseState lease, int hop, long since) {
+    return c.port.silentFrom(lease.terms.channels().get(hop), since);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -63,9 +64,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
       Placed placed = lease.proxies.on(hop);
       OptionalInt unwritten = lease.proxies.unwrittenSlot(hop);
       if (placed != null) {
-        long carried = placed.paid() ? 0 : lease.terms.total();
-        c.port.send(
-            new LeaseToChannel.ProxyRestored(channel.id(), placed.slot(), placed.proxy(), carried));
+        c.port.send(new LeaseToChannel.ProxyRestored(channel.id(), placed.slot(), placed.proxy()));
       } else if (unwritten.isPresent()) {
         c.port.send(new LeaseToChannel.RemovalRestored(channel.id(), unwritten.getAsInt()));
       }
@@ -254,6 +253,16 @@ public final class LeaseMachine extends Machine<LeaseState> {
 
   public long feeReserve() {
     return c.totals.reserve.total(c);
+  }
+
+  /** What that rises by once the party has money in this channel, or in a new one if null. */
+  public long feeReserveToFund(@Nullable ChannelFacts channel) {
+    return c.totals.reserve.toFund(channel);
+  }
+
+  /** Those that carry a lease in which both their parties are hubs. */
+  public Set<Integer> channelsBetweenHubs() {
+    return c.totals.crossings.channelsBetweenHubs();
   }
 
   /** How many renewals it has completed as a first end since it started. */

@@ -185,11 +185,13 @@ final class LeaseRounds {
       lease.round.renewFirstAt(Math.min(renewAt, c.margins.latestRenewal(draft.deadline())));
     }
     c.leases.add(lease);
+    LeaseVersion.Active first = renewAt > 0 ? draft : LeaseChecks.flatten(c, lease, draft);
+    lease.draft(first, c.height());
     c.totals.update(lease, c.params);
     if (!lease.isHub()) {
       c.port.send(new LeaseToContract.Begun(lease.terms.contract(), lease.address));
     }
-    pass(c, lease, renewAt > 0 ? draft : LeaseChecks.flatten(c, lease, draft));
+    pass(c, lease, first);
   }
 
   /** Holds a complete term. Its signatures are missing if it comes from the ledger. */

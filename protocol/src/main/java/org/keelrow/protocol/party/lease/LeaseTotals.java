@@ -12,6 +12,7 @@ final class LeaseTotals {
   private final NavigableMap<Long, Integer> calendar = new TreeMap<>();
   final FeeReserve reserve;
   final UnarmedLeases unarmed = new UnarmedLeases();
+  final Crossings crossings = new Crossings();
   final UnpaidWork unpaid;
 
   private long installing;
@@ -49,6 +50,7 @@ final class LeaseTotals {
     if (lease.isHub()) {
       unarmed.add(lease, sign);
       unpaid.add(lease, sign);
+      crossings.add(lease, sign);
     }
     switch (exposure.stage()) {
       case INSTALLING -> {
@@ -69,9 +71,9 @@ final class LeaseTotals {
     }
   }
 
-  /** The principal in leases that have not ended. */
+  /** The principal that has not come back. */
   long committed() {
-    return installing + lent;
+    return installing + lent + recovering;
   }
 
   int openLeases() {

@@ -75,7 +75,7 @@ final class ProxyMoney {
     int channel = lease.terms.channels().get(hop);
     lease.proxies.paid(hop);
     lease.inFlight.recovered = OptionalLong.of(principal);
-    c.port.send(new LeaseToChannel.ProxyEnded(channel, lease.terms.total(), missed));
+    c.port.send(new LeaseToChannel.ProxyEnded(channel, missed));
     Bookings.money(c, Event.Kind.PROXY_PAID, lease, channel, 0, interest, principal, how);
   }
 

@@ -47,16 +47,21 @@ final class UnarmedLeases {
     LeaseView.Stage stage = lease.inFlight.counted.stage();
     if (stage == LeaseView.Stage.INSTALLING) {
       Counts.add(countFrom, flow.from, sign);
-      sum(totalFrom, flow.from, sign * lease.terms.total());
+      Counts.sum(totalFrom, flow.from, sign * lease.terms.total());
       sum(stakesByFlow, flow, lease.terms.stakes(), sign);
       sum(stakesByChannel, flow.channel, lease.terms.stakes(), sign);
     } else if (stage == LeaseView.Stage.ACTIVE || stage == LeaseView.Stage.LEAVING) {
-      sum(credit, flow.from, sign * lease.terms.total());
+      Counts.sum(credit, flow.from, sign * lease.terms.total());
     }
   }
 
   long creditOf(int neighbour) {
     return credit.getOrDefault(neighbour, 0L);
+  }
+
+  /** The total of a neighbour's leases that are not armed. */
+  long askedBy(int neighbour) {
+    return totalFrom.getOrDefault(neighbour, 0L);
   }
 
   /** The last of a hub's checks on a new lease, since it takes note of one that passes. */
@@ -65,8 +70,7 @@ final class UnarmedLeases {
     int others = countFrom.getOrDefault(flow.from, 0);
     Refusal.OVERLOADED.unless(
         others < c.policy().lending().unarmedCap(), "too many unarmed leases");
-    boolean onCredit =
-        totalFrom.getOrDefault(flow.from, 0L) + lease.terms.total() <= creditOf(flow.from);
+    boolean onCredit = askedBy(flow.from) + lease.terms.total() <= creditOf(flow.from);
     // Without credit, accounts share one half, or many of them could each halve what is left.
     Amounts taken =
         onCredit
@@ -113,10 +117,6 @@ final class UnarmedLeases {
 
   private static int onwardChannel(LeaseState lease) {
     return lease.terms.channels().get(lease.position);
-  }
-
-  private static void sum(Map<Integer, Long> sums, int key, long more) {
-    sums.merge(key, more, (had, added) -> had + added == 0 ? null : had + added);
   }
 
   private static <K> void sum(Map<K, Amounts> sums, K key, Amounts stakes, int sign) {

@@ -38,6 +38,12 @@ final class UnpaidWork {
   private final long fee;
   private final Map<Integer, Costs> costs = new HashMap<>();
   private final Map<Integer, Integer> smallFrom = new HashMap<>();
+
+  /**
+   * By neighbour, the open leases whose terms would not pay for the hand-off that each may need.
+   */
+  private final Map<Integer, Integer> coverNoFee = new HashMap<>();
+
   private long small;
 
   UnpaidWork(Params params) {
@@ -51,9 +57,18 @@ final class UnpaidWork {
       Counts.add(smallFrom, neighbour(lease), sign);
       small += sign;
     }
+    if (lease.inFlight.counted.coversNoFee()) {
+      Counts.add(coverNoFee, neighbour(lease), sign);
+    }
   }
 
-  /** Refuses a new lease whose neighbour has cost too much. */
+  /** Whether a hub's interest on the lease comes to a fee by this height. */
+  static boolean earnsAFee(Params params, LeaseState lease, LeaseVersion.Active term, long height) {
+    long earned = term.fineBy(lease.position - 1, height, lease.terms.total(), params.blockMs());
+    return earned / Interest.FINE_PER_CENT >= params.fee();
+  }
+
+  /** Refuses a new lease whose neighbour has cost too much, or could with its open leases. */
   void check(LeaseContext c, LeaseState lease) {
     long credit = c.totals.unarmed.creditOf(neighbour(lease));
     if (isSmall(lease)) {
@@ -65,8 +80,11 @@ final class UnpaidWork {
           "too many small leases");
     }
     long earned = (credit + lease.terms.total()) / CENTS_LENT_PER_CENT / fee;
+    // Leases that are not armed yet may pay for themselves, but not for what is spent already.
+    long asked = c.totals.unarmed.askedBy(neighbour(lease)) / CENTS_LENT_PER_CENT / fee;
+    long toCome = Math.max(0, coverNoFee.getOrDefault(neighbour(lease), 0) - asked);
     Refusal.DECLINED.unless(
-        costsOf(c, lease).parts / PARTS_PER_FEE < FEES_FOR_ANYONE + earned,
+        costsOf(c, lease).parts / PARTS_PER_FEE + toCome < FEES_FOR_ANYONE + earned,
         "this neighbour's leases have cost more than they pay");
   }
 
@@ -77,11 +95,7 @@ final class UnpaidWork {
   /** The ledger took this hub's claim or hand-off of the lease in the block at a height. */
   void paidFor(LeaseContext c, LeaseState lease, long height) {
     LeaseVersion.Active term = lease.active();
-    long earned =
-        term == null
-            ? 0
-            : term.fineBy(lease.position - 1, height, lease.terms.total(), params.blockMs());
-    if (earned / Interest.FINE_PER_CENT < params.fee()) {
+    if (params.fee() > 0 && (term == null || !earnsAFee(params, lease, term, height))) {
       costsOf(c, lease).parts += PARTS_PER_FEE;
     }
   }

@@ -13,6 +13,9 @@ public interface AccountPort {
   /** What the ledger account must keep, to leave every lease and channel alone. */
   long feeReserve();
 
+  /** What that rises by once the party has money in this channel, or in a new one if null. */
+  long feeReserveToFund(@Nullable ChannelFacts channel);
+
   /** Whether this end has the lease, and has not yet seen its pot pay. */
   boolean awaitsPot(Hash lease);
 

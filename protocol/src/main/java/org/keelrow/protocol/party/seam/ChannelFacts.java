@@ -38,9 +38,6 @@ public interface ChannelFacts {
   /** How many proxies have been neither removed nor paid. */
   int proxies();
 
-  /** The sum of those proxies' totals, and of those in a version that is ready to count. */
-  long carried();
-
   /** Whether it has a saved version whose changes the leases have not been given yet. */
   boolean isReadyToCount();
 

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.seam;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -9,6 +10,12 @@ public interface ChannelPort {
   void catchUpLease(Hash address);
 
   @Nullable ProxyFacts proxiesOf(Hash lease);
+
+  /** Those that carry a lease in which both their parties are hubs. */
+  Set<Integer> channelsBetweenHubs();
+
+  /** Whether the ledger account has anything that rebalancing may deposit. */
+  boolean hasSpareFunds();
 
   void send(ChannelToLease event);
 

@@ -10,8 +10,11 @@ public interface LeasePort {
 
   Collection<? extends ChannelFacts> channels();
 
-  /** Whether a neighbour has been heard from at this height or later. A start counts as that. */
-  boolean hasHeardFrom(int neighbour, long since);
+  /**
+   * The height from which a channel's neighbour counts as silent, which is {@link Long#MAX_VALUE}
+   * if it has been heard from since the given one. If it has not, it is pinged.
+   */
+  long silentFrom(int channel, long since);
 
   boolean hasContractStatusesWaiting();
 

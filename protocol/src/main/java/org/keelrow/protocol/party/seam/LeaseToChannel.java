@@ -23,7 +23,7 @@ public sealed interface LeaseToChannel {
   record HandOffSent(int channel, long until) implements LeaseToChannel {}
 
   /** The closed channel has paid a proxy of this total, or never will. So much of it is lost. */
-  record ProxyEnded(int channel, long total, long writtenOff) implements LeaseToChannel {}
+  record ProxyEnded(int channel, long writtenOff) implements LeaseToChannel {}
 
   /** The lease is not written for its proxy's removal, so the channel must keep that. */
   record RemovalUnwritten(int channel, int slot, Removals.Removal removal)
@@ -32,9 +32,8 @@ public sealed interface LeaseToChannel {
   /** The lease is now written after all. */
   record RemovalWritten(int channel, int slot) implements LeaseToChannel {}
 
-  /** At a start, a stored lease has this slot. It carries nothing once its proxy is paid. */
-  record ProxyRestored(int channel, int slot, Proxy proxy, long carried)
-      implements LeaseToChannel {}
+  /** At a start, a stored lease has this slot. */
+  record ProxyRestored(int channel, int slot, Proxy proxy) implements LeaseToChannel {}
 
   /** At a start, a stored lease still needs the removal that the channel keeps for this slot. */
   record RemovalRestored(int channel, int slot) implements LeaseToChannel {}

@@ -54,7 +54,7 @@ class ChannelStateTest {
   @Test
   void aRecordThatBreaksAnInvariantIsNotWritten() {
     table.hold(channel);
-    channel.proxyEnded(100);
+    channel.proxyEnded();
     assertThatIllegalStateException().isThrownBy(this::flush).withMessageContaining("channel 3");
     assertThat(writes).isEmpty();
   }

@@ -1,0 +1,37 @@
+package org.keelrow.protocol.party.lease;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.keelrow.protocol.party.core.Counts;
+
+/** What a hub's leases take across its channels, from their admission until each hop is repaid. */
+final class Crossings {
+  private final Map<Integer, Long> totalByNeighbour = new HashMap<>();
+
+  /** By channel, the leases in which the neighbour is a hub too. */
+  private final Map<Integer, Integer> betweenHubs = new HashMap<>();
+
+  /** Only for a hub's lease. */
+  void add(LeaseState lease, int sign) {
+    for (int hop : lease.hops()) {
+      if (lease.inFlight.counted.crosses(hop)) {
+        int place = hop < lease.position ? hop : hop + 1;
+        Counts.sum(totalByNeighbour, lease.partyAt(place), sign * lease.terms.total());
+        if (place >= 1 && place <= lease.terms.hubs()) {
+          Counts.add(betweenHubs, lease.terms.channels().get(hop), sign);
+        }
+      }
+    }
+  }
+
+  /** Over all its channels with that neighbour, the closed ones too. */
+  long totalWith(int neighbour) {
+    return totalByNeighbour.getOrDefault(neighbour, 0L);
+  }
+
+  Set<Integer> channelsBetweenHubs() {
+    return Collections.unmodifiableSet(betweenHubs.keySet());
+  }
+}

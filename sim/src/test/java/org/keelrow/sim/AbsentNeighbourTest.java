@@ -1,0 +1,92 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.STAKE;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.doc.Amounts;
+
+/** One hub is between the two ends, and one of those is away. */
+class AbsentNeighbourTest {
+  private static final int HUB = Scene.PATH.getFirst();
+  private static final int WINDOW = 12;
+  private static final int LEASE = 80 * WINDOW;
+  private static final int PATIENCE = LEASE / 8;
+
+  private final Scene scene =
+      new Scene(
+          1, false, new Params(Plan.BLOCK_MS, 40, WINDOW, LEASE, Params.AS_MANY_AS_FIT, 1, 500));
+  private final World world = scene.world;
+
+  @BeforeEach
+  void lend() {
+    Route route = new Route(List.of(HUB), 0, 0, true);
+    scene.done(scene.askToOpen(ALICE, route, new Amounts(STAKE, STAKE), 2 * LEASE));
+    world.run(WINDOW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void theOtherRepaysAHandOffThatTheOperatorAsksFor(int away) {
+    world.host(away).kill();
+    scene.clients.ask(HUB, new Command.HandOff(lease().address()));
+    assertRepaidInTheWindow();
+  }
+
+  @Test
+  void theOtherRepaysAHubThatDeclinedToRenew() {
+    scene.done(scene.clients.ask(HUB, new Command.DeclineRenewal(lease().address())));
+    assertThat(world.runUntil(LEASE, () -> lease().reason().contains("not renewed"))).isTrue();
+    world.host(ALICE).kill();
+    assertRepaidInTheWindow();
+  }
+
+  @Test
+  void theOtherRepaysAHubThatRestartedAfterTheRenewalFailed() {
+    world.host(ALICE).kill();
+    assertThat(world.runUntil(LEASE, () -> lease().stage() != LeaseView.Stage.ACTIVE)).isTrue();
+    world.run(1);
+    scene.restart(HUB);
+    assertRepaidInTheWindow();
+  }
+
+  @Test
+  void aHubThatWasPausedGivesANeighbourThatCameBackTimeToPay() {
+    world.host(ALICE).kill();
+    scene.done(scene.clients.ask(BOB, new Command.HandOff(lease().address())));
+    world.run(2 * WINDOW);
+    assertThat(scene.summary(HUB).recovering()).isPositive();
+    long resumes = world.clock.now() + 2L * PATIENCE * Clock.BLOCK;
+    world.host(HUB).feedFrozenUntil = resumes;
+    world.wires.gates.add(
+        letter -> letter.to() != HUB || world.clock.now() > resumes + Clock.BLOCK);
+    world.run(2 * PATIENCE - 2 * WINDOW);
+    world.host(ALICE).start();
+    world.run(4 * WINDOW);
+    assertThat(scene.summary(HUB).recovering()).isZero();
+    scene.assertEveryChannelIsOpen();
+  }
+
+  private void assertRepaidInTheWindow() {
+    assertThat(world.runUntil(LEASE, () -> lease().status() != null)).isTrue();
+    assertThat(requireNonNull(lease().status()).pot()).isNotNull();
+    world.run(2 * WINDOW);
+    assertThat(scene.summary(HUB).recovering()).isZero();
+    scene.assertEveryChannelIsOpen();
+  }
+
+  private LeaseView lease() {
+    return world.host(HUB).leases().getFirst();
+  }
+}
