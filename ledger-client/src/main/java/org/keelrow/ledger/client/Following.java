@@ -33,6 +33,9 @@ public final class Following implements AutoCloseable {
   private static final long RETRY_MS = 50;
   private static final int PROBES_PER_THIRD = 8;
 
+  /** A stream may have to wait for others' snapshots before it starts. */
+  private static final Duration TURN_FOR_A_SNAPSHOT = Duration.ofSeconds(90);
+
   private final Transport transport;
   private final Replicas replicas;
   private final Network network;
@@ -135,6 +138,8 @@ public final class Following implements AutoCloseable {
     private final CompletableFuture<Void> covering;
     private List<Status> statuses = new ArrayList<>();
     private boolean midBlock;
+    private boolean streaming;
+    private long lastPartNanos = ViewClock.now();
     private volatile boolean followerFound;
 
     Session(int replica, Link link, Inbox inbox) {
@@ -161,11 +166,19 @@ public final class Following implements AutoCloseable {
           receive(new In(frame));
         } else if (freshness.isOverdue(ViewClock.now(), replicas.patience(failures))) {
           throw new IOException("it does not confirm its height");
+        } else if (withholdsBlocks()) {
+          throw new IOException("it does not send the blocks that it confirms");
         }
         if (covering.isDone() && covering.equals(covered)) {
           freshness.delivered(height).ifPresent(follower::onCurrent);
         }
       }
+    }
+
+    private boolean withholdsBlocks() {
+      long now = ViewClock.now();
+      Duration limit = streaming ? replicas.patience(failures) : TURN_FOR_A_SNAPSHOT;
+      return now - lastPartNanos > limit.toNanos() && freshness.isOwedBlocks(now, limit);
     }
 
     /** A block that has begun to arrive is finished first, or a large one might never be. */
@@ -195,6 +208,8 @@ public final class Following implements AutoCloseable {
         }
         throw new IOException(e.getMessage(), e);
       }
+      streaming = true;
+      lastPartNanos = ViewClock.now();
       midBlock = !part.last();
       if (part.last() || !follower.takeEarly(part.height(), arrived)) {
         statuses.addAll(arrived);

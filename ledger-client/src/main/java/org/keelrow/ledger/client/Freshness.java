@@ -39,6 +39,11 @@ final class Freshness {
     return unanswered && now - sentNanos > patience.toNanos();
   }
 
+  /** Whether blocks that were confirmed this long ago have yet to be delivered. */
+  boolean isOwedBlocks(long now, Duration patience) {
+    return !undelivered.isEmpty() && now - undelivered.element().sentNanos() > patience.toNanos();
+  }
+
   void answered(long height) {
     unanswered = false;
     undelivered.add(new Answered(sentNanos, height));

@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogFolder {
   private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+  private static final int TRIES = 3;
 
   private final Path storage;
   private final Path damaged;
@@ -42,7 +43,8 @@ final class LogFolder {
 
   private void prepare(Path folder, boolean alone) throws IOException {
     try {
-      new StoredLog(storage).prepare();
+      takeBackIfWhole(folder);
+      prepare(storage);
     } catch (StoredLog.Damage damage) {
       if (alone) {
         throw new IOException(damage.getMessage() + ", and no other replica has a copy", damage);
@@ -54,6 +56,36 @@ final class LogFolder {
         Files.move(storage, damaged);
       }
       SnapshotFile.sync(folder);
+    }
+  }
+
+  /** Files that could not be read may be whole after all, and nothing has replaced them yet. */
+  private void takeBackIfWhole(Path folder) throws IOException {
+    if (!isMending() || !new StoredLog(storage).isEmpty() || new StoredLog(damaged).isEmpty()) {
+      return;
+    }
+    try {
+      prepare(damaged);
+    } catch (StoredLog.Damage still) {
+      return;
+    }
+    LOG.info("The files in {} are whole after all, so it goes on from them", damaged);
+    FileUtils.deleteFully(storage);
+    Files.move(damaged, storage);
+    SnapshotFile.sync(folder);
+  }
+
+  /** A read that fails once is no damage. */
+  private static void prepare(Path log) throws IOException, StoredLog.Damage {
+    for (int tries = 1; ; tries++) {
+      try {
+        new StoredLog(log).prepare();
+        return;
+      } catch (StoredLog.Damage damage) {
+        if (tries == TRIES) {
+          throw damage;
+        }
+      }
     }
   }
 

@@ -39,9 +39,6 @@ final class RatisSettings {
 
     // Commit marks would double the entries, and a replica waits for a leader at each start anyway.
     Log.setLogMetadataEnabled(settings, false);
-    // By default an entry torn by a crash stops the replica from starting. Cutting the log there
-    // leaves at worst an old disk, which every start assumes anyway.
-    Log.setCorruptionPolicy(settings, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("8MB"));
     // Linux caches a file in the pieces in which it was first written, and each sync writes a
     // whole piece. The default's pieces are a megabyte.

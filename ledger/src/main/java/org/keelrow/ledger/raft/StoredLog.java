@@ -1,23 +1,23 @@
 package org.keelrow.ledger.raft;
 
-import static org.apache.ratis.server.RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT;
 import static org.apache.ratis.statemachine.impl.SimpleStateMachineStorage.SNAPSHOT_REGEX;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
 import org.slf4j.Logger;
@@ -48,36 +48,23 @@ record StoredLog(Path storage) {
     }
   }
 
-  /** Ratis's reader has no other way to stop. */
-  private static final class ReadEnough extends RuntimeException {}
-
   private record Segment(Path file, long start, long end) {
-    /** The open file is read up to a torn entry, or up to {@code enough} if that comes first. */
-    List<TermIndex> read(long enough) throws Damage {
-      List<TermIndex> entries = new ArrayList<>();
+    /** The open file is read up to a torn entry. */
+    SegmentFile read() throws Damage {
+      SegmentFile whole;
       try {
-        LogSegment.readSegmentFile(
-            file.toFile(),
-            LogSegmentPath.matchLogSegment(file).getStartEnd(),
-            BUFFER_BYTE_LIMIT_DEFAULT,
-            end == OPEN ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
-            null,
-            entry -> {
-              entries.add(TermIndex.valueOf(entry));
-              if (end == OPEN && entry.getIndex() >= enough) {
-                throw new ReadEnough();
-              }
-            });
-      } catch (ReadEnough _) {
-        return entries;
-      } catch (IOException | RuntimeException e) {
+        whole = SegmentFile.read(file);
+      } catch (IOException e) {
         String what = file + " cannot be read (" + e.getMessage() + ")";
         throw end == OPEN ? new DamageInUse(what) : new Damage(what);
       }
-      if (end != OPEN && entries.size() != end - start + 1) {
-        throw new Damage(file + " is cut short");
+      if (end != OPEN && whole.entries().size() != end - start + 1) {
+        throw new Damage(file + " is whole only for " + whole.entries().size() + " entries");
       }
-      return entries;
+      if (!whole.entries().isEmpty() && whole.entries().getFirst().getIndex() != start) {
+        throw new Damage(file + " holds other entries than its name says");
+      }
+      return whole;
     }
   }
 
@@ -93,6 +80,7 @@ record StoredLog(Path storage) {
     }
     List<String> notes = new ArrayList<>();
     List<Path> needless = new ArrayList<>(list(storage.resolve(SNAPSHOTS)));
+    Map<Path, Integer> wholeBytes = new HashMap<>();
     TermIndex base = TermIndex.valueOf(0, -1);
     for (Path snapshot : snapshots) {
       try {
@@ -104,7 +92,7 @@ record StoredLog(Path storage) {
         notes.add(snapshot + " does not match its checksum");
       }
     }
-    long reach = follow(base, segments, OPEN, needless, notes);
+    long reach = follow(base, segments, wholeBytes, needless, notes);
     long had = LastAgreed.read(storage).index();
     had = snapshots.isEmpty() ? had : Math.max(had, position(snapshots.getFirst()).getIndex());
     if (reach < had) {
@@ -117,11 +105,30 @@ record StoredLog(Path storage) {
     for (Path file : needless) {
       Files.deleteIfExists(file);
     }
+    // Ratis is told to cut nothing, lest it take a read that fails for a torn entry.
+    for (Map.Entry<Path, Integer> open : wholeBytes.entrySet()) {
+      try (var file = FileChannel.open(open.getKey(), StandardOpenOption.WRITE)) {
+        file.truncate(open.getValue());
+      }
+    }
   }
 
-  /** Returns the last index that the segments reach from a snapshot. */
+  /** Whether it has no entry and no snapshot. */
+  boolean isEmpty() throws IOException {
+    return segments().isEmpty() && snapshots().isEmpty();
+  }
+
+  /**
+   * Returns the last index that the segments reach from a snapshot.
+   *
+   * @param wholeBytes gets the length of the open file without any torn end
+   */
   private static long follow(
-      TermIndex base, List<Segment> segments, long enough, List<Path> needless, List<String> notes)
+      TermIndex base,
+      List<Segment> segments,
+      Map<Path, Integer> wholeBytes,
+      List<Path> needless,
+      List<String> notes)
       throws Damage {
     long reach = base.getIndex();
     boolean superseded = false;
@@ -134,13 +141,17 @@ record StoredLog(Path storage) {
         notes.add(segment.file + " does not follow from entry " + reach);
         throw new Damage(String.join("; ", notes));
       }
-      List<TermIndex> entries = segment.read(enough);
+      SegmentFile whole = segment.read();
+      List<TermIndex> entries = whole.entries();
       // A snapshot from the leader may go beyond this log, or overrule its end.
       superseded = segment.start <= base.getIndex() && !entries.contains(base);
-      if (superseded) {
+      if (superseded || entries.isEmpty()) {
         needless.add(segment.file);
       } else {
         reach = segment.start + entries.size() - 1;
+        if (segment.end == OPEN) {
+          wholeBytes.put(segment.file, whole.bytes());
+        }
       }
     }
     return reach;
@@ -165,7 +176,7 @@ record StoredLog(Path storage) {
     }
     long enough = Math.max(had, base.getIndex());
     List<Segment> written = segments().stream().filter(file -> file.start <= enough).toList();
-    long reach = follow(base, written, enough, new ArrayList<>(), new ArrayList<>());
+    long reach = follow(base, written, new HashMap<>(), new ArrayList<>(), new ArrayList<>());
     if (reach < had) {
       throw new DamageInUse(endsEarly(reach, had));
     }

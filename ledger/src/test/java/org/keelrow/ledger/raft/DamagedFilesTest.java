@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,48 @@ class DamagedFilesTest {
 
       assertThat(group.answers(0) || group.answers(1)).isFalse();
       assertThat(group.cause(1)).isEqualTo("mending");
+    }
+  }
+
+  @Test
+  void filesThatNoReplicaCouldReadAreUsedOnceTheyCanBe() throws Exception {
+    try (var group = new LogGroup(folder, 3, ENTRIES_PER_SNAPSHOT)) {
+      group.write(0, "confirmed");
+      group.settle();
+      group.stop(group.all());
+      List<Path> open = Disks.files(folder, "log_inprogress.*");
+      for (Path file : open) {
+        // Every read of a folder fails.
+        Files.move(file, folder.resolve("kept-" + open.indexOf(file)));
+        Files.createDirectory(file);
+      }
+      group.start(group.all());
+      assertThat(group.cause(0)).isEqualTo("mending");
+      group.stop(group.all());
+      for (int replica : group.all()) {
+        Path file =
+            group.data(replica).resolve("damaged/current").resolve(open.get(replica).getFileName());
+        Files.delete(file);
+        Files.move(folder.resolve("kept-" + replica), file);
+      }
+
+      group.start(group.all());
+
+      assertThat(group.read(0)).containsExactly("confirmed");
+    }
+  }
+
+  @Test
+  void anEntryThatACrashToreIsCutOff() throws Exception {
+    try (var group = new LogGroup(folder, 1, ENTRIES_PER_SNAPSHOT)) {
+      group.write(0, "confirmed");
+      group.stop(0);
+      Path file = Disks.files(folder, "log_inprogress.*").getLast();
+      Files.write(file, new byte[] {3, 1, 2, 3, 0, 0, 0, 0, 9}, StandardOpenOption.APPEND);
+
+      group.start(0);
+
+      assertThat(group.read(0)).containsExactly("confirmed");
     }
   }
 
