@@ -17,12 +17,19 @@ import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
+import org.keelrow.net.TomlFiles;
 
-/** Edits who a machine's processes talk to. Each edit is safe to repeat. */
+/**
+ * Edits who a machine's processes talk to. Each edit is safe to repeat, and to run beside others.
+ */
 public record Rewiring(Site site) {
   /** Makes those of a node's keepers that run here serve it, and returns them. */
   public List<Home> serve(Served node) {
     checkKeepers(node.keepers());
+    return EditLock.during(site, () -> addServed(node));
+  }
+
+  private List<Home> addServed(Served node) {
     List<Home> keepers =
         site.homes().stream()
             .filter(
@@ -47,6 +54,10 @@ public record Rewiring(Site site) {
 
   /** Makes the keepers here that serve a node stop, and returns them. */
   public List<Home> forget(Fingerprint node) {
+    return EditLock.during(site, () -> removeServed(node));
+  }
+
+  private List<Home> removeServed(Fingerprint node) {
     List<Home> changed = new ArrayList<>();
     for (Home home : site.homes()) {
       ProcessConfig config = home.config();
@@ -61,6 +72,10 @@ public record Rewiring(Site site) {
 
   /** Puts a keeper or replica in an old one's place in every config, and returns those changed. */
   public List<Home> replace(Endpoint old, Endpoint next) {
+    return EditLock.during(site, () -> swapEverywhere(old, next));
+  }
+
+  private List<Home> swapEverywhere(Endpoint old, Endpoint next) {
     Map<Home, ProcessConfig> edits = new LinkedHashMap<>();
     for (Home home : site.homes()) {
       ProcessConfig config = home.config();
@@ -87,6 +102,10 @@ public record Rewiring(Site site) {
 
   /** Takes a process out of the site, if it is here, so that it is stopped. Its data stays. */
   public Optional<Home> retire(Endpoint old) {
+    return EditLock.during(site, () -> setConfigAside(old));
+  }
+
+  private Optional<Home> setConfigAside(Endpoint old) {
     Optional<Home> retired =
         site.homes().stream()
             .filter(home -> !home.isNode() && home.endpoint().equals(old))
@@ -128,7 +147,7 @@ public record Rewiring(Site site) {
   }
 
   private static void save(Home home, ProcessConfig config) {
-    config.write(home.configFile());
+    TomlFiles.change(home.configFile(), home.config(), config);
   }
 
   private static void move(Path from, Path to) {

@@ -37,7 +37,7 @@ public final class RunLock implements AutoCloseable {
         channel.close();
         throw new DeployException(site.folder() + " is already running.");
       }
-      channel.truncate(0).write(ByteBuffer.wrap(pidLine()));
+      overwrite(channel, ProcessHandle.current().pid());
       channel.lock(SIGN, 1, false);
       return new RunLock(channel);
     } catch (IOException e) {
@@ -60,19 +60,30 @@ public final class RunLock implements AutoCloseable {
   /** The process that the site's supervisor runs for this home, if there is one now. */
   public static Optional<ProcessHandle> process(Site site, Home home) {
     Optional<ProcessHandle> supervisor = holder(site);
-    return supervisor.isEmpty() || !Files.exists(home.pidFile())
+    return supervisor.isEmpty()
         ? Optional.empty()
         : named(home.pidFile()).filter(process -> process.parent().equals(supervisor));
   }
 
-  private static Optional<ProcessHandle> named(Path file) {
-    return TextFiles.lines(file).stream()
-        .findFirst()
-        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)));
+  /** Notes which process the supervisor runs for a home. */
+  static void record(Home home, long pid) {
+    try (FileChannel channel = FileChannel.open(home.pidFile(), CREATE, WRITE)) {
+      overwrite(channel, pid);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + home.pidFile(), e);
+    }
   }
 
-  private static byte[] pidLine() {
-    return (ProcessHandle.current().pid() + "\n").getBytes(UTF_8);
+  /** In place, since a full disk has no room for a second file. */
+  private static void overwrite(FileChannel file, long pid) throws IOException {
+    file.truncate(file.write(ByteBuffer.wrap((pid + "\n").getBytes(UTF_8))));
+  }
+
+  private static Optional<ProcessHandle> named(Path file) {
+    return TextFiles.lastLines(file).stream()
+        .findFirst()
+        .filter(pid -> pid.matches("[0-9]{1,18}"))
+        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)));
   }
 
   private static Path file(Site site) {

@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
-import org.keelrow.net.ConfigException;
 import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.net.Warnings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,14 +87,14 @@ public final class Supervisor {
     }
     nodesOnly = nodesOnly && homes.stream().anyMatch(Home::isNode) && !nodesHaveStarted();
     for (Home home : homes) {
+      Slot slot = slots.computeIfAbsent(home, Slot::new);
       try {
-        Slot slot = slots.computeIfAbsent(home, Slot::new);
         if (!nodesOnly || !slot.isKeeper()) {
           slot.tend();
         }
-      } catch (ConfigException | UncheckedIOException e) {
+      } catch (RuntimeException e) {
         // A full disk or a wrong file must not take down the other processes.
-        LOG.error("{}: {}", home.name(), e.getMessage());
+        slot.complaints.warn("{}: {}", home.name(), e.getMessage());
       }
     }
   }
@@ -109,11 +109,13 @@ public final class Supervisor {
 
   private static final class Slot {
     private final Home home;
+    private final Warnings complaints = new Warnings(LOG);
     private @Nullable Child child;
     private @Nullable Role role;
     private long startedAt = System.nanoTime() - HEALTHY_LIFE.toNanos();
     private Duration pause = FIRST_PAUSE;
     private boolean retired;
+    private boolean recorded;
 
     Slot(Home home) {
       this.home = home;
@@ -121,6 +123,9 @@ public final class Supervisor {
 
     void tend() {
       if (child != null && child.isAlive()) {
+        if (!recorded || !Files.exists(home.pidFile())) {
+          record(child);
+        }
         rotateLog();
         return;
       }
@@ -145,7 +150,14 @@ public final class Supervisor {
       child = new Child(home);
       child.start();
       LOG.info("Started {} as process {}", home.name(), child.pid());
-      TextFiles.write(home.pidFile(), Long.toString(child.pid()));
+      record(child);
+    }
+
+    /** If this fails, as on a full disk, each tick tries again. */
+    private void record(Child running) {
+      recorded = false;
+      RunLock.record(home, running.pid());
+      recorded = true;
     }
 
     /** A node opens its ports last. Asking its monitor would take much more of the core. */

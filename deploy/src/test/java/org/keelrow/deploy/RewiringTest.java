@@ -2,9 +2,14 @@ package org.keelrow.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.deploy.Blueprint.Server;
@@ -16,26 +21,89 @@ import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.chain.Params;
 
 class RewiringTest {
-  @Test
-  void aNodeThatIsServedAgainKeepsItsQuota(@TempDir Path folder) {
-    List<Server> keepers = three("keeper-", 7100);
-    Site site =
+  private static final List<Server> KEEPERS = three("keeper-", 7100);
+
+  @TempDir Path folder;
+  private Site site;
+  private Home keeper;
+  private List<Endpoint> cards;
+
+  /** Serves several nodes as soon as its input closes. */
+  static final class Command {
+    public static void main(String[] args) throws IOException {
+      Site site = new Site(Path.of(args[0]));
+      List<Endpoint> cards = cards(site);
+      List<Fingerprint> nodes =
+          Stream.generate(() -> Identity.generate().fingerprint()).limit(10).toList();
+      System.out.println("waiting");
+      System.in.readAllBytes();
+      nodes.parallelStream().forEach(node -> new Rewiring(site).serve(new Served(node, cards)));
+    }
+  }
+
+  @BeforeEach
+  void layOut() {
+    site =
         Layout.write(
             new Blueprint(
                 Params.DEFAULT,
                 null,
                 three("ledger-", 7000),
-                keepers,
+                KEEPERS,
                 List.of(),
                 List.of(),
                 List.of()),
-            folder);
-    List<Endpoint> cards = keepers.stream().map(one -> site.home(one.name()).endpoint()).toList();
+            folder.resolve("machines/one"));
+    keeper = site.home("keeper-0");
+    cards = cards(site);
+  }
+
+  @Test
+  void aNodeThatIsServedAgainKeepsItsQuota() {
     Fingerprint node = Identity.generate().fingerprint();
     new Rewiring(site).serve(new Served(node, cards, 64));
     new Rewiring(site).serve(new Served(node, cards, null));
-    assertThat(site.home("keeper-0").config().serves())
-        .containsExactly(new Served(node, cards, 64));
+    assertThat(keeper.config().serves()).containsExactly(new Served(node, cards, 64));
+  }
+
+  @Test
+  void commandsThatRunSideBySideAllTakeEffect() throws Exception {
+    List<Process> commands = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      commands.add(
+          new ProcessBuilder(
+                  Jvm.command(Resources.LIGHT, Command.class.getName(), site.folder().toString()))
+              .start());
+    }
+    for (Process command : commands) {
+      assertThat(command.inputReader().readLine()).isEqualTo("waiting");
+    }
+    for (Process command : commands) {
+      command.getOutputStream().close();
+    }
+    for (Process command : commands) {
+      assertThat(command.waitFor()).isZero();
+    }
+    assertThat(keeper.config().serves()).hasSize(30);
+  }
+
+  @Test
+  void pathsAndCommentsStayAsTheyWereWritten() throws IOException {
+    String written =
+        Files.readString(keeper.configFile())
+            .replace("data = 'data'", "# The big disk.\ndata = '" + folder.resolve("volume") + "'");
+    Files.writeString(keeper.configFile(), written);
+    Site byLink = new Site(Files.createSymbolicLink(folder.resolve("link"), site.folder()));
+    Fingerprint node = Identity.generate().fingerprint();
+
+    new Rewiring(byLink).serve(new Served(node, cards));
+    assertThat(keeper.config().data()).isEqualTo(folder.resolve("volume"));
+    new Rewiring(byLink).forget(node);
+    assertThat(keeper.configFile()).content().isEqualTo(written);
+  }
+
+  private static List<Endpoint> cards(Site site) {
+    return KEEPERS.stream().map(one -> site.home(one.name()).endpoint()).toList();
   }
 
   private static List<Server> three(String prefix, int port) {

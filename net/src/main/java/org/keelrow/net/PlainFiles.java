@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,10 +9,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -36,26 +40,68 @@ public final class PlainFiles {
     }
   }
 
-  /** Replaces the file in one step, and returns once a power cut cannot undo that. */
+  /**
+   * Replaces the file in one step, and returns once a power cut cannot undo that. A link is
+   * followed, and the file keeps its owner and mode.
+   */
   public static void write(Path file, byte[] bytes) {
-    write(file, bytes, "rw-r--r--");
+    try {
+      boolean exists = Files.exists(file);
+      write(
+          file,
+          bytes,
+          exists
+              ? PosixFilePermissions.toString(Files.getPosixFilePermissions(file))
+              : "rw-r--r--");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
   }
 
   static void write(Path file, byte[] bytes, String mode) {
     try {
-      Path folder = file.toAbsolutePath().resolveSibling(".").normalize();
-      createFolder(folder);
+      createFolder(file.toAbsolutePath().resolveSibling(".").normalize());
+      Path target = target(file.toAbsolutePath());
+      Path folder = target.resolveSibling(".");
       Path draft =
           Files.createTempFile(
               folder,
               ".draft",
               null,
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-      Files.write(draft, bytes, WRITE, SYNC);
-      Files.move(draft, file, ATOMIC_MOVE);
+      try {
+        giveToOwnerOf(Files.exists(target) ? target : folder, draft);
+        Files.write(draft, bytes, WRITE, SYNC);
+        Files.move(draft, target, ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(draft);
+      }
       syncFolder(folder);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+
+  /** Where a path's links end, even if no file is there yet. */
+  private static Path target(Path file) throws IOException {
+    try {
+      return file.toRealPath();
+    } catch (NoSuchFileException absent) {
+      return Files.isSymbolicLink(file)
+          ? target(file.resolveSibling(Files.readSymbolicLink(file)))
+          : file;
+    }
+  }
+
+  /** So that what an administrator's command writes is still of use to a service's own user. */
+  public static void giveToOwnerOf(Path model, Path file) throws IOException {
+    PosixFileAttributes wanted = Files.readAttributes(model, PosixFileAttributes.class);
+    var view = Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+    try {
+      view.setGroup(wanted.group());
+      view.setOwner(wanted.owner());
+    } catch (FileSystemException notAllowed) {
+      // Only an administrator may give a file away. Anyone else is writing for themselves.
     }
   }
 

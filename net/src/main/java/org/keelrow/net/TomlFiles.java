@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -29,8 +30,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodType;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +74,8 @@ public final class TomlFiles {
     } catch (JsonMappingException e) {
       throw new ConfigException(file, describe(e));
     } catch (JsonProcessingException e) {
-      throw new ConfigException(
-          file, "line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage());
+      String line = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
+      throw new ConfigException(file, line + e.getOriginalMessage());
     }
   }
 
@@ -85,6 +88,30 @@ public final class TomlFiles {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
     }
+  }
+
+  /** Rewrites the keys in which two values differ. All other lines stay, and their comments. */
+  public static <T> void change(Path file, T before, T after) {
+    TomlMapper mapper = mapper(file);
+    ObjectNode old = mapper.valueToTree(before);
+    ObjectNode next = mapper.valueToTree(after);
+    Set<String> keys = new LinkedHashSet<>();
+    old.fieldNames().forEachRemaining(keys::add);
+    next.fieldNames().forEachRemaining(keys::add);
+    keys.removeIf(key -> old.path(key).equals(next.path(key)));
+    String text = PlainFiles.read(file);
+    try {
+      for (String key : keys) {
+        text =
+            TomlText.with(
+                text,
+                key,
+                next.has(key) ? mapper.writeValueAsString(next.deepCopy().retain(key)) : "");
+      }
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+    PlainFiles.write(file, text.getBytes(UTF_8));
   }
 
   /** Makes a mapper take each value only as the type that it was written as. */

@@ -109,4 +109,17 @@ class ProcessConfigTest {
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     assertThatThrownBy(() -> Identity.read(file)).hasMessageContaining("chmod 600");
   }
+
+  @Test
+  void tomlThatIsNestedTooDeeplyIsAMistakeLikeAnyOther() throws IOException {
+    Path file = folder.resolve("config.toml");
+    for (String deep :
+        List.of(
+            "a = " + "[".repeat(50_000),
+            "a = " + "{a = ".repeat(50_000),
+            "a.".repeat(50_000) + "a = 1")) {
+      Files.writeString(file, deep);
+      assertThatThrownBy(() -> ProcessConfig.read(file)).isInstanceOf(ConfigException.class);
+    }
+  }
 }

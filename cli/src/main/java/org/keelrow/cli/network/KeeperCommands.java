@@ -70,8 +70,10 @@ public final class KeeperCommands {
     if (Invitation.of(site).ledger().contains(old)) {
       throw Failure.refused("That is a replica. Use 'keelrow replica replace'.");
     }
-    for (Home home : ReplicaCommands.swap(site, old, next, screen)) {
-      if (home.isNode()) {
+    ReplicaCommands.swap(site, old, next, screen);
+    // Not only the nodes that this run changed, since an earlier run's output may be lost.
+    for (Home home : site.homes()) {
+      if (home.config().keepers().contains(next)) {
         Served node = new Served(home.endpoint().fingerprint(), home.config().keepers());
         if (new Rewiring(site)
             .serve(node).stream().noneMatch(keeper -> keeper.endpoint().equals(next))) {
