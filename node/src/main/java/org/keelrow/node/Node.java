@@ -236,7 +236,7 @@ public final class Node implements Host, AutoCloseable {
       shard = shardOf(account);
       Refusal.OVERLOADED.unless(!saver.isFull(), "the node waits for its keepers or its disk");
       Refusal.OVERLOADED.unless(
-          !(command instanceof Command.Open && saver.isOverQuota()),
+          !(command.asGiven() instanceof Command.Open && saver.isOverQuota()),
           "the node is over its quota at its keepers");
     } catch (Refused refused) {
       if (refused.code() == Refusal.OVERLOADED) {

@@ -75,7 +75,7 @@ class TradingTokenOnNetworkTest extends ApiOnNetworkTestBase {
     calls("alice")
         .updateToken(AccessToken.newBuilder().setId(token.getId()).setDailyLimit(1).build());
     assertForbidden("accept_rate { contract: '%s' rate_ppm: 1500000 }".formatted(id));
-    assertForbidden("reroute { contract: '%s' }".formatted(id));
+    assertForbidden("reroute { contract: '%s' accept_rate_ppm: 1500000 }".formatted(id));
     assertForbidden(approvalOf(COLLATERAL.formatted(id, 10_000_000, 90_000_000), id));
     String lopsided =
         FORWARD.formatted("RATE").replace("buyer_collateral: 10000000", "buyer_collateral: 1");

@@ -77,7 +77,13 @@ public final class ApiServer implements AutoCloseable {
     Audit audit = new Audit(trail, access, tokens);
     Map<String, Caller> callers = tokens.byId();
     if (callers.values().stream().anyMatch(TradingLimits::applyTo)) {
-      audit.replay(entry -> TradingLimits.restore(entry, callers.get(entry.getToken())));
+      audit.replay(
+          entry -> {
+            Caller caller = callers.get(entry.getToken());
+            if (caller != null) {
+              caller.earlierUse().read(entry);
+            }
+          });
     }
     Commands commands = new Commands(host, access, audit);
     Blotters blotters = new Blotters(host, access.names(), audit);

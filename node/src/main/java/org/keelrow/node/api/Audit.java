@@ -122,7 +122,7 @@ final class Audit implements AutoCloseable {
   }
 
   void asked(AuditEntry.Builder entry) {
-    if (recent.putIfAbsent(recentKey(entry), false) == null || entry.getAtRisk() != 0) {
+    if (recent.putIfAbsent(recentKey(entry), false) == null) {
       add(entry);
     }
   }
@@ -132,16 +132,15 @@ final class Audit implements AutoCloseable {
     AuditEntry.Builder entry = command.toBuilder().clearDigest().clearContract().clearAtRisk();
     if (reply instanceof Reply.Done done) {
       entry.setOutcome(Outcome.DONE).setDetail(TermsMapping.hex(done.subject()));
+      entry.setAtRisk(atRisk(command));
     } else if (reply instanceof Reply.Failed failed && !failed.code().isTransient()) {
       entry.setOutcome(Outcome.FAILED).setDetail(failed.code() + ": " + failed.detail());
-      Caller caller = tokens.withId(entry.getToken());
-      entry.setAtRisk(caller == null ? 0 : -caller.use().giveBack(entry.getKey()));
     } else {
       late.note(command);
       return;
     }
     late.note(entry.build());
-    if (!Boolean.TRUE.equals(recent.put(recentKey(entry), true)) || entry.getAtRisk() != 0) {
+    if (!Boolean.TRUE.equals(recent.put(recentKey(entry), true))) {
       add(entry);
     }
   }
@@ -207,6 +206,20 @@ final class Audit implements AutoCloseable {
     closed = true;
     writeCounts();
     sync();
+  }
+
+  /** The party has just written or read its count, so this does not wait for the disk. */
+  private long atRisk(AuditEntry command) {
+    Caller caller = tokens.withId(command.getToken());
+    Integer account = host.directory().accountNamed(command.getParty());
+    if (caller == null || account == null || !TradingLimits.applyTo(caller)) {
+      return 0;
+    }
+    try {
+      return host.views(account).tokenUse(command.getToken(), command.getRequestId());
+    } catch (Refused stopping) {
+      return 0;
+    }
   }
 
   private static long recentKey(AuditEntry.Builder entry) {

@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
@@ -17,6 +17,7 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.node.Host;
+import org.keelrow.protocol.command.Command;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,14 +76,15 @@ final class Blotters implements AutoCloseable {
 
   /** A row opens with no more approval, so it counts against a trading token's limit at once. */
   private void admit(Caller caller, int account, TradeImport change) {
-    long key = ThreadLocalRandom.current().nextLong() | 1;
-    long atRisk =
-        TradingLimits.applyTo(caller) ? TradingLimits.charge(caller, key, change.collateral()) : 0;
+    long atRisk = 0;
+    if (TradingLimits.applyTo(caller)) {
+      var count = new Command.CountOpens(TradingLimits.of(host, caller), change.riskAtRate());
+      atRisk = new Notes(host, account).save("blotter-import/" + UUID.randomUUID(), count).number();
+    }
     String ids =
         change.changes().stream().map(TradeNote::id).limit(IDS_AUDITED).collect(joining(" "));
     String detail = change.changes().size() + " rows changed: " + ids;
-    audit.done(
-        caller, entry(account, "import_blotter").setDetail(detail).setKey(key).setAtRisk(atRisk));
+    audit.done(caller, entry(account, "import_blotter").setDetail(detail).setAtRisk(atRisk));
   }
 
   private AuditEntry.Builder entry(int account, String action) {

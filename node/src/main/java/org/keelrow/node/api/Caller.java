@@ -7,7 +7,7 @@ import org.keelrow.api.v1.ErrorCode;
 
 /** Whoever holds one token. Open streams keep it, so that a revocation reaches them too. */
 final class Caller {
-  private final DailyUse use = new DailyUse();
+  private final EarlierUse earlierUse = new EarlierUse();
   private volatile AccessToken token;
   private volatile long expiresAtMs;
   private volatile boolean revoked;
@@ -22,18 +22,13 @@ final class Caller {
     expiresAtMs = expiryOf(next);
   }
 
-  DailyUse use() {
-    return use;
+  EarlierUse earlierUse() {
+    return earlierUse;
   }
 
   /** The greatest long if it never does. */
   long expiresAtMs() {
     return expiresAtMs;
-  }
-
-  /** The token with its use of its limit. */
-  AccessToken show() {
-    return token.toBuilder().setAtRisk(use.total(System.currentTimeMillis())).build();
   }
 
   private static long expiryOf(AccessToken token) {

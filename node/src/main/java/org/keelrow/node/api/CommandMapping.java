@@ -46,8 +46,8 @@ final class CommandMapping {
     Operation operation = request.getUpdate().getOperation();
     return switch (request.getCommandCase()) {
       case UPDATE -> operation.hasPay() || operation.hasRaw() ? Role.ADMIN : Role.TRADING;
-      case OPEN, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, FREEZE, HAND_OFF -> Role.TRADING;
-      case ACCEPT_RATE -> Role.TRADING;
+      case OPEN, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, ACCEPT_RATE -> Role.TRADING;
+      case FREEZE, HAND_OFF -> Role.ADMIN;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
       case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");

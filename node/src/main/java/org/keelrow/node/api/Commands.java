@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -102,9 +103,9 @@ final class Commands {
         account -> {
           Request named;
           try {
-            named = ContractNames.resolve(request, host.views(account));
-          } catch (ApiError unclear) {
-            return refuse(request, unclear);
+            named = ContractNames.resolve(request, host, account, one -> read(one, account));
+          } catch (ContractNames.Unclear unclear) {
+            return refuse(request, unclear.why());
           }
           return read(named, account);
         });
@@ -139,15 +140,11 @@ final class Commands {
     }
     audit.requireRoom(caller);
     long key = Audit.keyOf(account, request);
-    long atRisk =
-        TradingLimits.applyTo(caller)
-            ? new TradingLimits(host).admit(caller, account, command, key)
-            : 0;
     AuditEntry.Builder entry =
         audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
     entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
     Accepted accepted = new Accepted(caller, request, account, command, id, entry.build());
-    audit.asked(entry.setRequest(request).setAtRisk(atRisk));
+    audit.asked(entry.setRequest(request));
     return accepted;
   }
 
@@ -209,18 +206,28 @@ final class Commands {
           .submit(accepted.account(), request.getRequestId(), mark, request.getBulk(), callback);
       return;
     }
-    if (accepted.command() instanceof Command.Update update && request.getBulk()) {
+    boolean limited = TradingLimits.applyTo(accepted.caller()) && !Audit.isCounted(request);
+    if (accepted.command() instanceof Command.Update update && request.getBulk() && !limited) {
       host.submitBulk(accepted.account(), request.getRequestId(), update, callback);
       return;
     }
+    BiConsumer<Command, Consumer<Reply>> party =
+        (command, reply) ->
+            host.submit(
+                accepted.account(),
+                request.getRequestId(),
+                limited && command instanceof Command.Once once
+                    ? new Command.Limited(once, TradingLimits.of(host, accepted.caller()))
+                    : command,
+                reply);
     if (accepted.command() instanceof Command.Open open
         && request.getOpen().getTerms().hasForward()
         && ForwardRules.isForward(open.rules())) {
-      EarlierOpens.submit(host, accepted.account(), request.getRequestId(), open, callback);
+      EarlierOpens.submit(party, open, callback);
       return;
     }
     if (!request.hasSetPolicy() && !request.hasPublish()) {
-      host.submit(accepted.account(), request.getRequestId(), accepted.command(), callback);
+      party.accept(accepted.command(), callback);
       return;
     }
     Change change = new Change(accepted.account(), request.getCommandCase());

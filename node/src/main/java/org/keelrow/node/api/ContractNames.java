@@ -1,10 +1,17 @@
 package org.keelrow.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
@@ -12,6 +19,9 @@ import org.keelrow.protocol.party.Views;
 /** Lets a contract's reference stand for its id. Finding it reads the party's whole book. */
 final class ContractNames {
   private static final Pattern ID = Pattern.compile("[0-9a-fA-F]{64}");
+
+  /** Longer than a client's id may be, so that the two never meet. */
+  private static final String ID_PREFIX = "reference/".repeat(11);
 
   private ContractNames() {}
 
@@ -24,10 +34,68 @@ final class ContractNames {
     return !name.isEmpty() && !isId(name);
   }
 
-  /** The same request with the contract's id. */
-  static Request resolve(Request request, Views views) {
+  /** The reference stood for no single contract when its request was first tried. */
+  static final class Unclear extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Unclear(ApiError why) {
+      super(why);
+    }
+
+    ApiError why() {
+      return (ApiError) requireNonNull(getCause());
+    }
+  }
+
+  /**
+   * The same request with the contract's id. What the reference first stands for is saved under an
+   * id of its own, so that every try means the same contract whatever has opened since. It blocks.
+   *
+   * @param reader gives the command of a request that has an id
+   */
+  static Request resolve(Request request, Host host, int account, Function<Request, Command> reader)
+      throws Unclear {
+    Hash now = Hash.ZERO;
+    ApiError unclear =
+        new ApiError(
+            ErrorCode.NOT_FOUND,
+            "no single contract had this reference when this request was first tried");
+    try {
+      now = meaning(request, host.views(account), reader);
+    } catch (ApiError refused) {
+      unclear = refused;
+    }
+    var first = new Command.FirstMeaning(now, new Blob(nameIn(request).getBytes(UTF_8)));
+    Hash contract =
+        new Notes(host, account).save(ID_PREFIX + request.getRequestId(), first).subject();
+    if (contract.isZero()) {
+      throw new Unclear(unclear);
+    }
+    return withId(request, contract);
+  }
+
+  /** A request that the party knows already, by the id or from an older release, keeps its own. */
+  private static Hash meaning(Request request, Views views, Function<Request, Command> reader) {
+    String reference = nameIn(request);
+    List<Hash> known = new ArrayList<>();
+    if (views.knows(request.getRequestId())) {
+      views.contracts(
+          Hash.ZERO,
+          view ->
+              !(view.reference().equals(reference)
+                  && reader.apply(withId(request, view.address())) instanceof Command.Once command
+                  && views.outcome(request.getRequestId(), Views.digestOf(command), Hash.ZERO)
+                      != null
+                  && known.add(view.address())));
+    }
     // An asker chooses its asks' ids, and could use one again in a later offer under the reference.
-    String id = find(views, nameIn(request), request.getDecide().getApprove()).address().toString();
+    return known.isEmpty()
+        ? find(views, reference, request.getDecide().getApprove()).address()
+        : known.getFirst();
+  }
+
+  private static Request withId(Request request, Hash contract) {
+    String id = contract.toString();
     Request.Builder named = request.toBuilder();
     switch (request.getCommandCase()) {
       case UPDATE -> named.getUpdateBuilder().setContract(id);

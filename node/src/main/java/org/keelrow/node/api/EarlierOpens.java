@@ -1,7 +1,7 @@
 package org.keelrow.node.api;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.keelrow.node.Host;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.rules.Refusal;
@@ -17,14 +17,12 @@ final class EarlierOpens {
 
   /** The second try cannot open anything, since its id is known to be in use. */
   static void submit(
-      Host host, int account, String requestId, Command.Open open, Consumer<Reply> callback) {
-    host.submit(
-        account,
-        requestId,
+      BiConsumer<Command, Consumer<Reply>> party, Command.Open open, Consumer<Reply> callback) {
+    party.accept(
         open,
         reply -> {
           if (reply instanceof Reply.Failed failed && failed.code() == Refusal.REQUEST_REUSED) {
-            host.submit(account, requestId, asFirstSent(open), callback);
+            party.accept(asFirstSent(open), callback);
           } else {
             callback.accept(reply);
           }

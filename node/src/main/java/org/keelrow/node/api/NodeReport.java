@@ -32,7 +32,7 @@ final class NodeReport {
         .setRenewals(counters.renewals())
         .setUptimeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos))
         .setParams(LedgerReport.show(host.network().params()))
-        .setCaller(caller.show())
+        .setCaller(TradingLimits.withUse(host, caller))
         .build();
   }
 }

@@ -11,6 +11,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
 
 /** What the API saves among one party's records: its blotter's rows and, after them, its quotes. */
 record Notes(Host host, int account) {
@@ -32,12 +33,18 @@ record Notes(Host host, int account) {
 
   /** Blocks until they are saved, and so is every earlier command. An empty value deletes. */
   void put(Map<Blob, Blob> notes) {
+    save("notes", new Command.PutNotes(notes));
+  }
+
+  /** The same for any command that is done when it is saved. */
+  Reply.Done save(String requestId, Command command) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    host.submit(account, "notes", new Command.PutNotes(notes), reply::complete);
-    if (reply.orTimeout(SAVE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join()
-        instanceof Reply.Failed failed) {
-      throw failed.code().because(failed.detail());
-    }
+    host.submit(account, requestId, command, reply::complete);
+    return switch (reply.orTimeout(SAVE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join()) {
+      case Reply.Done done -> done;
+      case Reply.Failed failed -> throw failed.code().because(failed.detail());
+      default -> throw Refusal.OVERLOADED.because("the party's queue is full");
+    };
   }
 
   private static boolean isQuote(Blob id) {

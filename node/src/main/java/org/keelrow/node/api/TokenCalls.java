@@ -25,7 +25,7 @@ record TokenCalls(Access access, Tokens tokens, Audit audit) {
 
   AccessToken update(Caller operator, AccessToken change) {
     operator.require(Role.OPERATOR);
-    return recorded(operator, "update_token", tokens.update(change));
+    return recorded(operator, "update_token", withUse(tokens.update(change)));
   }
 
   AccessToken revoke(Caller operator, String id) {
@@ -44,6 +44,7 @@ record TokenCalls(Access access, Tokens tokens, Audit audit) {
                         only == null
                             || token.getRole() == Role.MONITOR
                             || token.getParty().equals(access.names().nameOf(only)))
+                .map(this::withUse)
                 .toList())
         .build();
   }
@@ -54,6 +55,11 @@ record TokenCalls(Access access, Tokens tokens, Audit audit) {
         ? audit.page(null, query)
         : audit.page(
             access.names().nameOf(access.party(caller, query.getParty(), Role.ADMIN)), query);
+  }
+
+  private AccessToken withUse(AccessToken token) {
+    Caller caller = tokens.withId(token.getId());
+    return caller == null ? token : TradingLimits.withUse(access.host(), caller);
   }
 
   private AccessToken recorded(Caller operator, String action, AccessToken token) {

@@ -117,7 +117,7 @@ final class Tokens {
       caller.change(before);
       throw unsaved;
     }
-    return caller.show();
+    return caller.token();
   }
 
   private static AccessToken changed(AccessToken.Builder token, AccessToken change) {
@@ -160,7 +160,7 @@ final class Tokens {
   }
 
   List<AccessToken> all() {
-    return issued.values().stream().map(Caller::show).toList();
+    return issued.values().stream().map(Caller::token).toList();
   }
 
   /** Null for the operator's, and for one that is revoked. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
@@ -23,7 +24,7 @@ final class TradeImport {
   private final Map<String, Long> lines = new HashMap<>();
   private final List<TradeNote> changes = new ArrayList<>();
   private final BlotterReceipt.Builder receipt = BlotterReceipt.newBuilder();
-  private long collateral;
+  private final List<Trade> commitments = new ArrayList<>();
 
   TradeImport(TradeFile file, TradeMatching matching, Function<String, @Nullable TradeNote> saved) {
     this.file = file;
@@ -55,9 +56,9 @@ final class TradeImport {
     return changes;
   }
 
-  /** This desk's collateral in the trades that are new, have new terms or had expired. */
-  long collateral() {
-    return collateral;
+  /** What the trades could cost that are new, have new terms or are renewed. */
+  LongUnaryOperator riskAtRate() {
+    return TradingLimits.riskOf(commitments, matching);
   }
 
   Iterable<String> tradeIds() {
@@ -77,11 +78,8 @@ final class TradeImport {
     }
     TradeNote known = saved.apply(entered.id());
     TradeNote next = merge(row, known, entered);
-    if (next.state() == State.ENTERED
-        && (known == null
-            || known.state() == State.EXPIRED
-            || !known.trade().equals(next.trade()))) {
-      collateral += next.trade().ownCollateral();
+    if (commits(known, next)) {
+      commitments.add(next.trade());
     }
     if (next.equals(known)) {
       receipt.setUnchanged(receipt.getUnchanged() + 1);
@@ -98,6 +96,17 @@ final class TradeImport {
     if (file.upload().getDryRun() && receipt.getRowsCount() < MOST_SHOWN) {
       receipt.addRows(next.show(file.names()));
     }
+  }
+
+  /** Whether the import lets a trade open that could not have, or could not have for so long. */
+  private static boolean commits(@Nullable TradeNote known, TradeNote next) {
+    return next.state() != State.CANCELLED
+        && next.state() != State.EXPIRED
+        && (known == null
+            || known.state() == State.EXPIRED
+            || !known.trade().equals(next.trade())
+            || known.until() != next.until()
+            || known.pricedAt() != next.pricedAt());
   }
 
   /** A cancelled row stays so until its terms change, since a daily file may still have it. */

@@ -3,7 +3,6 @@ package org.keelrow.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,14 +17,11 @@ import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.AuditPage;
 import org.keelrow.api.v1.AuditQuery;
-import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result.Outcome;
-import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.rules.Refusal;
 
-/** What tokens did, how much they may put at risk, and when they end. */
+/** What tokens did, and when they end. */
 @Timeout(60)
 class AuditTest extends ScriptedApiTestBase {
   @Test
@@ -67,27 +63,6 @@ class AuditTest extends ScriptedApiTestBase {
   }
 
   @Test
-  void aTradingTokensLimitCountsOpensAndRowsAndOutlastsARestart() {
-    AccessToken trader = token("alice", Role.TRADING);
-    host.script = _ -> new Reply.Failed(Refusal.NO_PATH, "none");
-    assertThat(open(trader, "failed", 60_000_00)).isEqualTo(ErrorCode.NO_PATH);
-    host.script = _ -> Reply.Done.with(1);
-    assertThat(open(trader, "one", 60_000_00)).isEqualTo(ErrorCode.NO_ERROR);
-    assertThat(open(trader, "two", 60_000_00)).isEqualTo(ErrorCode.FORBIDDEN);
-    upload(trader, "T1", 30_000);
-    stop();
-    start();
-    assertThat(open(trader, "one", 60_000_00)).isEqualTo(ErrorCode.NO_ERROR);
-    assertThat(open(trader, "three", 10_000_01)).isEqualTo(ErrorCode.FORBIDDEN);
-    assertRefused(ErrorCode.FORBIDDEN, () -> upload(trader, "T2", 10_001));
-    assertThat(host.submitted).noneMatch(sent -> sent.requestId().equals("three"));
-
-    var more = AccessToken.newBuilder().setId(trader.getId()).setDailyLimit(200_000_00);
-    assertThat(operator.calls().updateToken(more.build()).getAtRisk()).isEqualTo(90_000_00);
-    assertThat(open(trader, "three", 10_000_01)).isEqualTo(ErrorCode.NO_ERROR);
-  }
-
-  @Test
   void aTokenExpiresAlsoOnItsOpenStreamsUntilItIsExtended() throws Exception {
     AccessToken token = token("alice", Role.TRADING);
     assertThat(token.getExpiresAt()).isNotEmpty();
@@ -102,21 +77,6 @@ class AuditTest extends ScriptedApiTestBase {
     assertRefused(ErrorCode.UNAUTHENTICATED, () -> trader.calls().execute(mark("").build()));
     operator.calls().updateToken(change.setLifetimeMs(0).build());
     assertThat(trader.calls().execute(mark("").build()).getOutcome()).isEqualTo(Outcome.DONE);
-  }
-
-  private ErrorCode open(AccessToken token, String id, long collateral) {
-    Request.Builder open = open().setRequestId(id);
-    open.getOpenBuilder().getTermsBuilder().getForwardBuilder().setBuyerCollateral(collateral);
-    return client(token.getSecret()).calls().execute(open.build()).getCode();
-  }
-
-  private void upload(AccessToken token, String id, long dollars) {
-    String csv =
-        "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral\n"
-            + "%s,bob,sell,C5,2099-03,5,day,900,%d,1\n".formatted(id, dollars);
-    var upload = BlotterUpload.newBuilder().setPublisher("carol");
-    upload.setCsv(ByteString.copyFromUtf8(csv));
-    assertThat(client(token.getSecret()).calls().importBlotter(upload.build()).getSaved()).isTrue();
   }
 
   private static List<AuditEntry> trail(KeelrowClient client) {

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.Result;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.protocol.crypto.Hash;
@@ -35,12 +37,17 @@ class TokensTest {
   }
 
   @Test
-  void aDaysUseEndsADayLaterAndARepeatCountsOnce() {
-    DailyUse use = new DailyUse();
-    assertThat(use.raise(1, 60, 100, 0)).isEqualTo(60);
-    assertThat(use.raise(1, 60, 100, 1)).isZero();
-    assertThat(use.raise(2, 60, 100, 86_399_999)).isEqualTo(-1);
-    assertThat(use.raise(2, 60, 100, 86_400_000)).isEqualTo(60);
+  void whatOnlyAnOlderTrailCountedCountsForADay() {
+    EarlierUse use = new EarlierUse();
+    use.read(AuditEntry.newBuilder().setKey(1).setRequestId("a").setAtRisk(60).build());
+    use.read(AuditEntry.newBuilder().setKey(2).setRequestId("b").setAtRisk(7).build());
+    use.read(AuditEntry.newBuilder().setKey(2).setRequestId("b").setAtRisk(-7).build());
+    var done = AuditEntry.newBuilder().setOutcome(Result.Outcome.DONE);
+    use.read(done.clone().setKey(3).setAction("import_blotter").setAtRisk(5).build());
+    use.read(done.clone().setAction("import_blotter").setAtRisk(1000).build());
+    use.read(done.clone().setKey(4).setRequestId("c").setAtRisk(1000).build());
+    assertThat(use.total(86_399_999)).isEqualTo(65);
+    assertThat(use.total(86_400_000)).isZero();
   }
 
   @Test

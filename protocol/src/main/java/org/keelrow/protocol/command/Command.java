@@ -2,6 +2,7 @@ package org.keelrow.protocol.command;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
@@ -14,6 +15,11 @@ import org.keelrow.protocol.doc.Domain;
 
 /** What a party's owner asks of it. Each says when its {@link Reply.Done} comes. */
 public sealed interface Command {
+  /** The command without any limit that it is held to. */
+  default Command asGiven() {
+    return this instanceof Limited limited ? limited.command() : this;
+  }
+
   /** A command that takes effect once for its request id. The others are safe to repeat anyway. */
   sealed interface Once extends Command, Writable {}
 
@@ -302,6 +308,22 @@ public sealed interface Command {
       return Blob.EMPTY;
     }
   }
+
+  /**
+   * Saves the contract that a request's reference first stood for, or zero if it was unclear. Every
+   * reply has that as its subject.
+   */
+  record FirstMeaning(Hash contract, Blob asked) implements Derived {}
+
+  /** A command whose deal, if it makes one, counts against a token's limit. */
+  record Limited(Once command, TokenLimit limit) implements Command {}
+
+  /**
+   * Counts against a token's limit the opens that its host will make later. Done when saved.
+   *
+   * @param centsAtRate the most that they could cost, given the most that the hubs may charge
+   */
+  record CountOpens(TokenLimit limit, LongUnaryOperator centsAtRate) implements Command {}
 
   /**
    * Saves the host's own data, such as a blotter, as records of kind NOTE. Done when saved.

@@ -5,6 +5,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
+import org.keelrow.protocol.doc.LeaseTerms;
 
 /** What a party does unprompted. A hub's rate and size limits are in its published offer. */
 public record Policy(
@@ -78,6 +79,11 @@ public record Policy(
         long maxRatePpm,
         boolean reroute) {
       this(trustAnyone, trusted, markBandPpm, maxRatePpm, reroute, 0);
+    }
+
+    /** The most that the hubs can come to charge for an open that names no price. */
+    public long dearestPathPpm() {
+      return LeaseTerms.MAX_HUBS * maxRatePpm + rateRisePpm;
     }
   }
 

@@ -10,6 +10,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.account.Account;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -37,11 +38,11 @@ final class Commands {
     Reply reply;
     try {
       reply =
-          Refused.ifMalformed(() -> Optional.ofNullable(start(id, requestId, command)))
+          Refused.ifMalformed(() -> Optional.ofNullable(start(id, requestId, command, null)))
               .orElse(null);
     } catch (Refused refused) {
       Reply.Failed failed = Reply.Failed.of(refused);
-      if (command instanceof Command.Once once) {
+      if (command.asGiven() instanceof Command.Once once) {
         c.requests.refused(id, once, failed);
       }
       reply = failed;
@@ -53,11 +54,14 @@ final class Commands {
     }
   }
 
-  private @Nullable Reply start(long id, String requestId, Command command) {
+  private @Nullable Reply start(
+      long id, String requestId, Command command, @Nullable TokenLimit limit) {
     Account account = machines.account;
     return switch (command) {
-      case Command.Open open -> machines.contracts.onOpen(id, requestId, open);
-      case Command.OnContract on -> machines.contracts.onCommand(id, on);
+      case Command.Limited limited -> start(id, requestId, limited.command(), limited.limit());
+      case Command.CountOpens opens -> countOpens(id, opens);
+      case Command.Open open -> machines.contracts.onOpen(id, requestId, open, limit);
+      case Command.OnContract on -> machines.contracts.onCommand(id, on, limit);
       case Command.HandOff handOff -> handOff(id, handOff);
       case Command.DeclineRenewal decline ->
           c.requests.atOnce(id, decline, () -> machines.leases.onDeclineRenewal(decline.lease()));
@@ -84,6 +88,8 @@ final class Commands {
               });
       case Command.FirstTry first ->
           c.requests.atOnce(id, first, () -> Reply.Done.with(first.height()));
+      case Command.FirstMeaning first ->
+          c.requests.atOnce(id, first, () -> new Reply.Done(first.contract(), c.height(), null));
       case Command.PutNotes put -> putNotes(put.notes());
       case Command.Summarise _ -> throw new IllegalArgumentException("a summary does not queue");
     };
@@ -125,6 +131,12 @@ final class Commands {
     c.self.setPolicy(policy);
     machines.channels.onPolicy(startsDraining);
     return Reply.Done.with(c.height());
+  }
+
+  private Reply countOpens(long id, Command.CountOpens opens) {
+    long cents = opens.centsAtRate().applyAsLong(c.policy().trading().dearestPathPpm());
+    c.requests.uses.spend(c, opens.limit(), id, cents, () -> {});
+    return Reply.Done.with(cents);
   }
 
   private Reply putNotes(Map<Blob, Blob> notes) {

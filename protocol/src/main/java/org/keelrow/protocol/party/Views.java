@@ -20,6 +20,7 @@ import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.party.core.TokenUses;
 import org.keelrow.protocol.party.lease.LeaseViews;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
@@ -52,6 +53,12 @@ public final class Views {
   public @Nullable ContractView contract(Hash address) {
     byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
     return value == null ? null : contractIn(address, value);
+  }
+
+  /** Whether a request id has a record. */
+  public boolean knows(String requestId) {
+    long id = Requests.idOf(account, requestId);
+    return store.get(Records.key(account, Records.Kind.REQUEST, id)) != null;
   }
 
   /** What {@link #outcome} knows a command by. */
@@ -89,6 +96,16 @@ public final class Views {
       return new Reply.Failed(Refusal.DISPUTED, "the contract froze at an earlier version");
     }
     return done != null ? done : request.failed();
+  }
+
+  /** How much of its daily limit a token has used at this height. */
+  public long tokenUse(String token, long height) {
+    return TokenUses.saved(store, account, token, height, params);
+  }
+
+  /** What one request counts for against a token's limit. */
+  public long tokenUse(String token, String requestId) {
+    return TokenUses.saved(store, account, token, Requests.idOf(account, requestId));
   }
 
   /** A note that {@code Command.PutNotes} saved. */

@@ -33,7 +33,9 @@ public enum Refusal {
   /** A repeat is too old to tell whether an earlier try was done. */
   TOO_OLD,
   /** The contract has changed since the version that an ask was made on. */
-  STALE;
+  STALE,
+  /** The limits of the token that asks forbid it. No party sends this to another. */
+  FORBIDDEN;
 
   private static final Refusal[] VALUES = values();
 

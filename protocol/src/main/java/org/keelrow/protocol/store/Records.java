@@ -41,7 +41,8 @@ public final class Records {
     EVENTS,
     NOTE,
     TERMS,
-    INSTALMENT
+    INSTALMENT,
+    TOKEN_USE
   }
 
   private Records() {}

@@ -29,7 +29,8 @@ public final class RecordCodecs {
       case REQUEST ->
           RequestState.decode(ByteBuffer.wrap(Records.id(key)).getLong(), value).encode();
       case EVENTS -> Records.begin(null).list(Journal.decode(value)).toBytes();
-      case NOTE, INSTALMENT -> throw new IllegalArgumentException("the layout is the host's");
+      case NOTE, INSTALMENT, TOKEN_USE ->
+          throw new IllegalArgumentException("only a host has it written");
     };
   }
 

@@ -30,7 +30,8 @@ final class ContractCommands {
         open.terms(c.account, requestId), Side.FIRST, open.reference(), open.route().stay());
   }
 
-  static @Nullable Reply open(ContractContext c, long id, Command.Open open, ContractState fresh) {
+  static @Nullable Reply open(
+      ContractContext c, long id, Command.Open open, ContractState fresh, TokenDeals deals) {
     ContractState known = c.contracts.get(fresh.address);
     if (known == null) {
       c.requests.begin(id, open);
@@ -41,10 +42,15 @@ final class ContractCommands {
       Refusal.INVALID.unless(
           doubt.isEmpty(),
           doubt + ". If the terms are right, confirm them (--confirm on the command line)");
-      References.claim(c, fresh);
-
-      c.contracts.add(fresh);
-      ContractAsks.ask(c, fresh, step, open.route(), open.scope());
+      deals.make(
+          fresh,
+          step,
+          open.scope().ratePpm(),
+          () -> {
+            References.claim(c, fresh);
+            c.contracts.add(fresh);
+            ContractAsks.ask(c, fresh, step, open.route(), open.scope());
+          });
     } else if (isRepeat(c, known, id, open)) {
       return underWay(known, id);
     } else if (known.phase() instanceof Phase.Failed failed) {
@@ -55,7 +61,8 @@ final class ContractCommands {
     return null;
   }
 
-  static @Nullable Reply update(ContractContext c, long id, Command.Update update) {
+  static @Nullable Reply update(
+      ContractContext c, long id, Command.Update update, TokenDeals deals) {
     ContractState contract = find(c, update.contract());
     ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
     Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
@@ -75,22 +82,30 @@ final class ContractCommands {
     if (manner != ContractRules.Manner.NEGOTIATED) {
       Refusal.OVERLOADED.unless(
           contract.inFlight.queue.size() < MOST_QUEUED, "too many updates wait for the other end");
-      contract.inFlight.queue.put(StepId.of(step), step);
-      contract.markReady();
+      deals.make(
+          contract,
+          step,
+          null,
+          () -> {
+            contract.inFlight.queue.put(StepId.of(step), step);
+            contract.markReady();
+          });
     } else if (!needsMore(c, contract, step)) {
-      ask(c, contract, step, Route.ANY, update.scope());
+      ask(c, contract, step, Route.ANY, update.scope(), deals);
     } else {
       ask(
           c,
           contract,
           new Step(contract.side, id, Step.Kind.MOVE, update.operation(), 0, Hash.ZERO),
           Route.ANY,
-          update.scope());
+          update.scope(),
+          deals);
     }
     return null;
   }
 
-  static @Nullable Reply settle(ContractContext c, long id, Command.Settle settle) {
+  static @Nullable Reply settle(
+      ContractContext c, long id, Command.Settle settle, TokenDeals deals) {
     ContractState contract = find(c, settle.contract());
     if (isRepeat(c, contract, id, settle)) {
       return underWay(contract, id);
@@ -111,11 +126,13 @@ final class ContractCommands {
         contract,
         new Step(contract.side, id, Step.Kind.SETTLE, Blob.EMPTY, gain, Hash.ZERO),
         Route.ANY,
-        settle.scope());
+        settle.scope(),
+        deals);
     return null;
   }
 
-  static @Nullable Reply reroute(ContractContext c, long id, Command.Reroute reroute) {
+  static @Nullable Reply reroute(
+      ContractContext c, long id, Command.Reroute reroute, TokenDeals deals) {
     ContractState contract = find(c, reroute.contract());
     if (isRepeat(c, contract, id, reroute)) {
       return underWay(contract, id);
@@ -126,7 +143,7 @@ final class ContractCommands {
         contract.side == Side.FIRST
             || (reroute.scope().ratePpm() == null && !reroute.route().stay()),
         "the other end pays the hubs, so only it can name a price or choose to stay");
-    ask(c, contract, step, reroute.route(), reroute.scope());
+    ask(c, contract, step, reroute.route(), reroute.scope(), deals);
     return null;
   }
 
@@ -150,10 +167,24 @@ final class ContractCommands {
     return null;
   }
 
-  static Reply.Done decide(ContractContext c, Command.Decide decide) {
-    ContractAsks.decide(
-        c, find(c, decide.contract()), decide.ask(), decide.approve(), decide.reason());
+  static Reply.Done decide(ContractContext c, Command.Decide decide, TokenDeals deals) {
+    ContractState contract = find(c, decide.contract());
+    Ask ask = contract.asks.get(new StepId(contract.side.other(), decide.ask()));
+    Runnable decision =
+        () -> ContractAsks.decide(c, contract, decide.ask(), decide.approve(), decide.reason());
+    if (decide.approve() && ask != null && ask.stage() == Ask.Stage.WAITING) {
+      AskBases.requireCurrent(!AskBases.isStale(contract, ask));
+      deals.make(contract, ask.step(), null, decision);
+    } else {
+      decision.run();
+    }
     return new Reply.Done(decide.contract(), c.height(), null);
+  }
+
+  static Reply.Done acceptRate(ContractContext c, Command.AcceptRate accept, TokenDeals deals) {
+    ContractState contract = find(c, accept.contract());
+    deals.make(contract, null, accept.ratePpm(), () -> HubPrices.accept(c, accept));
+    return new Reply.Done(contract.address, c.height(), null);
   }
 
   static Reply.Done withdrawAsk(ContractContext c, Command.WithdrawAsk ask) {
@@ -170,9 +201,15 @@ final class ContractCommands {
   }
 
   private static void ask(
-      ContractContext c, ContractState contract, Step step, Route route, Ask.Scope scope) {
+      ContractContext c,
+      ContractState contract,
+      Step step,
+      Route route,
+      Ask.Scope scope,
+      TokenDeals deals) {
     ContractAsks.tryOut(c, contract, step);
-    ContractAsks.ask(c, contract, step, route, scope);
+    deals.make(
+        contract, step, scope.ratePpm(), () -> ContractAsks.ask(c, contract, step, route, scope));
   }
 
   /** Not measured against the lease's stakes: a move to a smaller lease may be under way. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.Setup;
@@ -107,27 +108,30 @@ public final class ContractMachine extends Machine<ContractState> {
   }
 
   /** Gives the reply, or null if that is still to come. */
-  public @Nullable Reply onOpen(long id, String requestId, Command.Open open) {
+  public @Nullable Reply onOpen(
+      long id, String requestId, Command.Open open, @Nullable TokenLimit limit) {
     ContractState fresh = ContractCommands.draft(c, requestId, open);
     catchUp(fresh.address);
-    return ContractCommands.open(c, id, open, fresh);
+    return ContractCommands.open(c, id, open, fresh, new TokenDeals(c, id, limit));
   }
 
   /** Likewise. */
-  public @Nullable Reply onCommand(long id, Command.OnContract command) {
+  public @Nullable Reply onCommand(
+      long id, Command.OnContract command, @Nullable TokenLimit limit) {
     catchUp(command.contract());
     SetAside.refuse(c, c.contracts.get(command.contract()), command);
+    TokenDeals deals = new TokenDeals(c, id, limit);
     return switch (command) {
-      case Command.Update update -> ContractCommands.update(c, id, update);
-      case Command.Settle settle -> ContractCommands.settle(c, id, settle);
-      case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute);
+      case Command.Update update -> ContractCommands.update(c, id, update, deals);
+      case Command.Settle settle -> ContractCommands.settle(c, id, settle, deals);
+      case Command.Reroute reroute -> ContractCommands.reroute(c, id, reroute, deals);
       case Command.Freeze freeze -> ContractCommands.freeze(c, id, freeze);
       case Command.Decide decide ->
-          c.requests.atOnce(id, decide, () -> ContractCommands.decide(c, decide));
+          c.requests.atOnce(id, decide, () -> ContractCommands.decide(c, decide, deals));
       case Command.WithdrawAsk ask ->
           c.requests.atOnce(id, ask, () -> ContractCommands.withdrawAsk(c, ask));
       case Command.AcceptRate accept ->
-          c.requests.atOnce(id, accept, () -> HubPrices.accept(c, accept));
+          c.requests.atOnce(id, accept, () -> ContractCommands.acceptRate(c, accept, deals));
     };
   }
 

@@ -10,7 +10,6 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
-import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
@@ -142,7 +141,7 @@ final class HubPrices {
     }
   }
 
-  static Reply.Done accept(ContractContext c, Command.AcceptRate accept) {
+  static void accept(ContractContext c, Command.AcceptRate accept) {
     ContractState contract = ContractCommands.find(c, accept.contract());
     Refusal.WRONG_STATE.unless(contract.side == Side.FIRST, "the other end pays the hubs");
     Refusal.WRONG_STATE.unless(contract.isOpened(), "the contract is not open yet");
@@ -159,7 +158,6 @@ final class HubPrices {
             .ifPresent(hub -> ContractMoves.leave(c, contract, backing.address(), hub));
       }
     }
-    return new Reply.Done(contract.address, c.height(), null);
   }
 
   /** Such as {@code 8.25%}. */

@@ -25,6 +25,7 @@ public final class Requests {
   private final LedgerTime time;
   private final Outbox outbox;
   public final Table<Long, RequestState> table;
+  public final TokenUses uses;
   private final Map<Long, List<Long>> waiters = new HashMap<>();
 
   /** The requests that wait for one thing, such as a claim. A repeat after a restart joins anew. */
@@ -36,6 +37,7 @@ public final class Requests {
   Requests(Store store, int account, Batches batches, LedgerTime time, Outbox outbox) {
     this.time = time;
     this.outbox = outbox;
+    uses = new TokenUses(store, account, outbox);
     table =
         new Table<>(
             batches,
@@ -162,6 +164,8 @@ public final class Requests {
   public void resolve(long id, Reply reply, boolean alreadySaved) {
     if (reply instanceof Reply.Failed failed) {
       remember(id, failed);
+      // Only now is it sure that no signature on it can stand.
+      uses.giveBack(id);
     }
     List<Long> tickets = waiters.remove(id);
     if (tickets != null) {
