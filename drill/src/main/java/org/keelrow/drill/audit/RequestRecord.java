@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.drill.market.Deal;
@@ -64,8 +65,8 @@ final class RequestRecord implements Observer {
         confirmed(promise, sent, result.getNumber());
       } else {
         promise.troubled = true;
-        // A node that restarts can lose the first reply to a request, and refuse its repeat.
-        if (outages.since(call.party(), call.dueNanos())) {
+        // No other failure can follow a try that took effect.
+        if (result.getCode() == ErrorCode.TOO_OLD) {
           promise.doubt(request);
         }
       }

@@ -22,15 +22,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelPage;
 import org.keelrow.api.v1.ContractPage;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.Lease;
 import org.keelrow.api.v1.LeasePage;
+import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.drill.load.Opening;
 import org.keelrow.drill.local.LocalNetwork;
 import org.keelrow.drill.market.Market;
+import org.keelrow.drill.run.Call;
 import org.keelrow.drill.run.Contract;
 import org.keelrow.drill.run.Requests;
 import org.keelrow.drill.run.Run;
@@ -194,6 +197,29 @@ class PlantedErrorsTest {
     JsonNode audit =
         audit(contract(held -> held.getStateBuilder().getForwardBuilder().setMark(firstMark)));
     assertThat(audit.path("confirmed_lost").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aRequestThatFailedMayNotTakeEffectEvenAfterAnOutage() {
+    RequestRecord requests =
+        new RequestRecord(evidence.ledger(), new Findings(_ -> {}), (_, _) -> true);
+    Result.Builder opened =
+        Result.newBuilder().setOutcome(Result.Outcome.DONE).setId(marked.id().toString());
+    tell(requests, Request.newBuilder().setOpen(OpenContract.getDefaultInstance()), opened);
+    Result.Builder failed = Result.newBuilder().setOutcome(Result.Outcome.FAILED);
+    tell(requests, Requests.mark(marked.id(), 7), failed.setCode(ErrorCode.EXPIRED));
+    tell(requests, Requests.settle(marked.id(), 8), failed.setCode(ErrorCode.CONTRACT_ENDED));
+    tell(requests, Requests.mark(marked.id(), 9), failed.setCode(ErrorCode.TOO_OLD));
+
+    Promise promise = Objects.requireNonNull(requests.promise(marked.id()));
+    assertThat(promise.possibleMarks()).contains(9L).doesNotContain(7L);
+    assertThat(promise.gainsInDoubt()).isEmpty();
+  }
+
+  private static void tell(RequestRecord requests, Request.Builder request, Result.Builder result) {
+    Call call = new Call(marked.deal().first(), request.build(), marked.deal(), 0);
+    requests.onSent(call);
+    requests.onResult(call, result.build(), 0);
   }
 
   @Test
