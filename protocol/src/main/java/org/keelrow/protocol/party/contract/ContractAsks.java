@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.List;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -148,22 +149,32 @@ final class ContractAsks {
     }
   }
 
-  /** Only a signature binds, so until this end has given one it may change its mind. */
+  /**
+   * Only a signature binds, so until this end has given one it may change its mind. The other end
+   * chooses its own ids and could copy one of this end's, so an id may stand for two.
+   */
   static void withdraw(ContractContext c, ContractState contract, long id) {
-    Ask own = contract.asks.get(new StepId(contract.side, id));
-    Ask ask = own != null ? own : contract.asks.get(new StepId(contract.side.other(), id));
-    if (ask == null || (own == null && ask.stage() != Ask.Stage.GRANTED)) {
-      throw Refusal.NOT_FOUND.because("this end has no open ask or approval with this id");
+    List<Ask> asks =
+        contract.asks.all().stream()
+            .filter(ask -> ask.step().id() == id)
+            .filter(ask -> ask.step().by() == contract.side || ask.stage() == Ask.Stage.GRANTED)
+            .toList();
+    Refusal.NOT_FOUND.unless(!asks.isEmpty(), "this end has no open ask or approval with this id");
+    for (Ask ask : asks) {
+      StepId step = StepId.of(ask.step());
+      Refusal.WRONG_STATE.unless(
+          !contract.isPending(step)
+              && contract.overtaken(step) == null
+              && !Endings.isByRelease(contract, ask),
+          "too late: this end has signed it");
     }
-    StepId step = StepId.of(ask.step());
-    Refusal.WRONG_STATE.unless(
-        !contract.isPending(step)
-            && contract.overtaken(step) == null
-            && !Endings.isByRelease(contract, ask),
-        "too late: this end has signed it");
-    if (own == null) {
+    asks.forEach(ask -> withdraw(c, contract, ask));
+  }
+
+  private static void withdraw(ContractContext c, ContractState contract, Ask ask) {
+    if (ask.step().by() != contract.side) {
       // The ask can outlast its approval, and trust would approve a repeat of it.
-      AskBases.shown(c, contract, id);
+      AskBases.shown(c, contract, ask.step().id());
     }
     ContractOutcomes.drop(
         c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, "withdrawn by this end"));

@@ -68,7 +68,7 @@ final class ContractCommands {
     Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
     RequestState request =
         manner == ContractRules.Manner.MARK
-            ? c.requests.find(id, update)
+            ? c.requests.findMark(id, update)
             : c.requests.tie(id, update);
     if (ContractRepeats.isRepeat(contract, id, request)) {
       return underWay(contract, id);

@@ -119,7 +119,11 @@ public final class ContractMachine extends Machine<ContractState> {
   public @Nullable Reply onCommand(
       long id, Command.OnContract command, @Nullable TokenLimit limit) {
     catchUp(command.contract());
-    SetAside.refuse(c, c.contracts.get(command.contract()), command);
+    ContractState contract = c.contracts.get(command.contract());
+    SetAside.refuse(c, contract, command);
+    if (contract != null) {
+      ContractRepeats.guardMark(c, contract, id, command);
+    }
     TokenDeals deals = new TokenDeals(c, id, limit);
     return switch (command) {
       case Command.Update update -> ContractCommands.update(c, id, update, deals);

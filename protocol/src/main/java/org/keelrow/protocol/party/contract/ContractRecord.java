@@ -147,6 +147,7 @@ public final class ContractRecord {
         in.isDone()
             ? new Resize(mayBeTooLarge ? Resize.Need.WHILE_ON_HUBS : Resize.Need.NONE, 0, 0)
             : new Resize(in.choice(NEEDS), in.id(), in.count());
+    recent = in.isDone() ? recent : RecentSteps.readMarks(in, recent);
 
     ContractState contract =
         new ContractState(
@@ -204,6 +205,7 @@ public final class ContractRecord {
     }
     Resize resize = contract.resize;
     out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
+    contract.recent.writeMarks(out);
     return out.toBytes();
   }
 

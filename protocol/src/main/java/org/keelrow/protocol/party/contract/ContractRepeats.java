@@ -6,6 +6,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.party.core.RequestState;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.ContractRules;
 
 /**
@@ -22,6 +23,24 @@ final class ContractRepeats {
     return step.kind() == Step.Kind.APPLY
         && !c.lacksRules(contract)
         && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.MARK;
+  }
+
+  /**
+   * If the command's id is that of a different mark with no record, gives that mark one. The
+   * command is then refused like any other that reuses an id.
+   */
+  static void guardMark(ContractContext c, ContractState contract, long id, Command.Once command) {
+    StepId stepId = new StepId(contract.side, id);
+    RecentSteps.Done recent = contract.recent.get(stepId);
+    Step waiting = contract.inFlight.queue.getOrDefault(stepId, contract.overtaken(stepId));
+    if (recent != null) {
+      if (recent.mark() != Requests.digestOf(command) && c.requests.table.get(id) == null) {
+        c.requests.file(id, recent.mark(), recent.number());
+      }
+    } else if (waiting != null
+        && Requests.digestOf(commandOf(contract, waiting)) != Requests.digestOf(command)) {
+      track(c, contract, waiting);
+    }
   }
 
   /** Whether the request has ended or is under way. Its reply is then thrown, or is to come. */
@@ -63,16 +82,18 @@ final class ContractRepeats {
     if (contract.recent.isFull()) {
       startFiling(c, contract);
     }
-    contract.recent.add(StepId.of(step), done.number());
+    boolean ownMark = step.by() == contract.side && isMark(c, contract, step);
+    long mark = ownMark ? Requests.digestOf(commandOf(contract, step)) : RequestState.SOME_MARK;
+    contract.recent.add(StepId.of(step), done.number(), mark);
     if (step.by() != contract.side) {
       return;
     }
-    if (!isMark(c, contract, step)) {
+    if (!ownMark) {
       if (!open || contract.recent.hasOverflowed()) {
         c.requests.remember(step.id(), done);
       }
     } else if (contract.recent.hasOverflowed()) {
-      c.requests.file(step.id(), commandOf(contract, step), done.number());
+      c.requests.file(step.id(), mark, done.number());
     }
   }
 
@@ -91,7 +112,7 @@ final class ContractRepeats {
     contract.recent.overflow();
     for (RecentSteps.Done recent : contract.recent.all()) {
       if (recent.step().by() == contract.side) {
-        c.requests.fileIfNew(recent.step().id(), recent.number());
+        c.requests.fileIfNew(recent.step().id(), recent.mark(), recent.number());
       }
     }
   }

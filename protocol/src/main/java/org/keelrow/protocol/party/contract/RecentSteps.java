@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,16 +8,23 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Stored;
 
 /** The last few steps of a contract that are in complete versions, for requests that repeat. */
 final class RecentSteps extends Stored.Part {
   static final int MOST = 8;
 
-  /** A step, and the version that has it. */
-  record Done(StepId step, long number) implements Writable {
+  /**
+   * A step, and the version that has it.
+   *
+   * @param mark the digest of its command if it is this end's mark, which may have no other record;
+   *     otherwise, or if an older release saved it, {@link RequestState#SOME_MARK}. It is stored
+   *     apart.
+   */
+  record Done(StepId step, long number, long mark) implements Writable {
     static Done read(In in) {
-      return new Done(new StepId(Side.read(in), in.i64()), in.count());
+      return new Done(new StepId(Side.read(in), in.i64()), in.count(), RequestState.SOME_MARK);
     }
 
     @Override
@@ -34,6 +42,22 @@ final class RecentSteps extends Stored.Part {
   RecentSteps(List<Done> steps, boolean overflowed) {
     this.steps = steps;
     this.overflowed = overflowed;
+  }
+
+  /** Reads what {@link #writeMarks} wrote into the steps that it is for. */
+  static List<Done> readMarks(In in, List<Done> steps) {
+    List<Done> whole = new ArrayList<>(steps);
+    whole.replaceAll(done -> in.flag() ? new Done(done.step, done.number, in.i64()) : done);
+    return whole;
+  }
+
+  void writeMarks(Out out) {
+    for (Done done : steps) {
+      out.flag(done.mark != RequestState.SOME_MARK);
+      if (done.mark != RequestState.SOME_MARK) {
+        out.i64(done.mark);
+      }
+    }
   }
 
   List<Done> all() {
@@ -58,12 +82,12 @@ final class RecentSteps extends Stored.Part {
     return null;
   }
 
-  void add(StepId id, long number) {
+  void add(StepId id, long number, long mark) {
     if (isFull()) {
       steps.removeFirst();
     }
     steps.remove(get(id));
-    steps.add(new Done(id, number));
+    steps.add(new Done(id, number, mark));
     save();
   }
 

@@ -14,7 +14,7 @@ import org.keelrow.protocol.store.Records;
 /** What a request id was used for and, once that has ended, its reply. */
 public final class RequestState extends Stored {
   /** In place of the command's digest, for a mark whose price was not kept. */
-  static final long SOME_UPDATE = 0;
+  public static final long SOME_MARK = 0;
 
   private static final int MAX_DETAIL = 1 << 16;
 
@@ -94,9 +94,15 @@ public final class RequestState extends Stored {
   }
 
   boolean isFor(Command.Once asked) {
-    return command == SOME_UPDATE
-        ? asked instanceof Command.Update
-        : command == Requests.digestOf(asked);
+    return command == Requests.digestOf(asked);
+  }
+
+  /** Keeps it for as long as any request, since another's refusal now rests on it. */
+  void keep() {
+    if (brief) {
+      brief = false;
+      save();
+    }
   }
 
   @Override

@@ -81,6 +81,9 @@ public final class Requests {
   /** The id's record, which is made if need be. Refuses an id that is another command's. */
   public RequestState tie(long id, Command.Once command) {
     RequestState known = find(id, command);
+    // Only a mark is waited for with no record, and the two would hear each other's replies.
+    Refusal.OVERLOADED.unless(
+        known != null || !waiters.containsKey(id), "a mark with this request id is under way");
     return known != null ? known : add(id, digestOf(command));
   }
 
@@ -92,6 +95,12 @@ public final class Requests {
     return known;
   }
 
+  /** The same for a mark, which may be one whose price was not kept. */
+  public @Nullable RequestState findMark(long id, Command.Update mark) {
+    RequestState known = table.get(id);
+    return known == null || known.command == RequestState.SOME_MARK ? known : find(id, mark);
+  }
+
   /** The id's record, whichever command's it is; a new one is this command's. */
   public RequestState track(long id, Command.Once command) {
     RequestState known = table.get(id);
@@ -99,16 +108,18 @@ public final class Requests {
   }
 
   /** Saves that a mark is in this version. It reads nothing, and writes as little as will do. */
-  public void file(long id, Command.Once mark, long number) {
-    fileMark(id, digestOf(mark), number);
+  public void file(long id, long digest, long number) {
+    add(id, digest).fileAsMark(number);
+    marksSinceSweep++;
   }
 
-  /** The same for a step of which only the id was kept. */
-  public void fileIfNew(long id, long number) {
+  /** The same for a step that may have a record, or whose id another request has taken since. */
+  public void fileIfNew(long id, long digest, long number) {
     RequestState known = table.get(id);
     if (known == null) {
-      fileMark(id, RequestState.SOME_UPDATE, number);
-    } else if (known.done() == null) {
+      file(id, digest, number);
+    } else if (known.done() == null
+        && (digest == RequestState.SOME_MARK || digest == known.command)) {
       remember(id, Reply.Done.with(number));
     }
   }
@@ -144,6 +155,8 @@ public final class Requests {
     RequestState request = track(id, command);
     if (request.isFor(command)) {
       remember(id, failed);
+    } else {
+      request.keep();
     }
   }
 
@@ -185,11 +198,6 @@ public final class Requests {
   /** Ends the requests that {@link #follow} this. */
   public void succeedAll(long awaited, Reply.Done done) {
     requireNonNullElse(followers.remove(awaited), Set.<Long>of()).forEach(id -> succeed(id, done));
-  }
-
-  private void fileMark(long id, long command, long number) {
-    add(id, command).fileAsMark(number);
-    marksSinceSweep++;
   }
 
   private RequestState add(long id, long command) {

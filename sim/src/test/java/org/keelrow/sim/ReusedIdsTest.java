@@ -1,0 +1,114 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PRICE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Policy;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardOperation;
+
+/** An id that stands for two things never gets one of them the other's outcome. */
+class ReusedIdsTest {
+  private final Scene scene = new Scene(1);
+  private final World world = scene.world;
+  private final Hash contract = scene.openForward(3 * LEASE);
+  private final Map<Long, Reply> replies = new HashMap<>();
+  private long tickets;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void whateverReusesAMarksIdIsRefused(int laterMarks) {
+    for (Command other : others()) {
+      String id = "mark " + tickets;
+      Reply.Done first = (Reply.Done) run(id, mark(PRICE + 1));
+      for (int i = 0; i < laterMarks; i++) {
+        run(id + "/" + i, mark(PRICE + 2));
+      }
+      scene.restart(ALICE);
+      assertReused(run(id, other));
+      assertThat(((Reply.Done) run(id, mark(PRICE + 1))).number()).isEqualTo(first.number());
+    }
+  }
+
+  @Test
+  void alsoWhileTheMarkIsUnderWay() {
+    for (Command other : others()) {
+      String id = "mark " + tickets;
+      long mark = send(id, mark(PRICE + 1));
+      assertReused(run(id, other));
+      assertThat(world.runUntil(WINDOW, () -> replies.get(mark) instanceof Reply.Done)).isTrue();
+    }
+  }
+
+  @Test
+  void anApprovalIsWithdrawnThoughTheOtherEndCopiedTheIdOfAnAsk() {
+    for (int end : List.of(ALICE, BOB)) {
+      scene.done(scene.clients.ask(end, new Command.SetPolicy(Policy.DEFAULT)));
+    }
+    run("own", new Command.Settle(contract, 5L));
+    long id = Requests.idOf(ALICE, "own");
+    Step step = new Step(Side.SECOND, id, Step.Kind.SETTLE, Blob.EMPTY, -5, Hash.ZERO);
+    long version = scene.view(ALICE, contract).version().number();
+    Ask copy = new Ask(step, Route.ANY, world.height() + 2 * WINDOW, Ask.Stage.SENT, version);
+    var request = new ContractMessage.Request(scene.view(BOB, contract).terms(), "", copy);
+    world.wires.deliver(new Wires.Letter(BOB, ALICE, request));
+    world.run(1);
+    assertThat(run("yes", new Command.Decide(contract, id, true))).isInstanceOf(Reply.Done.class);
+
+    assertThat(run("no", new Command.WithdrawAsk(contract, id))).isInstanceOf(Reply.Done.class);
+    assertThat(scene.view(ALICE, contract).asks())
+        .noneMatch(ask -> ask.stage() == Ask.Stage.GRANTED);
+  }
+
+  private List<Command> others() {
+    return List.of(
+        mark(PRICE + 50),
+        new Command.Update(contract, new ForwardOperation.Unwind(5, PRICE).toBlob()),
+        new Command.Settle(contract, 1_000L),
+        new Command.Reroute(contract, Route.ANY));
+  }
+
+  private Command mark(long price) {
+    return new Command.Update(contract, new ForwardOperation.Mark(price).toBlob());
+  }
+
+  private long send(String id, Command command) {
+    world.host(ALICE).onReply = replies::put;
+    world.host(ALICE).command(++tickets, id, command);
+    return tickets;
+  }
+
+  private Reply run(String id, Command command) {
+    long ticket = send(id, command);
+    assertThat(world.runUntil(WINDOW, () -> replies.containsKey(ticket))).as(id).isTrue();
+    return Objects.requireNonNull(replies.get(ticket));
+  }
+
+  private static void assertReused(Reply reply) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class,
+            failed -> assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED));
+  }
+}
