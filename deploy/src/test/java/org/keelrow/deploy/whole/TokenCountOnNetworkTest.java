@@ -1,7 +1,5 @@
 package org.keelrow.deploy.whole;
 
-import org.keelrow.api.v1.BlotterRow;
-import org.keelrow.api.v1.BlotterQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
@@ -12,6 +10,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.BlotterQuery;
+import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -95,7 +95,7 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     String namesake = "open { peer: 'alice' confirm: true reference: 'T1' %s }";
     done("alice", "set_policy { trust_anyone: false }");
     Result offered =
-        calls("bob").execute(request("bob", namesake.formatted(FORWARD.formatted("X"))));
+        calls("far").execute(request("far", namesake.formatted(FORWARD.formatted("X"))));
     assertThat(offered.getDetail()).contains("approval");
 
     assertThat(run(unwind).getOutcome()).isEqualTo(Outcome.PENDING);
@@ -136,12 +136,19 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
   void aRowThatIsRenewedBeforeItExpiresCounts() throws Exception {
     BlotterUpload row = row("RENEWED", "sell", "5000", "5000");
     calls("alice").importBlotter(row);
-    await("the row to wait", () -> calls("alice").listBlotter(BlotterQuery.getDefaultInstance()).getRowsList().stream()
-        .anyMatch(one -> one.getTradeId().equals("RENEWED") && one.getState() != BlotterRow.State.ENTERED));
+    await(
+        "the row to wait",
+        () ->
+            calls("alice").listBlotter(BlotterQuery.getDefaultInstance()).getRowsList().stream()
+                .anyMatch(
+                    one ->
+                        one.getTradeId().equals("RENEWED")
+                            && one.getState() != BlotterRow.State.ENTERED));
     limit(1);
     assertThat(trader().calls().importBlotter(row).getUnchanged()).isEqualTo(1);
     BlotterUpload longer = row.toBuilder().setLifetimeMs(365 * 86_400_000L).build();
-    assertThatThrownBy(() -> trader().calls().importBlotter(longer)).hasMessageContaining("FORBIDDEN");
+    assertThatThrownBy(() -> trader().calls().importBlotter(longer))
+        .hasMessageContaining("FORBIDDEN");
   }
 
   private static Request offer(String reference) throws Exception {

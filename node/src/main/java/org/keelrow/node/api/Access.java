@@ -30,6 +30,8 @@ record Access(Host host, Names names) {
   int reader(Caller caller, String named, Role least) {
     int account = party(caller, named, least);
     requireServing();
+    // Only a node that serves knows whether its records revoke the token.
+    caller.requireValid();
     if (!host.isLatestCopy()) {
       throw new ApiError(
           ErrorCode.NOT_READY,

@@ -45,6 +45,7 @@ public final class ApiServer implements AutoCloseable {
   private final EventLoopGroup loops;
   private final Blotters blotters;
   private final Audit audit;
+  private final TokenRecords tokenRecords;
   private final @Nullable ApiCertificate certificate;
 
   private ApiServer(
@@ -52,8 +53,10 @@ public final class ApiServer implements AutoCloseable {
       EventLoopGroup loops,
       Blotters blotters,
       Audit audit,
+      TokenRecords tokenRecords,
       @Nullable ApiCertificate certificate) {
     this.audit = audit;
+    this.tokenRecords = tokenRecords;
     this.certificate = certificate;
     this.blotters = blotters;
     this.loops = loops;
@@ -87,7 +90,9 @@ public final class ApiServer implements AutoCloseable {
     }
     Commands commands = new Commands(host, access, audit);
     Blotters blotters = new Blotters(host, access.names(), audit);
-    TokenCalls tokenCalls = new TokenCalls(access, tokens, audit);
+    TokenRecords tokenRecords = new TokenRecords(host, tokens);
+    tokens.beforeEachCheck(tokenRecords::catchUp);
+    TokenCalls tokenCalls = new TokenCalls(access, tokens, tokenRecords, audit);
     new PlainRoutes(access, commands).addTo(builder);
     EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(host.config().threads(), "api", true);
     Server server =
@@ -129,11 +134,12 @@ public final class ApiServer implements AutoCloseable {
     }
     blotters.resume();
     audit.start();
+    tokenRecords.start();
     host.problems().watch(tokens::expiring);
     if (certificate != null) {
       certificate.keepFresh(limits.certificateGap(), host.problems());
     }
-    ApiServer started = new ApiServer(server, loops, blotters, audit, certificate);
+    ApiServer started = new ApiServer(server, loops, blotters, audit, tokenRecords, certificate);
     LOG.info("The API is on {}:{}", settings.api().host(), started.port());
     announce(settings, started.port());
     return started;
@@ -159,6 +165,7 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     blotters.close();
     audit.close();
+    tokenRecords.close();
     if (certificate != null) {
       certificate.stop();
     }

@@ -8,11 +8,18 @@ import org.keelrow.api.v1.ErrorCode;
 /** Whoever holds one token. Open streams keep it, so that a revocation reaches them too. */
 final class Caller {
   private final EarlierUse earlierUse = new EarlierUse();
+  private final Runnable catchUp;
   private volatile AccessToken token;
   private volatile long expiresAtMs;
   private volatile boolean revoked;
 
   Caller(AccessToken token) {
+    this(token, () -> {});
+  }
+
+  /** Before each check of the token, {@code catchUp} may change or revoke it. */
+  Caller(AccessToken token, Runnable catchUp) {
+    this.catchUp = catchUp;
     this.token = token;
     this.expiresAtMs = expiryOf(token);
   }
@@ -50,7 +57,12 @@ final class Caller {
     revoked = true;
   }
 
+  boolean isStopped() {
+    return revoked;
+  }
+
   void requireValid() {
+    catchUp.run();
     if (revoked) {
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
     }

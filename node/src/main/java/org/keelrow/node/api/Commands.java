@@ -61,6 +61,8 @@ final class Commands {
    *
    * @param id the contract that an open will make; otherwise empty
    * @param entry what its entries in the audit trail share; null if it is only counted there
+   * @param early whether it came before the node served, and so before its records could revoke the
+   *     token
    */
   record Accepted(
       Caller caller,
@@ -68,7 +70,8 @@ final class Commands {
       int account,
       Command command,
       String id,
-      @Nullable AuditEntry entry) {
+      @Nullable AuditEntry entry,
+      boolean early) {
     boolean isBulk() {
       return request.getBulk() && command instanceof Command.Update;
     }
@@ -123,6 +126,7 @@ final class Commands {
   }
 
   private Accepted check(Caller caller, Request request, IntFunction<Command> reader) {
+    boolean early = !access.isServing();
     int account = access.party(caller, request.getParty(), CommandMapping.roleFor(request));
     String requestId = Inputs.text("request_id", request.getRequestId(), MAX_REQUEST_ID);
     Inputs.require(!requestId.isEmpty(), "request_id is required, so that a retry is safe");
@@ -136,14 +140,14 @@ final class Commands {
             : "";
     if (Audit.isCounted(request)) {
       audit.count(caller, account, request);
-      return new Accepted(caller, request, account, command, id, null);
+      return new Accepted(caller, request, account, command, id, null, early);
     }
     audit.requireRoom(caller);
     long key = Audit.keyOf(account, request);
     AuditEntry.Builder entry =
         audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
     entry.setContract(command instanceof Command.OnContract on ? on.contract().toString() : id);
-    Accepted accepted = new Accepted(caller, request, account, command, id, entry.build());
+    Accepted accepted = new Accepted(caller, request, account, command, id, entry.build(), early);
     audit.asked(entry.setRequest(request));
     return accepted;
   }
@@ -179,6 +183,10 @@ final class Commands {
    * The callback gets one reply, on any thread. Until then the command counts against the share.
    */
   void submit(Accepted accepted, Share share, Consumer<Reply> callback) {
+    if (accepted.early()) {
+      callback.accept(new Reply.Failed(Refusal.NOT_READY, "the node is starting or stopping"));
+      return;
+    }
     if (share.commands.isUsedUp()) {
       callback.accept(
           new Reply.Failed(Refusal.OVERLOADED, "this token has too many commands under way"));

@@ -1,9 +1,13 @@
 package org.keelrow.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.keelrow.node.Host;
@@ -13,10 +17,17 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.rules.Refusal;
 
-/** What the API saves among one party's records: its blotter's rows and, after them, its quotes. */
+/**
+ * What the API saves among one party's records: its blotter's rows, changes to tokens, and quotes.
+ */
 record Notes(Host host, int account) {
   /** Starts a quote's id. A row's id is UTF-8, which never has this byte. */
   static final int QUOTE = 0xFF;
+
+  /** Starts the id of a change to a token, likewise. */
+  private static final int TOKEN = 0xFE;
+
+  static final String TOKEN_REQUEST = "tokens";
 
   private static final Duration SAVE_LIMIT = Duration.ofSeconds(10);
 
@@ -24,11 +35,30 @@ record Notes(Host host, int account) {
   void rows(String from, Predicate<TradeNote> visitor) {
     host.views(account)
         .notes(
-            TradeNote.keyOf(from), (id, note) -> !isQuote(id) && visitor.test(TradeNote.of(note)));
+            TradeNote.keyOf(from),
+            (id, note) -> startOf(id) < TOKEN && visitor.test(TradeNote.of(note)));
   }
 
   void quotes(BiPredicate<Blob, Blob> visitor) {
     host.views(account).notes(new Blob(new Out().u8(QUOTE).toBytes()), visitor);
+  }
+
+  /** Visits tokens' ids and notes. */
+  void tokens(BiConsumer<String, Blob> visitor) {
+    host.views(account)
+        .notes(
+            tokenKey(""),
+            (id, note) -> {
+              if (startOf(id) == TOKEN) {
+                visitor.accept(new String(id.bytes(), 1, id.size() - 1, UTF_8), note);
+              }
+              return startOf(id) == TOKEN;
+            });
+  }
+
+  /** Blocks until it is saved. */
+  void putToken(String id, Blob note) {
+    save(TOKEN_REQUEST, new Command.PutNotes(Map.of(tokenKey(id), note)));
   }
 
   /** Blocks until they are saved, and so is every earlier command. An empty value deletes. */
@@ -47,7 +77,11 @@ record Notes(Host host, int account) {
     };
   }
 
-  private static boolean isQuote(Blob id) {
-    return id.size() > 0 && id.bytes()[0] == (byte) QUOTE;
+  private static Blob tokenKey(String id) {
+    return new Blob(Bytes.concat(new byte[] {(byte) TOKEN}, id.getBytes(UTF_8)));
+  }
+
+  private static int startOf(Blob id) {
+    return id.size() == 0 ? 0 : Byte.toUnsignedInt(id.bytes()[0]);
   }
 }

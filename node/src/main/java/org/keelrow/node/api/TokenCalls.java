@@ -10,8 +10,9 @@ import org.keelrow.api.v1.TokenList;
 import org.keelrow.api.v1.TokenQuery;
 
 /** The calls that manage tokens and show what they did. Its methods block. */
-record TokenCalls(Access access, Tokens tokens, Audit audit) {
+record TokenCalls(Access access, Tokens tokens, TokenRecords records, Audit audit) {
   AccessToken create(Caller operator, AccessToken wanted) {
+    access.requireServing();
     operator.require(Role.OPERATOR);
     boolean monitor = wanted.getRole() == Role.MONITOR;
     Inputs.require(!monitor || wanted.getParty().isEmpty(), "a MONITOR token has no party");
@@ -25,12 +26,12 @@ record TokenCalls(Access access, Tokens tokens, Audit audit) {
 
   AccessToken update(Caller operator, AccessToken change) {
     operator.require(Role.OPERATOR);
-    return recorded(operator, "update_token", withUse(tokens.update(change)));
+    return recorded(operator, "update_token", withUse(records.update(change)));
   }
 
   AccessToken revoke(Caller operator, String id) {
     operator.require(Role.OPERATOR);
-    return recorded(operator, "revoke_token", tokens.revoke(id));
+    return recorded(operator, "revoke_token", records.revoke(id));
   }
 
   TokenList list(Caller operator, TokenQuery query) {
@@ -54,7 +55,7 @@ record TokenCalls(Access access, Tokens tokens, Audit audit) {
     return caller.isNodeWide() && query.getParty().isEmpty()
         ? audit.page(null, query)
         : audit.page(
-            access.names().nameOf(access.party(caller, query.getParty(), Role.ADMIN)), query);
+            access.names().nameOf(access.reader(caller, query.getParty(), Role.ADMIN)), query);
   }
 
   private AccessToken withUse(AccessToken token) {

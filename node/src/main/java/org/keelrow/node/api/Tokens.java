@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,11 +48,12 @@ final class Tokens {
   private static final int SHORTEST_SECRET = 32;
   private static final int ID_DIGITS = 16;
 
+  private record Operator(Hash hash, Caller caller) {}
+
   private final Path file;
   private final SecureRandom random = new SecureRandom();
-  private final Hash operatorHash;
-  private final Caller operator =
-      new Caller(AccessToken.newBuilder().setId("operator").setRole(Role.OPERATOR).build());
+  private volatile Runnable catchUp = () -> {};
+  private volatile Operator operator;
   private volatile Map<Hash, Caller> issued = Map.of();
   private volatile Map<String, Caller> byId = Map.of();
 
@@ -65,8 +67,38 @@ final class Tokens {
     if (secret.length() < SHORTEST_SECRET) {
       throw new ConfigException(operatorFile, "a token is at least 32 characters");
     }
-    operatorHash = hashOf(secret);
+    operator = operatorWith(secret);
     use(Files.notExists(file) ? Map.of() : read(file));
+  }
+
+  /** Has this run before every check of a token. */
+  void beforeEachCheck(Runnable catchUp) {
+    this.catchUp = catchUp;
+  }
+
+  /** Unlike the one that callers see, it differs for each secret. */
+  String operatorId() {
+    return idOf(operator.hash);
+  }
+
+  synchronized void replaceOperator() {
+    operator.caller.revoke();
+    String secret = newSecret();
+    PrivateFiles.write(file.resolveSibling(OPERATOR_FILE), secret + "\n");
+    operator = operatorWith(secret);
+  }
+
+  private Operator operatorWith(String secret) {
+    var token = AccessToken.newBuilder().setId("operator").setRole(Role.OPERATOR);
+    return new Operator(hashOf(secret), callerWith(token.build()));
+  }
+
+  private Caller callerWith(AccessToken token) {
+    return new Caller(token, () -> catchUp.run());
+  }
+
+  private static String idOf(Hash hash) {
+    return hash.toString().substring(0, ID_DIGITS);
   }
 
   /** Takes the value of an {@code Authorization} header. */
@@ -77,7 +109,8 @@ final class Tokens {
           ErrorCode.UNAUTHENTICATED, "send the header 'Authorization: Bearer TOKEN'");
     }
     Hash hash = hashOf(header.substring(scheme.length()).strip());
-    Caller caller = hash.equals(operatorHash) ? operator : issued.get(hash);
+    Operator present = operator;
+    Caller caller = hash.equals(present.hash) ? present.caller : issued.get(hash);
     if (caller == null) {
       throw new ApiError(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
@@ -97,27 +130,27 @@ final class Tokens {
         describe(hash, role, wanted.getParty(), label).setExpiresAt(after(USUAL_LIFE));
     AccessToken token = changed(usual, wanted);
     Map<Hash, Caller> next = new LinkedHashMap<>(issued);
-    next.put(hash, new Caller(token));
+    next.put(hash, callerWith(token));
     save(next);
     return token.toBuilder().setSecret(secret).build();
   }
 
-  synchronized AccessToken update(AccessToken change) {
+  /** What a token would be after a change. */
+  AccessToken afterChange(AccessToken change) {
     Caller caller = find(change.getId());
-    AccessToken before = caller.token();
+    Inputs.require(!caller.isStopped(), "this token is being revoked; revoke it again");
     Inputs.require(
         change.getRole() == Role.ROLE_UNSPECIFIED
             && change.getParty().isEmpty()
             && change.getLabel().isEmpty(),
         "only a token's lifetime and limits can change");
-    caller.change(changed(before.toBuilder(), change));
-    try {
-      save(issued);
-    } catch (RuntimeException unsaved) {
-      caller.change(before);
-      throw unsaved;
-    }
-    return caller.token();
+    return changed(caller.token().toBuilder(), change);
+  }
+
+  /** The change holds from now on, even if the file cannot be written. */
+  synchronized void replace(AccessToken next) {
+    find(next.getId()).change(next);
+    save(issued);
   }
 
   private static AccessToken changed(AccessToken.Builder token, AccessToken change) {
@@ -150,13 +183,20 @@ final class Tokens {
     return caller;
   }
 
-  synchronized AccessToken revoke(String id) {
+  /** Revokes a token, but keeps it in the file as one that has expired. Returns it as it was. */
+  synchronized AccessToken stop(String id) {
     Caller caller = find(id);
-    Map<Hash, Caller> next = new LinkedHashMap<>(issued);
-    next.values().remove(caller);
-    save(next);
+    AccessToken before = caller.token();
     caller.revoke();
-    return caller.token();
+    replace(before.toBuilder().setExpiresAt(after(Duration.ZERO)).build());
+    return before;
+  }
+
+  synchronized void remove(String id) {
+    Map<Hash, Caller> next = new LinkedHashMap<>(issued);
+    next.values().removeIf(caller -> caller.token().getId().equals(id));
+    Optional.ofNullable(withId(id)).ifPresent(Caller::revoke);
+    save(next);
   }
 
   List<AccessToken> all() {
@@ -211,7 +251,7 @@ final class Tokens {
     use(next);
   }
 
-  private static Map<Hash, Caller> read(Path file) {
+  private Map<Hash, Caller> read(Path file) {
     List<String> lines = PrivateFiles.read(file).lines().toList();
     boolean first = !lines.isEmpty() && lines.getFirst().equals(FIRST_HEADER);
     if (!first && (lines.isEmpty() || !lines.getFirst().equals(HEADER))) {
@@ -232,7 +272,7 @@ final class Tokens {
         token.setDailyLimit(Long.parseLong(line.group(5)));
         token.setAnyPrice(Boolean.parseBoolean(line.group(6)));
       }
-      callers.put(hash, new Caller(token.build()));
+      callers.put(hash, callerWith(token.build()));
     }
     return callers;
   }
@@ -248,11 +288,7 @@ final class Tokens {
 
   private static AccessToken.Builder describe(Hash hash, Role role, String party, String label) {
     AccessToken.Builder token =
-        AccessToken.newBuilder()
-            .setId(hash.toString().substring(0, ID_DIGITS))
-            .setRole(role)
-            .setParty(party)
-            .setLabel(label);
+        AccessToken.newBuilder().setId(idOf(hash)).setRole(role).setParty(party).setLabel(label);
     return role == Role.TRADING ? token.setDailyLimit(USUAL_LIMIT).setAnyPrice(false) : token;
   }
 

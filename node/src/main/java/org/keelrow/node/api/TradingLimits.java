@@ -105,7 +105,8 @@ record TradingLimits(long blockMs, boolean anyPrice) {
     AskEffect effect = AskEffect.of(deal.rules(), params, deal.version(), step, deal.fixings());
     long added = effect.stakes().total() - effect.stakesBefore().total();
     long hubs = LongMath.saturatedAdd(dearer, interest(added, deal.ratePpm(), life, blockMs));
-    return LongMath.saturatedAdd(hubs, effect.raised(deal.side()) + (opens ? 0 : givenUp(deal, step, effect)));
+    return LongMath.saturatedAdd(
+        hubs, effect.raised(deal.side()) + (opens ? 0 : givenUp(deal, step, effect)));
   }
 
   private long givenUp(Deal deal, Step step, AskEffect effect) {

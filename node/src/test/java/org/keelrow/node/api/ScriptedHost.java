@@ -148,6 +148,10 @@ final class ScriptedHost implements Host {
       callback.accept(new Reply.Failed(Refusal.OVERLOADED, "starting"));
       return;
     }
+    if (requestId.equals(Notes.TOKEN_REQUEST)) {
+      callback.accept(Reply.Done.with(1));
+      return;
+    }
     submitted.add(new Submitted(account, requestId, command, callback));
     Reply reply =
         switch (command) {

@@ -30,7 +30,8 @@ class TokensTest {
 
     var change = AccessToken.newBuilder().setId(old.getId()).setDailyLimit(5).setAnyPrice(true);
     Tokens tokens = new Tokens(file);
-    AccessToken changed = tokens.update(change.setLifetimeMs(3 * 86_400_000).build());
+    AccessToken changed = tokens.afterChange(change.setLifetimeMs(3 * 86_400_000).build());
+    tokens.replace(changed);
     assertThat(changed.getDailyLimit()).isEqualTo(5);
     assertThat(new Tokens(file).authenticate("Bearer secret").token()).isEqualTo(changed);
     assertThat(tokens.expiring()).isNotNull();
