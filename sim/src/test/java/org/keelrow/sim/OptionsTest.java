@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -68,6 +69,19 @@ class OptionsTest {
     assertThat(phase(contract)).isEqualTo(ContractView.Phase.FROZEN);
     assertThat(request.outcome).isInstanceOf(Reply.Failed.class);
     scene.audit();
+  }
+
+  @Test
+  @ExpectedToFail("read-12: only a claim decides a signed step, and a claim freezes for good")
+  void aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned() {
+    Hash contract = scene.open(LIFE);
+    scene.done(scene.pay(ALICE, contract, 1));
+    world.host(BOB).kill();
+    scene.pay(ALICE, contract, 1);
+    world.run(OPTION + 2 * WINDOW);
+    world.host(BOB).start();
+    world.run(WINDOW);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -176,6 +177,17 @@ class SafeDefaultsTest {
     invite(HUB, 0);
     world.run(1);
     assertThat(answers.getLast()).isEqualTo(Refusal.NEEDS_APPROVAL);
+  }
+
+  @Test
+  @ExpectedToFail("known-12: they are kept for 90 days, and count against the node's quota")
+  void aStrangersInvitationsThatExpireUnansweredTakeNoRoom() {
+    setTrusted(BOB, List.of());
+    for (int i = 0; i < 1000; i++) {
+      invite(ALICE, i);
+    }
+    world.run(2L * LEASE);
+    assertThat(world.host(BOB).contracts()).hasSizeLessThanOrEqualTo(256);
   }
 
   @Test

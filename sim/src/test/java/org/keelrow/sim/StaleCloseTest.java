@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.doc.Proxy;
+import org.keelrow.protocol.doc.MerkleTree;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -109,6 +111,33 @@ class StaleCloseTest {
     assertThat(told + reserve).isEqualTo(gross(end) - before);
     assertThat(channel(end).proxies()).isZero();
     assertThat(channel(end).owed()).isZero();
+  }
+
+  /** The later lease's pot empties the channel, so the earlier proxy is written off. */
+  @Test
+  void aProxyThatTheNeighbourHasPaidAfterItsWriteOffIsNotWrittenOffAgain() {
+    int hub = PATH.getFirst();
+    Hash older = scene.open(4 * LEASE);
+    scene.world.run(1);
+    Cosigned<ChannelVersion> stale = channel(ALICE).signed();
+    LeaseView lease = scene.world.host(ALICE).leases().getFirst();
+    Amounts larger = new Amounts(2 * STAKE, 2 * STAKE);
+    scene.done(scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), larger, 4 * LEASE));
+    settleAndCloseAt(ALICE, older, stale);
+    long told = events(ALICE, Event.Kind.CHANNEL_CLOSED).size();
+    assertThat(events(ALICE, Event.Kind.PROXY_PAID))
+        .anyMatch(event -> event.subject().equals(lease.address()) && event.text().equals(Event.UNPAID));
+
+    MerkleTree tree = new MerkleTree();
+    Proxy proxy = requireNonNull(lease.right());
+    tree.load(0, proxy.leaf());
+    tree.rehash();
+    Item pay = new Item.PayProxy(channel(ALICE).status().id(), new Item.Proven(proxy, tree.proof(0)));
+    assertThat(scene.world.chain.submitNow(hub, pay)).isNull();
+    scene.world.run(LEASE);
+
+    assertThat(requireNonNull(scene.world.chain.ledger.lease(lease.address())).hasPaid(0)).isTrue();
+    assertThat(events(ALICE, Event.Kind.CHANNEL_CLOSED)).hasSize((int) told);
   }
 
   /** The proxy is then in a version below the one that added it, and its stake is not back. */

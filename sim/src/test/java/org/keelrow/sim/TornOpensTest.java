@@ -1,5 +1,7 @@
 package org.keelrow.sim;
 
+import org.keelrow.protocol.command.Reply;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -96,6 +98,49 @@ class TornOpensTest {
     scene.done(scene.askToOpen(BOB, Route.via(List.of(HUB)), new Amounts(1, 0), LEASE));
     world.wires.gates.clear();
     scene.done(scene.askToOpen(ALICE, Route.via(List.of(HUB)), new Amounts(STAKE, 0), LEASE));
+  }
+
+  @Test
+  @ExpectedToFail("read-6: neighbours that borrow nothing yet share one half of a channel")
+  void opensThatNeverArmDoNotKeepANewcomerOut() {
+    world.run(1);
+    long twentieth = onward().free() / 20;
+    world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof LeaseMessage.Offer offer
+                && letter.to() == BOB
+                && offer.terms().parties().getFirst() == ALICE));
+    Route route = new Route(PATH, 0, 0, true);
+    // Failures of more than half put the channel to rest, and small ones then fill that half.
+    for (int block = 0; block < 5 * WINDOW; block++) {
+      scene.askToOpen(ALICE, route, new Amounts(11 * twentieth, 0), LEASE);
+      world.run(1);
+    }
+    for (long tick = 0; tick < 10 * WINDOW * Clock.BLOCK; tick += Clock.BLOCK / 4) {
+      world.clock.after(
+          tick, () -> scene.askToOpen(ALICE, route, new Amounts(twentieth, 0), LEASE));
+    }
+    world.run(3 * WINDOW);
+    Clients.Request newcomer = scene.askToOpen(BOB, route, new Amounts(5 * twentieth, 0), LEASE);
+    world.run(5 * WINDOW);
+    assertThat(newcomer.outcome).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  @ExpectedToFail("read-6: what a neighbour has cost is not saved")
+  void aRestartDoesNotRenewWhatTornOpensMayCostAHub() {
+    world.wires.gates.add(
+        letter -> letter.to() != ALICE || !(letter.message() instanceof LeaseMessage.Signatures));
+
+    for (int block = 0; block < 300; block++) {
+      scene.askToOpen(ALICE, Route.via(List.of(HUB)), new Amounts(1, 0), LEASE);
+      world.run(1);
+      if (block == 150) {
+        scene.restart(HUB);
+      }
+    }
+
+    assertThat(world.chain.balance(HUB).feesPaid()).isBetween(1L, 64L + 2 + WINDOW + 2);
   }
 
   @Test

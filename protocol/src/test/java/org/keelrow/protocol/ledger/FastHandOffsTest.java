@@ -1,5 +1,7 @@
 package org.keelrow.protocol.ledger;
 
+import org.keelrow.protocol.chain.Block;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.A;
@@ -187,13 +189,29 @@ class FastHandOffsTest {
   @Test
   void claimsOnContractsShareThatRation() {
     Market one = new Market(Market.params(1, WINDOW, Params.AS_MANY_AS_FIT));
-    one.queue(
-        A,
-        IntStream.range(0, 9)
-            .mapToObj(i -> new Item.ClaimContract(Market.contract(i), null))
-            .toArray(Item[]::new));
+    one.queue(A, claims(0, 9));
     one.ledger.nextBlock(0, 4, true);
     assertThat(one.ledger.openWindows()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail("read-2: the richest sender takes the whole ration, and each other opens one claim")
+  void aRicherSendersClaimsLeaveOthersAShareOfThatRation() {
+    Market two =
+        new Market(
+            Market.params(30, WINDOW, Params.AS_MANY_AS_FIT),
+            List.of(1_000_000_000_000L, 0L, 0L, 1_000_000L, 0L),
+            List.of());
+    two.queue(A, claims(0, 40));
+    two.queue(B, claims(40, 50));
+    Block block = two.ledger.nextBlock(0, 20, true);
+    assertThat(block.statuses())
+        .filteredOn(
+            status ->
+                status instanceof Status.Contract claimed
+                    && claimed.window() != null
+                    && claimed.window().sender() == B)
+        .hasSizeGreaterThan(1);
   }
 
   @Test
@@ -214,6 +232,12 @@ class FastHandOffsTest {
     long now = m.ledger.height();
     assertThat(m.send(H1, handOff(lease, 0, m.active(lease, 1, now)))).isEqualTo(Refusal.EXPIRED);
     m.run(H1, handOff(lease, 0, m.active(lease, 1, now + 1)));
+  }
+
+  private static Item[] claims(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> new Item.ClaimContract(Market.contract(i), null))
+        .toArray(Item[]::new);
   }
 
   private void handOffFast() {

@@ -176,10 +176,8 @@ public final class ChannelMachine {
       case LeaseToChannel.ClaimWanted e -> ChannelClaims.claim(c, channel, e.reason());
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
       case LeaseToChannel.HandOffSent e -> channel.handOffSent(e.until());
-      case LeaseToChannel.ProxyEnded e -> {
-        channel.proxyEnded();
-        channel.writeOff(e.writtenOff());
-      }
+      case LeaseToChannel.ProxyEnded _ -> channel.proxyEnded();
+      case LeaseToChannel.WrittenOff e -> channel.writeOff(e.cents());
       case LeaseToChannel.RemovalUnwritten e -> channel.unwritten.add(e.slot(), e.removal());
       case LeaseToChannel.RemovalWritten e -> channel.unwritten.onWritten(e.slot());
       case LeaseToChannel.ProxyRestored e -> {

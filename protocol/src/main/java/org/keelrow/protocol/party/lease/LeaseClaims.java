@@ -53,6 +53,7 @@ final class LeaseClaims {
         && !window.equals(lease.window())) {
       c.totals.unpaid.paidFor(c, lease, window.opened());
     }
+    WriteOffs.beforeStatus(c, lease, status);
     lease.onLedger(status, c.height());
     if (newPot) {
       lease.inFlight.handOffNote =

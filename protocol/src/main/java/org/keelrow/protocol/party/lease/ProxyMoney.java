@@ -75,7 +75,8 @@ final class ProxyMoney {
     int channel = lease.terms.channels().get(hop);
     lease.proxies.paid(hop);
     lease.inFlight.recovered = OptionalLong.of(principal);
-    c.port.send(new LeaseToChannel.ProxyEnded(channel, missed));
+    c.port.send(new LeaseToChannel.ProxyEnded(channel));
+    c.port.send(new LeaseToChannel.WrittenOff(channel, missed));
     Bookings.money(c, Event.Kind.PROXY_PAID, lease, channel, 0, interest, principal, how);
   }
 

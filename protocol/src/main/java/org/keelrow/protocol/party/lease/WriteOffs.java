@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party.lease;
 
+import org.keelrow.protocol.party.seam.LeaseToChannel;
+import org.keelrow.protocol.chain.Status;
 import static java.util.Objects.requireNonNull;
 
 import org.keelrow.protocol.command.Event;
@@ -40,6 +42,27 @@ final class WriteOffs {
       ProxyMoney.paid(c, lease, hop, verdict, 0);
     } else if (over) {
       ProxyMoney.writeOff(c, lease, hop, 0, 0, Event.UNPAID);
+    }
+  }
+
+  /**
+   * A neighbour can have a proxy paid after this party has written it off. The spent channel then
+   * owes that again, and it must not be told as a second loss.
+   */
+  static void beforeStatus(LeaseContext c, LeaseState lease, Status.Lease status) {
+    Status.Lease before = lease.status();
+    Verdict verdict = status.verdict();
+    for (int hop : lease.hops()) {
+      Placed placed = lease.proxies.on(hop);
+      if (verdict != null
+          && placed != null
+          && placed.paid()
+          && status.hasPaid(hop)
+          && (before == null || !before.hasPaid(hop))) {
+        ChannelFacts channel = c.channelOf(lease, hop);
+        long share = placed.proxy().pays(lease.terms, hop, verdict).of(lease.sideOn(hop));
+        c.port.send(new LeaseToChannel.WrittenOff(channel.id(), Math.min(channel.owed(), share)));
+      }
     }
   }
 

@@ -22,8 +22,11 @@ public sealed interface LeaseToChannel {
   /** A hand-off has left that can land until this height, and the lease does not save that. */
   record HandOffSent(int channel, long until) implements LeaseToChannel {}
 
-  /** The closed channel has paid a proxy of this total, or never will. So much of it is lost. */
-  record ProxyEnded(int channel, long writtenOff) implements LeaseToChannel {}
+  /** The closed channel has paid a proxy, or never will. */
+  record ProxyEnded(int channel) implements LeaseToChannel {}
+
+  /** The owner has been told that so much of what the closed channel owes is lost. */
+  record WrittenOff(int channel, long cents) implements LeaseToChannel {}
 
   /** The lease is not written for its proxy's removal, so the channel must keep that. */
   record RemovalUnwritten(int channel, int slot, Removals.Removal removal)
