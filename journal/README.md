@@ -159,6 +159,10 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [check-4](check-4.md): The party's invariants were off in real processes.
 - [check-5](check-5.md): A fix that only a pinned seed held.
 - [ci-1](ci-1.md): Merged files that were never deleted.
+- [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
+- [core-1](core-1.md): Failed syncs made a node and its keepers discard their records.
+- [core-2](core-2.md): A node that waited for its keepers answered no dispute.
+- [core-3](core-3.md): A read that failed once made a starting replica discard its open log file.
 - [desk-1](desk-1.md): An unwind's collateral stayed locked.
 - [desk-2](desk-2.md): Posting an unchanged value again restarted its correction time.
 - [desk-4](desk-4.md): Trust sold at $0 when the asker chose a coarse rounding step.
@@ -167,6 +171,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [desk-7](desk-7.md): A strip's month that waited for a fixing told neither end.
 - [desk-8](desk-8.md): A top-up that put a final gain at risk counted for nothing.
 - [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
+- [ends-4](ends-4.md): A locale's digits hid a keeper's log.
 - [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
 - [exit-1](exit-1.md): A hub handed off from the wrong hop while its left neighbour was away.
 - [exit-2](exit-2.md): A first deposit spent its own channel's fee reserve.
@@ -178,9 +183,38 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [exit-8](exit-8.md): Posts of fixings that arrive together end the node.
 - [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
 - [known-1](known-1.md): An open paid the price of a quote that nobody saw.
+- [known-2](known-2.md): A confirmed save was not defended after a power cut.
+- [known-6](known-6.md): One leader's wrong clock spoilt statements and maturities.
+- [known-7](known-7.md): A node whose clock went back stopped as fenced.
+- [known-8](known-8.md): A log that had forked erased a node's last good disk.
+- [known-9](known-9.md): A keeper that was stopped beside an absent one stranded its node.
+- [known-11](known-11.md): Replicas with slow disks or links elected nobody.
+- [known-12](known-12.md): A stranger's free requests to open put a node over its quota (open).
+- [ops-1](ops-1.md): A change of identity rolled a node back.
+- [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.
+- [ops-11](ops-11.md): A waiting node ignored the replacement of its keepers.
 - [ops-13](ops-13.md): A node that lacks a rules jar dies once such a contract freezes or matures.
+- [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
+- [read-2](read-2.md): A richer party's claims hold up everyone else's (open).
+- [read-5](read-5.md): The names of the ledger's log files were not synced.
+- [read-6](read-6.md): Leases that never arm keep newcomers out, and a restart forgets what a neighbour has cost (open).
+- [read-9](read-9.md): A proxy written off twice, and a settled contract that showed a stale version.
 - [read-9-torn-rate](read-9-torn-rate.md): The rate of a torn renewal was not in the API.
+- [read-10](read-10.md): A large strip opened, and then refused an unwind.
+- [read-11](read-11.md): An account that lists another node's identity holds up that node's ends (open).
+- [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (open).
 - [record-1](record-1.md): An unfinished renewal cost more than the accepted price.
 - [record-2](record-2.md): A re-route that kept its price took any.
+- [record-3](record-3.md): A replaced node answered from its old state.
 - [record-5](record-5.md): A re-route's `stay` was ignored.
+- [store-1](store-1.md): A node served records that had lost a table.
+- [store-2](store-2.md): A leader's slow disk shut out every client while blocks went on.
+- [store-3](store-3.md): A bad sector in a keeper's log was never mended.
+- [store-4](store-4.md): A running replica never checked its open log file.
+- [store-5](store-5.md): A leader that nobody could dial went on making blocks.
+- [store-7](store-7.md): An older copy that had been waiting fenced the newer one.
+- [store-8](store-8.md): A keeper that had lost tables said that it had caught up.
+- [store-10](store-10.md): A waiting node never learnt of replaced keepers.
+- [store-11](store-11.md): A node refused its own disk from before a change of identity.
+- [suspended-views](suspended-views.md): A view of the ledger did not age while its machine was suspended.
 - [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.

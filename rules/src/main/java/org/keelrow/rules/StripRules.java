@@ -51,6 +51,18 @@ public final class StripRules implements ContractRules {
     return terms(params).opening().toBlob();
   }
 
+  /** Each month has realised all that it could, and is marked at twice the price. */
+  @Override
+  public int longestState(Blob params) {
+    StripTerms terms = terms(params);
+    ForwardTerms first = terms.first();
+    long most = Math.max(first.buyerCollateral(), first.sellerCollateral()) / terms.length();
+    int month = new StripState.Month(first.lots(), most, 2 * first.price()).encode().length;
+    StripState opening = terms.opening();
+    return opening.encode().length
+        + terms.length() * (month - opening.months().getFirst().encode().length);
+  }
+
   @Override
   public Blob apply(Blob params, Blob state, Side by, Blob operation) {
     return StripState.of(state).after(terms(params), StripOperation.of(operation)).toBlob();

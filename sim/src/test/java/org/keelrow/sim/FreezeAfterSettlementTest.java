@@ -17,6 +17,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
@@ -44,6 +45,26 @@ class FreezeAfterSettlementTest {
   }
 
   @Test
+  void aContractThatWaitsForAnEarlierLeaseStillShowsItsSettlement() {
+    Hash first = opened.version().lease();
+    scene.world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof LeaseMessage.Offer offer
+                && offer.terms().address().equals(first)));
+    Route spare = Route.via(List.of(Scene.SPARE_HUB));
+    scene.done(scene.clients.ask(ALICE, new Command.Reroute(contract, spare)));
+    ContractView moved = scene.view(BOB, contract);
+    scene.done(scene.pay(BOB, contract, CENTS));
+    settle();
+    ContractView settled = scene.view(ALICE, contract);
+    assertThat(settled.leases()).containsExactly(first);
+    freezeAt(moved);
+
+    assertThat(scene.view(ALICE, contract).version()).isEqualTo(settled.version());
+    assertThat(scene.view(ALICE, contract).payout()).isEqualTo(STAKE + 2 * CENTS);
+  }
+
+  @Test
   void aFailureReportedForThatPaymentIsFalse() {
     settle();
     freezeAtTheOpen();
@@ -65,15 +86,19 @@ class FreezeAfterSettlementTest {
   }
 
   private void freezeAtTheOpen() {
+    freezeAt(opened);
+  }
+
+  private void freezeAt(ContractView stale) {
     for (int end : List.of(ALICE, BOB)) {
       scene.world.host(end).answers = false;
       scene.world.host(end).keepers.watching = false;
     }
-    Item claim = new Item.ClaimContract(opened.terms(), opened.signed());
+    Item claim = new Item.ClaimContract(stale.terms(), stale.signed());
     assertThat(scene.world.chain.submitNow(BOB, claim)).isNull();
     scene.world.run(WINDOW + 3);
     Status.Contract frozen = requireNonNull(scene.world.chain.ledger.contract(contract));
     assertThat(frozen.window()).isNull();
-    assertThat(frozen.shown()).isEqualTo(opened.version());
+    assertThat(frozen.shown()).isEqualTo(stale.version());
   }
 }

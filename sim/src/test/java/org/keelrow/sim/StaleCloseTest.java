@@ -1,7 +1,5 @@
 package org.keelrow.sim;
 
-import org.keelrow.protocol.doc.Proxy;
-import org.keelrow.protocol.doc.MerkleTree;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
@@ -31,6 +29,8 @@ import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.MerkleTree;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
@@ -126,13 +126,15 @@ class StaleCloseTest {
     settleAndCloseAt(ALICE, older, stale);
     long told = events(ALICE, Event.Kind.CHANNEL_CLOSED).size();
     assertThat(events(ALICE, Event.Kind.PROXY_PAID))
-        .anyMatch(event -> event.subject().equals(lease.address()) && event.text().equals(Event.UNPAID));
+        .anyMatch(
+            event -> event.subject().equals(lease.address()) && event.text().equals(Event.UNPAID));
 
     MerkleTree tree = new MerkleTree();
     Proxy proxy = requireNonNull(lease.right());
     tree.load(0, proxy.leaf());
     tree.rehash();
-    Item pay = new Item.PayProxy(channel(ALICE).status().id(), new Item.Proven(proxy, tree.proof(0)));
+    Item pay =
+        new Item.PayProxy(channel(ALICE).status().id(), new Item.Proven(proxy, tree.proof(0)));
     assertThat(scene.world.chain.submitNow(hub, pay)).isNull();
     scene.world.run(LEASE);
 

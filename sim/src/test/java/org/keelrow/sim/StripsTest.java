@@ -11,6 +11,7 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,16 @@ class StripsTest {
     assertThat(scene.view(BOB, strip).version().number()).isEqualTo(1);
     assertThat(lots(strip)).containsExactly(10L, 10L, 10L);
     scene.audit();
+  }
+
+  @Test
+  void aYearWhoseStateCouldGrowTooLongIsRefusedAtItsOpen() {
+    assertThat(scene.ended(offerAYear(3_000_000_00)).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.detail()).contains("too long"));
+    Clients.Request usual = offerAYear(24_550_00);
+    world.run(1);
+    assertThat(scene.view(BOB, usual.contract()).phase()).isEqualTo(ContractView.Phase.INVITED);
   }
 
   @Test
@@ -183,6 +194,27 @@ class StripsTest {
     } else {
       world.clock.after(1, () -> restartOnceJanuaryIsFreed(strip));
     }
+  }
+
+  private Clients.Request offerAYear(long price) {
+    var first =
+        new ForwardTerms(
+            Side.FIRST,
+            Workload.INDEX,
+            world.plan.outsider(),
+            PricingDates.weekdaysOf(JANUARY),
+            MONTH,
+            83_333,
+            LotUnit.TONNE,
+            price,
+            1,
+            24_000_000_00L,
+            24_000_000_00L,
+            new Waits(2, MONTH + 3 * WINDOW));
+    var terms =
+        new StripTerms(first, LongStream.rangeClosed(2, 12).mapToObj(n -> n * MONTH).toList());
+    return scene.clients.ask(
+        ALICE, new Command.Open(BOB, StripRules.NAME, terms.toBlob(), "", Route.ANY));
   }
 
   private Clients.Request unwindHalf(Hash strip) {

@@ -12,7 +12,7 @@ final class RouteOptions {
       paramLabel = "HUB",
       split = ",",
       order = 30,
-      description = "The hubs, in order from the end that opens. Default: the cheapest path")
+      description = "The hubs, in order from the end that opens. Default: the node chooses")
   private List<String> via = new ArrayList<>();
 
   @Option(

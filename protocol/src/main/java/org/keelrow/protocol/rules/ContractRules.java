@@ -29,6 +29,13 @@ public interface ContractRules {
   /** Checks the parameters and returns the first state. */
   Blob start(Blob params);
 
+  /**
+   * The most bytes that ordinary trading could make its state take. An open must leave that room.
+   */
+  default int longestState(Blob params) {
+    return start(params).size();
+  }
+
   /** The state after one end's operation. */
   Blob apply(Blob params, Blob state, Side by, Blob operation);
 

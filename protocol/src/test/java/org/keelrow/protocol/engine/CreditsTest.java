@@ -36,7 +36,14 @@ class CreditsTest {
   private static boolean mayBeginBesideASilentEndListedAt(Hash node) {
     Directory directory = new Directory(SCHEME);
     directory.apply(
-        new Block(1, false, List.of(), List.of(listing(SELF, new Hash(0, 0, 0, 2)), listing(SILENT, node), listing(HONEST, Hash.ZERO))));
+        new Block(
+            1,
+            false,
+            List.of(),
+            List.of(
+                listing(SELF, new Hash(0, 0, 0, 2)),
+                listing(SILENT, node),
+                listing(HONEST, Hash.ZERO))));
     Credits credits = new Credits(Params.DEFAULT, directory, () -> 0);
     Credits.Account account = credits.open(SELF, new Idle());
     credits.onBlock(1);

@@ -1,7 +1,5 @@
 package org.keelrow.protocol.ledger;
 
-import org.keelrow.protocol.chain.Block;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.protocol.ledger.Market.A;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
@@ -195,7 +195,8 @@ class FastHandOffsTest {
   }
 
   @Test
-  @ExpectedToFail("read-2: the richest sender takes the whole ration, and each other opens one claim")
+  @ExpectedToFail(
+      "read-2: the richest sender takes the whole ration, and each other opens one claim")
   void aRicherSendersClaimsLeaveOthersAShareOfThatRation() {
     Market two =
         new Market(

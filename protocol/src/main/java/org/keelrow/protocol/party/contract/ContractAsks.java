@@ -8,6 +8,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
@@ -306,6 +307,11 @@ final class ContractAsks {
   static void tryOut(ContractContext c, ContractState contract, Step step) {
     check(c, contract, step);
     new ContractSteps(c, contract).tryOut(step);
+    Refusal.INVALID.unless(
+        contract.isOpened()
+            || c.rulesOf(contract).longestState(contract.terms.params())
+                <= ContractVersion.MAX_STATE,
+        "its state could grow too long to take an unwind; open it as several smaller contracts");
   }
 
   private static ContractState invite(ContractContext c, ContractMessage.Request request) {

@@ -367,7 +367,17 @@ final class ContractState extends Stored {
 
   /** Such a freeze decides nothing. It is the last thing to count as progress. */
   private boolean wasPaidBeforeItFroze() {
-    return versions.held().settled() && phase.endedAt().orElse(Long.MAX_VALUE) < waits.since();
+    ContractVersion held = versions.held();
+    return held.settled()
+        && (phase.endedAt().orElse(Long.MAX_VALUE) < waits.since() || isPaidAsSettled(held));
+  }
+
+  /** It may still wait for another lease, which neither version names. */
+  private boolean isPaidAsSettled(ContractVersion held) {
+    return !funding.has(held.lease())
+        && dispute instanceof Dispute.Frozen frozen
+        && frozen.status().shown().lease().equals(held.lease())
+        && funding.payout() == funding.stakes().of(side) + side.pick(held.gain(), -held.gain());
   }
 
   private boolean isInvited() {

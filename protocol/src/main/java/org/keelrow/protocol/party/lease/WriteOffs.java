@@ -1,14 +1,14 @@
 package org.keelrow.protocol.party.lease;
 
-import org.keelrow.protocol.party.seam.LeaseToChannel;
-import org.keelrow.protocol.chain.Status;
 import static java.util.Objects.requireNonNull;
 
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
 
 /**
  * Squares the records with what a closed channel really paid, after a dispute that nobody answered.
