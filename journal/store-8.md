@@ -18,3 +18,4 @@ keepers set aside every other node's files. So only that node's records are repl
 **Cost.** After a start a keeper counts for a node only when it has read all of that node's records. It answers disputes meanwhile.
 
 **Wrong guesses.** My first test cut 600 bytes, as the script does. On its small database RocksDB refused to open, so it now cuts 100.
+The next passed without the fix, since the other keepers caught up from this one's log. It now asks this keeper for a full copy.

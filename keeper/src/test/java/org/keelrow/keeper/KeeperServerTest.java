@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,6 +20,7 @@ import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.wire.Download;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Records;
@@ -192,11 +194,18 @@ class KeeperServerTest {
     keepers.start(0);
     keepers.awaitCounting(0);
 
-    keepers.stop(0, 1, 2);
-    keepers.wipe(1);
-    keepers.wipe(2);
-    keepers.start(0, 1, 2);
-    assertRestores(latest);
+    MapCache copied = new MapCache();
+    Keepers.await("its own copy is whole", () -> copiesFrom(0, copied));
+    assertThat(copied.records).isEqualTo(latest.records);
+  }
+
+  private boolean copiesFrom(int keeper, MapCache into) {
+    Endpoint source = keepers.endpoints().get(keeper);
+    try (Transport transport = new Transport(keepers.node, null, 1);
+        Download download = new Download(transport, source, keepers.node.fingerprint())) {
+      Restore restore = new Restore(keepers.node, into);
+      return catchThrowable(() -> restore.from(download, keepers.committed(keeper))) == null;
+    }
   }
 
   @Test

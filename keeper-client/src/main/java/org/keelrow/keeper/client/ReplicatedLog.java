@@ -66,7 +66,8 @@ final class ReplicatedLog implements KeeperLog {
   /** A start that has lasted this long gives way to a copy that began meanwhile and still runs. */
   private static final long LATE_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private static final Duration ROLL_CALL = Duration.ofSeconds(2);
+  /** How long keepers that answer, but slowly, may hold up a query. */
+  private static final Duration ROLL_CALL = Duration.ofSeconds(5);
 
   private record Unsaved(
       long lastTicket, Watermark after, List<Sealer.Batch> batches, long sentNanos) {}

@@ -31,6 +31,9 @@ public final class Replica {
   /** A running node is heard twice as often. */
   private static final int SILENT_TICKS = 10;
 
+  /** A copy of the node that has only paused for less than this is still taken to run. */
+  private static final int RUNNING_TICKS = 30;
+
   /** Long enough for a peer that takes entries to have fetched the tail. */
   private static final int DOUBT_TICKS = 30;
 
@@ -78,6 +81,7 @@ public final class Replica {
 
   private int silentTicks;
   private long heardEpoch;
+  private int unheardTicks;
   private int doubtTicks;
   private Condition condition = Condition.SOUND;
   private boolean leaving;
@@ -236,6 +240,7 @@ public final class Replica {
   /** To be called about ten times a second. */
   public void tick() {
     silentTicks = Math.min(silentTicks + 1, SILENT_TICKS);
+    unheardTicks = Math.min(unheardTicks + 1, RUNNING_TICKS);
     peers.tick();
     if (peers.leaveInDoubt(head())) {
       doubtTicks = Math.min(doubtTicks + 1, DOUBT_TICKS);
@@ -511,6 +516,7 @@ public final class Replica {
     if (epoch >= promise.epoch()) {
       silentTicks = 0;
       heardEpoch = epoch;
+      unheardTicks = 0;
     }
   }
 
@@ -543,7 +549,7 @@ public final class Replica {
     if (promise.epoch() <= askersEpoch) {
       return new State(round, view, votes(), Promise.unproven(promise.epoch()), head(), matched);
     }
-    boolean runs = heardEpoch == promise.epoch() && silentTicks < SILENT_TICKS;
+    boolean runs = heardEpoch == promise.epoch() && unheardTicks < RUNNING_TICKS;
     return new State(round, view, votes(), promise, head(), runs ? State.RIVAL_RUNS : matched);
   }
 }
