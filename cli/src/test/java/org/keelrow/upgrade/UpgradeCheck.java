@@ -59,9 +59,13 @@ public final class UpgradeCheck {
   private final List<Desk> traders;
   private final List<Desk> everyone;
 
+  /** Whether the old release is 0.4.0, which has the ledger's first edition. */
+  private final boolean isFromFirstEdition;
+
   private UpgradeCheck(Machines machines, LedgerClient ledger) {
     this.machines = machines;
     this.ledger = ledger;
+    isFromFirstEdition = machines.sites.getFirst().genesis().edition().isFirst();
     disputes = new Disputes(ledger, machines.sites.getFirst().genesis().network().id());
     traders = IntStream.range(0, 8).mapToObj(i -> desk("trader-" + i)).toList();
     everyone = Stream.concat(traders.stream(), Stream.of(desk(HUB), desk(OTHER_HUB))).toList();
@@ -107,14 +111,17 @@ public final class UpgradeCheck {
     machines.upgradeNode(traders.get(1).node());
     trading.settle(trading.open(traders.get(6), traders.get(7), false, ""));
     crowdsCrossOldNodes(burst);
-    tradeIn(List.of("mark", "pay at home", "open balance at home", "settle at home"));
-    assertThat(trading.hasHeard("upgrade your node")).isTrue();
+    tradeIn(
+        isFromFirstEdition
+            ? List.of("mark", "pay at home", "open balance at home", "settle at home")
+            : EVERYTHING);
+    assertThat(trading.hasHeard("upgrade your node")).isEqualTo(isFromFirstEdition);
 
     trading.stage = "3 replicas";
     long stopped = stopInTheMiddleOfAnExit(stale.get(2));
     machines.startReplicasMachines();
-    tradeIn(List.of("mark", "pay", "open balance", "settle"));
-    assertThat(trading.hasHeard("until its operator upgrades it")).isTrue();
+    tradeIn(isFromFirstEdition ? List.of("mark", "pay", "open balance", "settle") : EVERYTHING);
+    assertThat(trading.hasHeard("until its operator upgrades it")).isEqualTo(isFromFirstEdition);
     assertThat(disputes.handOffs(stopped, Long.MAX_VALUE)).as("hand-offs after it").isPositive();
 
     trading.stage = "4 edition 2";
@@ -134,7 +141,7 @@ public final class UpgradeCheck {
 
   /** Traders 0 and 1 hold the crowd, 2 to 5 will cheat, and all but 0 trade throughout. */
   private List<Stale> startTrading() {
-    postFixing("");
+    postFixing(isFromFirstEdition ? "" : ", unit: DAY");
     for (Desk trader : traders) {
       trader.done("set_policy: {trust_anyone: true}");
       trading.approveFor(trader);
