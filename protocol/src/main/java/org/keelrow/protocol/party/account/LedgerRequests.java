@@ -65,12 +65,17 @@ final class LedgerRequests {
   }
 
   static void sponsor(AccountContext c, long id, Item.Register registration) {
-    if (c.directory.accountWithKey(registration.key()) == null) {
-      String name = registration.profile().name();
-      Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
-      afford(c, registration.funds(), price(c, List.of(registration)));
-    }
-    start(c, id, List.of(registration));
+    Refusal.WRONG_STATE.unless(
+        c.directory.accountWithKey(registration.key()) == null,
+        "that key is registered already; to fund its account, make a transfer");
+    String name = registration.profile().name();
+    Refusal.WRONG_STATE.unless(c.directory.accountNamed(name) == null, "the name is taken");
+    Refusal.OVERLOADED.unless(
+        !any(c, item -> item instanceof Item.Transfer || item instanceof Item.Register),
+        "another transfer or registration is under way");
+    List<Item> items = Sponsorships.items(c, registration);
+    afford(c, registration.funds(), price(c, items) + (items.size() - 1) * c.params.fee());
+    start(c, id, items);
   }
 
   static void publish(AccountContext c, long id, Command.Publish publish) {
@@ -126,8 +131,8 @@ final class LedgerRequests {
   static long underWay(AccountContext c) {
     long cents = 0;
     for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
-      Item first = request.items().getFirst();
-      cents += c.params.fee() + price(c, request.items()) + cost(c, first) + reserveFor(c, first);
+      Item last = request.items().getLast();
+      cents += c.params.fee() + price(c, request.items()) + cost(c, last) + reserveFor(c, last);
     }
     return cents;
   }
@@ -135,26 +140,58 @@ final class LedgerRequests {
   static void atBlock(AccountContext c) {
     for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
       List<Item> left = left(c, request.items());
-      if (left.isEmpty()) {
-        long number =
-            request.items().stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
-        c.requests.succeed(request.id(), Reply.Done.with(number));
-      } else if (c.height() >= request.expiry()) {
-        String detail =
-            "the ledger did not take "
-                + left.size()
-                + " of "
-                + request.items().size()
-                + " items in time";
-        c.requests.resolve(request.id(), new Reply.Failed(Refusal.EXPIRED, detail));
-      } else {
+      if (isOvertaken(c, request.items().getFirst())) {
+        c.requests.resolve(
+            request.id(),
+            new Reply.Failed(Refusal.OVERLOADED, "another change has just been made"));
+      } else if (left.isEmpty()) {
+        c.requests.succeed(request.id(), Reply.Done.with(numberOf(c, request.items())));
+      } else if (c.height() < request.expiry()) {
         if ((c.height() - request.since()) % 3 == 0) {
-          c.outbox.submitAll(left, request.expiry());
+          submit(c, request, left);
         }
         continue;
+      } else if (hasBegun(c, request)) {
+        var rest =
+            new PartyState.LedgerRequest(
+                request.id(), request.items(), request.since(), c.margins.expiry(c.height()));
+        c.self.add(rest);
+        submit(c, rest, left);
+      } else {
+        c.requests.resolve(
+            request.id(), new Reply.Failed(Refusal.EXPIRED, "the ledger did not take it in time"));
       }
       c.self.remove(request);
     }
+  }
+
+  /**
+   * Whether a part of it is on the ledger. It can then no longer fail, so it goes on until done.
+   */
+  private static boolean hasBegun(AccountContext c, PartyState.LedgerRequest request) {
+    // A fixing that was there before is no part of what the request has done.
+    return request.items().stream()
+        .anyMatch(
+            item -> outcome(c, item) > (item instanceof Item.PostFixing ? request.since() : -1));
+  }
+
+  /**
+   * Whether another listing has taken a change's revision. A repeat then works the change out anew.
+   */
+  private static boolean isOvertaken(AccountContext c, Item item) {
+    return item instanceof Item.Publish publish
+        && outcome(c, item) >= 0
+        && !requireNonNull(c.directory.listing(c.account)).profile().equals(publish.profile());
+  }
+
+  private static long numberOf(AccountContext c, List<Item> items) {
+    return items.getFirst() instanceof Item.Register registration
+        ? outcome(c, registration)
+        : items.stream().mapToLong(item -> outcome(c, item)).max().orElseThrow();
+  }
+
+  private static void submit(AccountContext c, PartyState.LedgerRequest request, List<Item> left) {
+    c.outbox.submitAll(Sponsorships.due(c, request.items(), left), request.expiry());
   }
 
   private static void start(AccountContext c, long id, List<Item> items) {
@@ -169,7 +206,7 @@ final class LedgerRequests {
     c.self.add(request);
     List<Item> left = left(c, items);
     if (!left.isEmpty()) {
-      c.outbox.submitAll(left, request.expiry());
+      submit(c, request, left);
     }
   }
 
@@ -198,10 +235,10 @@ final class LedgerRequests {
     }
   }
 
-  /** What the ledger charges for items of one kind, beyond the fee for one place. */
+  /** What the ledger charges for items, beyond the fee for one place. */
   private static long price(AccountContext c, List<Item> items) {
-    long each = items.isEmpty() ? 0 : c.directory.priceOf(items.getFirst(), c.params);
-    return Math.clamp((long) ((double) each * items.size()) - c.params.fee(), 0, In.MAX_CENTS);
+    double all = items.stream().mapToDouble(item -> c.directory.priceOf(item, c.params)).sum();
+    return Math.clamp((long) all - c.params.fee(), 0, In.MAX_CENTS);
   }
 
   /** A channel that holds the party's money may need a claim. */
@@ -261,6 +298,6 @@ final class LedgerRequests {
 
   private static boolean any(AccountContext c, Predicate<Item> test) {
     return c.self.ledgerRequests().stream()
-        .anyMatch(request -> test.test(request.items().getFirst()));
+        .anyMatch(request -> test.test(request.items().getLast()));
   }
 }
