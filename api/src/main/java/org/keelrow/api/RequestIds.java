@@ -1,5 +1,6 @@
 package org.keelrow.api;
 
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,11 +23,17 @@ public final class RequestIds {
    * made otherwise may have been sent at any time before, so its request stays as it is.
    */
   static Request aged(Request request) {
-    Matcher dated = DATED.matcher(request.getRequestId());
-    if (!dated.matches()) {
-      return request;
-    }
-    long ageMs = System.currentTimeMillis() - Long.parseLong(dated.group(1));
-    return request.toBuilder().setAgeMs(Math.max(request.getAgeMs(), ageMs)).build();
+    OptionalLong ageMs = ageMs(request.getRequestId());
+    return ageMs.isEmpty()
+        ? request
+        : request.toBuilder().setAgeMs(Math.max(request.getAgeMs(), ageMs.getAsLong())).build();
+  }
+
+  /** How long ago an id was made, by this machine's clock, if {@link #next} made it. */
+  public static OptionalLong ageMs(String id) {
+    Matcher dated = DATED.matcher(id);
+    return dated.matches()
+        ? OptionalLong.of(System.currentTimeMillis() - Long.parseLong(dated.group(1)))
+        : OptionalLong.empty();
   }
 }

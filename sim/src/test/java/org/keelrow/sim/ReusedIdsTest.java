@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Command.Update.AgeBy;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -24,6 +25,7 @@ import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardOperation;
@@ -32,7 +34,7 @@ import org.keelrow.rules.ForwardOperation;
 class ReusedIdsTest {
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
-  private final Hash contract = scene.openForward(3 * LEASE);
+  private Hash contract = scene.openForward(3 * LEASE);
   private final Map<Long, Reply> replies = new HashMap<>();
   private long tickets;
 
@@ -81,6 +83,26 @@ class ReusedIdsTest {
         .noneMatch(ask -> ask.stage() == Ask.Stage.GRANTED);
   }
 
+  @Test
+  void aMarkThatGaveItsAgeDoesNotActAgainWhenARepeatGivesNone() {
+    Margins margins = new Margins(world.plan.params());
+    contract = scene.openForward(3 * margins.markRetention());
+    run("first", mark(PRICE + 1).aged(0, AgeBy.CLIENT));
+    for (int i = 0; i < 12; i++) {
+      run("later " + i, mark(PRICE + 2).aged(0, AgeBy.CLIENT));
+    }
+    assertThat(run("soon", mark(PRICE + 2).aged(0, AgeBy.HOST))).isInstanceOf(Reply.Done.class);
+    world.run(margins.markRetention() + 1);
+    // Old marks are swept out as new ones are filed.
+    for (int i = 0; i < 300; i++) {
+      send("sweeping " + i, mark(PRICE + 2).aged(0, AgeBy.CLIENT));
+    }
+    assertThat(world.runUntil(LEASE, () -> !world.host(ALICE).views().knows("first"))).isTrue();
+
+    assertRefused(run("first", mark(PRICE + 1).aged(0, AgeBy.HOST)), Refusal.TOO_OLD);
+    assertThat(run("new", mark(PRICE + 3).aged(0, AgeBy.CLIENT))).isInstanceOf(Reply.Done.class);
+  }
+
   private List<Command> others() {
     return List.of(
         mark(PRICE + 50),
@@ -89,7 +111,7 @@ class ReusedIdsTest {
         new Command.Reroute(contract, Route.ANY));
   }
 
-  private Command mark(long price) {
+  private Command.Update mark(long price) {
     return new Command.Update(contract, new ForwardOperation.Mark(price).toBlob());
   }
 
@@ -106,9 +128,12 @@ class ReusedIdsTest {
   }
 
   private static void assertReused(Reply reply) {
+    assertRefused(reply, Refusal.REQUEST_REUSED);
+  }
+
+  private static void assertRefused(Reply reply, Refusal code) {
     assertThat(reply)
         .isInstanceOfSatisfying(
-            Reply.Failed.class,
-            failed -> assertThat(failed.code()).isEqualTo(Refusal.REQUEST_REUSED));
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(code));
   }
 }

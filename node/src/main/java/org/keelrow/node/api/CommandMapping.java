@@ -63,6 +63,7 @@ final class CommandMapping {
               contract(request.getUpdate().getContract()),
               TermsMapping.read(request.getUpdate().getOperation()),
               request.getAgeMs(),
+              MarkAges.sourceOf(request),
               scope(request));
       case SETTLE -> settle(request.getSettle(), scope(request));
       case REROUTE ->

@@ -1,10 +1,13 @@
 package org.keelrow.node.api;
 
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Request;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Command.Update.AgeBy;
 import org.keelrow.protocol.command.Reply;
 
 /**
@@ -22,6 +25,11 @@ record MarkAges(Host host) {
     return !request.hasAgeMs() && (operation.hasMark() || operation.hasRaw());
   }
 
+  /** Where the age is from, if the request gives one. */
+  static AgeBy sourceOf(Request request) {
+    return RequestIds.ageMs(request.getRequestId()).isPresent() ? AgeBy.ID : AgeBy.CLIENT;
+  }
+
   /** The callback gets one reply, on any thread. */
   void submit(
       int account, String requestId, Command.Update mark, boolean bulk, Consumer<Reply> callback) {
@@ -33,7 +41,11 @@ record MarkAges(Host host) {
           if (reply instanceof Reply.Done first) {
             long blocks = host.health().height() - first.number();
             long ageMs = blocks * host.network().params().blockMs();
-            var aged = mark.aged(ageMs);
+            OptionalLong byId = RequestIds.ageMs(requestId);
+            var aged =
+                byId.isPresent()
+                    ? mark.aged(Math.max(ageMs, byId.getAsLong()), AgeBy.ID)
+                    : mark.aged(ageMs, AgeBy.HOST);
             if (bulk) {
               host.submitBulk(account, requestId, aged, callback);
             } else {

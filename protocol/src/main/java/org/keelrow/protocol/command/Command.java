@@ -80,14 +80,34 @@ public sealed interface Command {
    * Applies an operation of the contract's rules. Done when a version with it counts.
    *
    * @param ageMs how long ago the first try was sent, which is no part of what is asked
+   * @param ageBy where that age is from, likewise
    */
-  record Update(Hash contract, Blob operation, long ageMs, Ask.Scope scope) implements OnContract {
+  record Update(Hash contract, Blob operation, long ageMs, AgeBy ageBy, Ask.Scope scope)
+      implements OnContract {
+    /** Where a try's age is from. */
+    public enum AgeBy {
+      /** Its request id, or anything else that every try is sure to have. */
+      ID,
+      /** Its client, which may leave it out of a later try. */
+      CLIENT,
+      /** The first try that came with no age, which need not be the first of all. */
+      HOST
+    }
+
     public Update(Hash contract, Blob operation) {
       this(contract, operation, 0, Ask.Scope.USUAL);
     }
 
+    public Update(Hash contract, Blob operation, long ageMs, Ask.Scope scope) {
+      this(contract, operation, ageMs, AgeBy.ID, scope);
+    }
+
     public Update aged(long ms) {
-      return new Update(contract, operation, ms, scope);
+      return aged(ms, ageBy);
+    }
+
+    public Update aged(long ms, AgeBy by) {
+      return new Update(contract, operation, ms, by, scope);
     }
 
     @Override
@@ -231,7 +251,7 @@ public sealed interface Command {
     }
   }
 
-  /** Registers and funds someone's key. Done when it is in a block; the number is the account. */
+  /** Registers and funds someone's key. Done when both are in blocks; the number is the account. */
   record Sponsor(Item.Register registration) implements Once {
     @Override
     public void write(Out out) {

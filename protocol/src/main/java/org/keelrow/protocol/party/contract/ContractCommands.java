@@ -78,7 +78,16 @@ final class ContractCommands {
             || !contract.recent.hasOverflowed()
             || update.ageMs() <= c.margins.oldestRepeatMs(),
         "too old to tell whether this mark was applied; read the contract, and mark it under a new id");
+    Refusal.TOO_OLD.unless(
+        request != null
+            || update.ageBy() != Command.Update.AgeBy.HOST
+            || !contract.recent.mayLackAgedMarks(c.height() - c.margins.markRetention()),
+        "marks on this contract have given age_ms, so one without it cannot be told from a repeat;"
+            + " read the contract, and mark it with age_ms under a new id");
     requireOpen(c, contract, step);
+    if (request == null && update.ageBy() == Command.Update.AgeBy.CLIENT) {
+      contract.recent.noteAgedMark(c.height());
+    }
     if (manner != ContractRules.Manner.NEGOTIATED) {
       Refusal.OVERLOADED.unless(
           contract.inFlight.queue.size() < MOST_QUEUED, "too many updates wait for the other end");

@@ -148,6 +148,7 @@ public final class ContractRecord {
             ? new Resize(mayBeTooLarge ? Resize.Need.WHILE_ON_HUBS : Resize.Need.NONE, 0, 0)
             : new Resize(in.choice(NEEDS), in.id(), in.count());
     recent = in.isDone() ? recent : RecentSteps.readMarks(in, recent);
+    long agedSince = in.isDone() ? 0 : in.count();
 
     ContractState contract =
         new ContractState(
@@ -156,7 +157,7 @@ public final class ContractRecord {
             brief,
             versions,
             new Asks(asks, prices),
-            new RecentSteps(recent, overflowed),
+            new RecentSteps(recent, overflowed, agedSince),
             new Funding(stakes, leases, leasesMade, payout, trustStake),
             new Routing(stays, candidate, declinedBy, attempts, price, pricedAt),
             resize,
@@ -206,6 +207,7 @@ public final class ContractRecord {
     Resize resize = contract.resize;
     out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
     contract.recent.writeMarks(out);
+    out.count(contract.recent.agedSince());
     return out.toBytes();
   }
 

@@ -38,8 +38,16 @@ final class RecentSteps extends Stored.Part {
 
   private boolean overflowed;
 
-  /** It keeps the list. */
+  /** When this end first took a mark whose age only its client knew, or 0 if it never has. */
+  private long agedSince;
+
   RecentSteps(List<Done> steps, boolean overflowed) {
+    this(steps, overflowed, 0);
+  }
+
+  /** It keeps the list. */
+  RecentSteps(List<Done> steps, boolean overflowed, long agedSince) {
+    this.agedSince = agedSince;
     this.steps = steps;
     this.overflowed = overflowed;
   }
@@ -89,6 +97,22 @@ final class RecentSteps extends Stored.Part {
     steps.remove(get(id));
     steps.add(new Done(id, number, mark));
     save();
+  }
+
+  long agedSince() {
+    return agedSince;
+  }
+
+  /** Whether such a mark may be forgotten, if those that were filed before this height are. */
+  boolean mayLackAgedMarks(long height) {
+    return overflowed && agedSince > 0 && agedSince <= height;
+  }
+
+  void noteAgedMark(long height) {
+    if (agedSince == 0) {
+      agedSince = height;
+      save();
+    }
   }
 
   void overflow() {
