@@ -90,7 +90,7 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
 
     String next = openAsQuoted("T-7");
     assertThat(send("settle { contract: 'T-7' gain: 5 }").getDetail()).contains("give its id");
-    assertThat(send(settle).getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);
+    assertThat(send(settle).getId()).isEqualTo(id);
     assertThat(contract(next).getPhase()).isEqualTo(Contract.Phase.LIVE);
   }
 

@@ -113,7 +113,7 @@ public final class ContractRecord {
     Amounts stakes = Amounts.read(in);
     List<Hash> leases = in.list(Integer.MAX_VALUE, i -> i.flag() ? Hash.read(i) : held.lease());
     List<Ask> asks = in.list(Integer.MAX_VALUE, Ask::read);
-    List<RecentSteps.Done> recent = in.list(RecentSteps.MOST, RecentSteps.Done::read);
+    List<RecentSteps.Done> recent = RecentSteps.readSteps(in);
     Hash candidate = in.maybe(Hash::read);
     List<Integer> declinedBy = in.list(Integer.MAX_VALUE, In::id);
     int attempts = in.id();
@@ -186,7 +186,8 @@ public final class ContractRecord {
     for (Hash lease : funding.leases()) {
       out.maybe(lease.equals(contract.versions.held().lease()) ? null : lease);
     }
-    out.list(contract.asks.all()).list(contract.recent.all());
+    out.list(contract.asks.all());
+    contract.recent.writeSteps(out);
     out.maybe(routing.candidate()).counts(routing.declinedBy()).count(routing.attempts());
     out.count(funding.leasesMade()).flag(routing.stays());
     out.flag(contract.dispute().claimedHere()).maybe(contract.dispute().status());

@@ -6,7 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
-import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Stored;
@@ -22,16 +21,7 @@ final class RecentSteps extends Stored.Part {
    *     otherwise, or if an older release saved it, {@link RequestState#SOME_MARK}. It is stored
    *     apart.
    */
-  record Done(StepId step, long number, long mark) implements Writable {
-    static Done read(In in) {
-      return new Done(new StepId(Side.read(in), in.i64()), in.count(), RequestState.SOME_MARK);
-    }
-
-    @Override
-    public void write(Out out) {
-      out.choice(step.by()).i64(step.id()).count(number);
-    }
-  }
+  record Done(StepId step, long number, long mark) {}
 
   /** Oldest first. */
   private final List<Done> steps;
@@ -50,6 +40,17 @@ final class RecentSteps extends Stored.Part {
     this.agedSince = agedSince;
     this.steps = steps;
     this.overflowed = overflowed;
+  }
+
+  /** Reads what {@link #writeSteps} wrote. */
+  static List<Done> readSteps(In in) {
+    return in.list(
+        MOST, i -> new Done(new StepId(Side.read(i), i.i64()), i.count(), RequestState.SOME_MARK));
+  }
+
+  void writeSteps(Out out) {
+    out.count(steps.size());
+    steps.forEach(done -> out.choice(done.step.by()).i64(done.step.id()).count(done.number));
   }
 
   /** Reads what {@link #writeMarks} wrote into the steps that it is for. */
