@@ -1,8 +1,10 @@
 package org.keelrow.cli;
 
+import com.google.common.base.Throwables;
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
 import org.keelrow.cli.client.Problems;
+import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.net.ConfigException;
@@ -10,6 +12,7 @@ import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.rules.Refused;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Prints why a command ended badly, and gives its exit code. */
@@ -29,8 +32,25 @@ final class Errors {
     return Failure.Exit.USAGE.ordinal();
   }
 
-  /** Anything else is a bug, and keeps its stack trace. */
-  static int explain(Exception error, CommandLine command) throws Exception {
+  /** Runs the command, unless its words were not text. Output that is lost is a failure. */
+  static int run(ParseResult parsed) {
+    CommandLine root = parsed.commandSpec().commandLine();
+    // Bytes that cannot be decoded all become this character, so two names would become one.
+    if (parsed.originalArgs().stream().anyMatch(word -> word.contains("\uFFFD"))) {
+      return print(Failure.usage("The command line must be text in UTF-8."), root);
+    }
+    int exit;
+    try {
+      exit = new CommandLine.RunLast().execute(parsed);
+    } catch (Error broken) {
+      return explain(broken, root);
+    }
+    return exit == 0 && root.getOut().checkError()
+        ? print(Effects.of(root.getCommandSpec()).outputLost(), root)
+        : exit;
+  }
+
+  static int explain(Throwable error, CommandLine command) {
     String message = String.valueOf(error.getMessage());
     Failure failure =
         switch (error) {
@@ -39,8 +59,13 @@ final class Errors {
           case UncheckedIOException io -> Failure.refused(message + ": " + io.getCause());
           case DeployException _, ConfigException _ -> Failure.refused(message);
           case Malformed _, Refused _ -> Failure.usage(message);
-          default -> throw error;
+          // Anything else is a bug, and keeps its stack trace.
+          default -> Failure.refused(Throwables.getStackTraceAsString(error).strip());
         };
+    return print(Effects.of(command.getCommandSpec()).judge(failure), command);
+  }
+
+  private static int print(Failure failure, CommandLine command) {
     command.getErr().println(failure.getMessage());
     return failure.exit().ordinal();
   }

@@ -26,6 +26,7 @@ import org.keelrow.cli.network.LocalCommands;
 import org.keelrow.cli.network.PlanCommand;
 import org.keelrow.cli.network.ReplicaCommands;
 import org.keelrow.cli.network.RunCommands;
+import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Output;
 import org.keelrow.drill.DrillCommand;
 import org.keelrow.drill.TrainCommand;
@@ -41,8 +42,8 @@ import picocli.CommandLine.ScopeType;
     name = "keelrow",
     description = "Freight forwards through state-channel hubs. Start with 'keelrow demo'.",
     synopsisSubcommandLabel = "COMMAND",
-    footer = "%nExit codes: 0 done, 1 refused, 2 wrong usage, 3 pending, 4 node unavailable.")
-public final class Keelrow {
+    footer = "%nExit codes: 0 done, 1 refused, 2 wrong usage, 3 pending, 4 node unavailable, 5 done in part.")
+public final class Keelrow implements Effects.Owner {
   /** What picocli's annotation holds when it is given no name. */
   private static final String UNNAMED = "<main class>";
 
@@ -84,6 +85,13 @@ public final class Keelrow {
   @Option(names = "--version", versionHelp = true, order = 98, description = "Show the version")
   boolean version;
 
+  private final Effects effects = new Effects();
+
+  @Override
+  public Effects effects() {
+    return effects;
+  }
+
   public static void main(String[] args) {
     Locale.setDefault(Locale.ROOT); // Some locales have digits of their own.
     // A supervisor's log says what it does; any other command's libraries speak only of trouble.
@@ -108,6 +116,7 @@ public final class Keelrow {
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
+        .setExecutionStrategy(Errors::run)
         .setParameterExceptionHandler((wrong, _) -> Errors.explainUsage(wrong))
         .setExecutionExceptionHandler((error, command, _) -> Errors.explain(error, command));
   }

@@ -57,7 +57,7 @@ class ReleaseIT {
   }
 
   @Test
-  void itsProcessesShowItsVersionAndItsCommandsCacheSuitsAnyProcessor() throws Exception {
+  void itsProcessesShowItsVersionAndItsCommandsNeedNeitherALocaleNorACache() throws Exception {
     run(folder, "tar", "xzf", System.getProperty("archive"), "--strip-components=1");
     assertThat(System.getProperty("archive")).contains("keelrow-" + Version.CURRENT + "-");
     assertThat(run(folder, "./keelrow", "--version")).contains("keelrow " + Version.CURRENT);
@@ -65,19 +65,21 @@ class ReleaseIT {
       assertThat(run(folder, "./keelrow", "up", "--fast").lines())
           .filteredOn(line -> line.contains(" " + Version.CURRENT))
           .hasSize(9);
-      run(folder, "./keelrow", "money", "--as", "miller");
+      // No file may pass 1 MB, and there is no locale, as under cron.
+      String pay =
+          "ulimit -f 1000; unset LANG LC_ALL LC_CTYPE; ./keelrow channel deposit london 5 --as miller"
+              + " --request-id $'hire-S\\xc3\\x%sby'";
+      for (String letter : List.of("b8", "a6", "b8")) {
+        run(folder, "bash", "-c", pay.formatted(letter));
+      }
+      assertThat(run(folder, "./keelrow", "channel", "list", "--as", "miller"))
+          .contains("$20,000,010.00");
+      assertThat(run(folder, "env", "LC_ALL=C", "./keelrow", "token", "audit", "--as", "miller"))
+          .contains("hire-S\u00f8by", "hire-S\u00e6by");
     } finally {
       run(folder, "./keelrow", "down");
     }
-
-    String[] loadTheCache = {
-      "bash",
-      "-c",
-      "$JAVA_HOME/bin/java --enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -XX:AOTCache=$(echo lib/start-*.aot)"
-          + " -Xlog:aot+codecache+init -cp 'lib/*:lib/tools/*' -version"
-    };
-    OnAMachineTestBase.await("the cache", () -> run(folder, loadTheCache).contains("Code Cache"));
-    assertThat(run(folder, loadTheCache)).contains("AOT Code Cache is empty");
+    assertThat(folder.resolve("lib")).isDirectoryNotContaining("glob:**/start-*");
   }
 
   /** It takes minutes on two cores. */

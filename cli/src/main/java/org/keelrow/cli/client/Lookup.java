@@ -1,7 +1,11 @@
 package org.keelrow.cli.client;
 
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelQuery;
 import org.keelrow.api.v1.Contract;
@@ -29,12 +33,12 @@ final class Lookup {
     if (name.matches(WHOLE_ID)) {
       return session.calls().getContract(session.query(name));
     }
-    List<Contract> found = byIdStart(session, name);
     // A trade that failed to open is usually offered again under the same reference.
-    for (List<Contract.Phase> phases : List.of(NOT_FAILED, List.of(Contract.Phase.FAILED))) {
-      found = found.isEmpty() ? byReference(session, name, phases) : found;
+    List<Contract> named = byReference(session, name, NOT_FAILED);
+    if (named.isEmpty()) {
+      named = byReference(session, name, List.of(Contract.Phase.FAILED));
     }
-    return only(found, "contract", name);
+    return only(either(named, byIdStart(session, name), Contract::getId), "contract", name);
   }
 
   /** Whether the name fits several contracts, counting those that failed. */
@@ -72,7 +76,9 @@ final class Lookup {
     if (name.matches(ID_START) || name.matches(WHOLE_ID)) {
       var query = LeaseQuery.newBuilder().setParty(session.party()).setIdPrefix(name).build();
       found = Pages.upTo(2, query, session.calls()::listLeases).getLeasesList();
-      found = found.isEmpty() ? ofContract(session, name) : found;
+      if (found.isEmpty() || !name.matches(WHOLE_ID)) {
+        found = either(found, ofContract(session, name), Lease::getId);
+      }
     }
     return only(found, "lease", name);
   }
@@ -102,12 +108,21 @@ final class Lookup {
     return only(open.isEmpty() ? all : open, "channel", name);
   }
 
+  /** Neither way to read a name wins, since the other end can choose a reference or aim an id. */
+  private static <T> List<T> either(List<T> one, List<T> other, Function<T, String> id) {
+    Map<String, T> byId = new LinkedHashMap<>();
+    Stream.concat(one.stream(), other.stream()).forEach(each -> byId.put(id.apply(each), each));
+    return List.copyOf(byId.values());
+  }
+
   private static <T> T only(List<T> found, String kind, String name) {
     if (found.size() == 1) {
       return found.getFirst();
     }
     throw Failure.refused(
-        "%s matches '%s'. See 'keelrow %s list'."
-            .formatted(found.isEmpty() ? "No " + kind : "More than one " + kind, name, kind));
+        found.isEmpty()
+            ? "No %s matches '%s'. See 'keelrow %s list'.".formatted(kind, name, kind)
+            : "More than one %s matches '%s'. Name it by its id, from 'keelrow %s list'."
+                .formatted(kind, name, kind));
   }
 }

@@ -7,14 +7,16 @@ public final class Failure extends RuntimeException {
   /** The exit code is the ordinal. */
   public enum Exit {
     DONE,
-    /** It has not happened. */
+    /** Nothing has happened, and nothing will. */
     REFUSED,
     /** The command line is wrong. */
     USAGE,
     /** It is not known yet whether it will happen. */
     PENDING,
     /** The node is down, starting or overloaded. Try again. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** Some of it has happened, and the rest will not. */
+    PARTLY
   }
 
   private final Exit exit;

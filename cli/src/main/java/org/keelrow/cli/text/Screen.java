@@ -78,6 +78,10 @@ public final class Screen {
     return command.root().commandLine().getParseResult().originalArgs();
   }
 
+  public Effects effects() {
+    return Effects.of(command);
+  }
+
   private PrintWriter out() {
     return command.commandLine().getOut();
   }

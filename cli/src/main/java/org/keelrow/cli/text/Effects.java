@@ -1,0 +1,62 @@
+package org.keelrow.cli.text;
+
+import org.keelrow.cli.text.Failure.Exit;
+import picocli.CommandLine.Model.CommandSpec;
+
+/**
+ * What one run of a command has changed so far. Every failure is judged by this, so that no run
+ * says "refused" after it has changed something, whatever went wrong and wherever.
+ */
+public final class Effects {
+  /** The root of the command line. */
+  public interface Owner {
+    Effects effects();
+  }
+
+  private String done = "";
+  private String unknown = "";
+  private boolean whole;
+
+  public static Effects of(CommandSpec command) {
+    return ((Owner) command.root().userObject()).effects();
+  }
+
+  /** A change is about to be sent. The advice says how to learn what became of it. */
+  public void sending(String advice) {
+    unknown = advice;
+  }
+
+  /** What was last sent has not happened, and will not. */
+  public void refused() {
+    unknown = "";
+  }
+
+  /** Some of the command has happened. The words say all that has, so far. */
+  public void partlyDone(String words) {
+    unknown = "";
+    done = words;
+  }
+
+  /** All of the command has happened, and only its report is left. */
+  public void allDone() {
+    partlyDone("It was done, so do not enter it again.");
+    whole = true;
+  }
+
+  /** How the run ends, given what stopped it. */
+  public Failure judge(Failure failure) {
+    if (whole) {
+      return new Failure(Exit.DONE, done + " It cannot be shown: " + failure.getMessage());
+    }
+    String words = (failure.getMessage() + "\n" + done).strip();
+    if (!unknown.isEmpty()) {
+      return new Failure(Exit.PENDING, words + "\n" + unknown);
+    }
+    return done.isEmpty() ? failure : new Failure(Exit.PARTLY, words);
+  }
+
+  /** How a run ends that did its work, but could not write its output. */
+  public Failure outputLost() {
+    return new Failure(done.isEmpty() ? Exit.REFUSED : Exit.PARTLY, (Output.LOST + " " + done).strip());
+  }
+}

@@ -1,0 +1,92 @@
+package org.keelrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.cli.network.Background;
+import org.keelrow.cli.text.Output;
+
+/** Exit code 0 means that all that was named happened once, and 1 that nothing did or will. */
+class ExitCodesTest {
+  private static final String OPEN =
+      "contract open buy --with shipowner --index C5 --month 2099-03 --matures-in 30d --publisher publisher"
+          + " --lots 30 --unit day --price 15,000 --collateral 10,000 --confirm --ref ";
+
+  @TempDir static Path folder;
+
+  @BeforeAll
+  static void up() {
+    keelrow("up --fast").done();
+    as("shipowner", "policy --trust charterer --trust-publishers publisher --trust-any-price true --trust-limit 5,000,000")
+        .done();
+  }
+
+  @AfterAll
+  static void down() {
+    keelrow("down --delete").done();
+  }
+
+  @Test
+  void aTradeNumberThatStartsAnotherContractsIdNamesNeither() {
+    String first = open("first");
+    String number = first.substring(0, 6);
+    String second = open(number);
+
+    assertThat(as("charterer", "contract settle " + number + " --price 15,000").failed(1))
+        .contains("More than one contract");
+    assertThat(as("charterer", "contract show " + first).done()).containsPattern("Phase +live");
+    as("charterer", "contract settle " + second + " --price 15,000").done();
+  }
+
+  @Test
+  void wordsThatCouldNotBeDecodedAreRefused() {
+    assertThat(as("miller", "transfer london 5 --request-id S\uFFFDby").failed(2)).contains("UTF-8");
+  }
+
+  @Test
+  void outputThatIsLostIsNotSuccess() throws IOException {
+    assertThat(intoAFullDisk("contract list --json")).isEqualTo(1);
+  }
+
+  private static int intoAFullDisk(String line) throws IOException {
+    OutputStream full = OutputStream.nullOutputStream();
+    full.close();
+    String[] words = (line + " --as miller --dir " + folder.resolve("network")).split(" ");
+    return Keelrow.commandLine(words)
+        .setOut(new Output(new PrintStream(full)))
+        .setErr(new PrintWriter(Writer.nullWriter()))
+        .execute(words);
+  }
+
+  /** Gives the start of the contract's id. */
+  private static String open(String reference) {
+    String id = as("charterer", OPEN + reference).done().split(" ")[2];
+    await("shipowner", "contract list --phase live", id);
+    return id;
+  }
+
+  private static void await(String party, String line, String wanted) {
+    Background.await(
+        () -> as(party, line).out().contains(wanted),
+        Duration.ofMinutes(2),
+        "'" + line + "' never showed " + wanted);
+  }
+
+  private static Outcome as(String party, String line) {
+    return keelrow(line + " --as " + party);
+  }
+
+  private static Outcome keelrow(String line) {
+    return Outcome.of(line + " --dir " + folder.resolve("network"));
+  }
+}
