@@ -90,6 +90,14 @@ async function look(page, name, fullPage = true) {
   }
 }
 
+/** Holds back a page's calls of this name, until the function that it returns is called. */
+async function hold(page, name) {
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  await page.route(`**/keelrow.v1.Keelrow/${name}`, (route) => released.then(() => route.continue()).catch(() => {}));
+  return release;
+}
+
 async function step(name, work) {
   await work();
   console.log(`ok  ${name}`);
@@ -180,6 +188,7 @@ try {
       await card(hub, 'Leases').getByRole('searchbox').fill(id.slice(0, 6).toUpperCase());
       await hub.keyboard.press('Enter');
       await see(hub.locator('h1'), 'Ids that start with');
+      await card(hub, 'Repayments').getByRole('link', { name: handedOff.lease.slice(0, 8) }).first().waitFor();
       await follow(hub, handedOff.lease.slice(0, 8));
       await see(hub.locator('h1'), 'Lease');
       await card(hub, 'Repayments').getByRole('row', { name: /\d\d:\d\d:\d\d.* (charterer|dubai|athens) \$[1-9]/ }).waitFor();
@@ -190,6 +199,15 @@ try {
   });
 
   await step('re-route and settle', async () => {
+    const accepted = async () => (await api(nodeOf.charterer, 'GetContract', { party: 'charterer', id: handedOff.contract })).accepted_rate_ppm;
+    const before = await accepted();
+    await press(desk, 'Re-route');
+    await fill(desk, { via: 'london athens singapore', rate: '25%' });
+    await press(desk.locator('dialog'), 'Re-route');
+    await see(desk, 'RATE_TOO_LOW');
+    assert.equal(await desk.getByText(/Re-route .*: done/).count(), 0);
+    assert.equal(await accepted(), before);
+    await desk.keyboard.press('Escape');
     await act(desk, 'Re-route', { via: 'london athens singapore', rate: '26%' });
     await see(desk.locator('svg.path .name'), 'athens');
     await act(desk, 'Settle', { price: '26' });
@@ -215,6 +233,7 @@ try {
     await look(miller, 'approve', false);
     await see(desk.locator('.notice.warn'), 'is pending');
     await submit(miller, 'Approve');
+    await see(miller.locator('.notice.good'), 'takes effect only if both ends can still sign it');
     await see(desk, 'The trade with miller: done.');
     assert.equal(await desk.locator('.notice.warn').count(), 0);
     await miller.setViewportSize({ width: 1400, height: 900 });
@@ -280,6 +299,85 @@ try {
     assert.equal(await page.locator('.notice').count(), 0);
     await page.close();
     await act(miller.getByRole('row', { name: `out-${run}` }), 'Reject');
+  });
+
+  await step('a form names its party, goes with its page, and opens once', async () => {
+    const page = await signIn('charterer');
+    const choose = async (party) => {
+      await page.getByLabel('Party', { exact: true }).selectOption(party);
+      await page.waitForFunction((name) => document.title.startsWith(name), party);
+    };
+    await choose('miller');
+    await press(page, 'New trade');
+    await see(page.locator('dialog h2'), 'miller');
+    await page.goBack();
+    await page.locator('dialog').waitFor({ state: 'detached' });
+
+    // New trade asks for the fixings last, and opens its form when they have come.
+    const late = async (meanwhile) => {
+      const release = await hold(page, 'ListFixings');
+      await meanwhile();
+      await Promise.all([page.waitForResponse('**/ListFixings'), release()]);
+      await page.waitForTimeout(1000);
+    };
+    await late(async () => {
+      await press(page, 'New trade');
+      await choose('miller');
+    });
+    assert.equal(await page.locator('dialog').count(), 0);
+    await late(() => page.getByRole('button', { name: 'New trade' }).dblclick());
+    await page.locator('dialog').first().waitFor();
+    assert.equal(await page.locator('dialog').count(), 1);
+
+    await fill(page, { ...trade('shipowner', ''), month: 'Q1-98', life: '', unit: 'day', lots: '7.5', price: '1,250.55' });
+    await press(page, 'Quote');
+    await see(page, 'must be an even number of cents');
+    await page.close();
+  });
+
+  await step('a command outlives Esc and a reload, and happens once', async () => {
+    const page = await signIn('charterer');
+    const withdrawn = async () => {
+      const { channels: [{ withdrawn: both }] } = await api(nodeOf.charterer, 'ListChannels', { party: 'charterer' });
+      return Number(both.first) + Number(both.second);
+    };
+    const withdraw = async () => {
+      await press(card(page, 'Channels'), 'Withdraw');
+      await fill(page, { amount: '5,000' });
+      await press(page.locator('dialog'), 'Withdraw');
+    };
+    const before = await withdrawn();
+    await follow(page, 'Money');
+    const release = await hold(page, 'Execute');
+    await withdraw();
+    await page.keyboard.press('Escape');
+    await page.locator('dialog').waitFor({ state: 'detached' });
+    await see(page.locator('.notice.warn'), /charterer .* do not enter it again/);
+    await withdraw();
+    await see(page.locator('dialog'), 'still under way');
+    await page.reload();
+    await see(page.locator('.notice.warn'), 'do not enter it again');
+    release();
+    await see(page.locator('.notice.good'), /charterer · Withdraw.*: done/);
+    assert.equal(await withdrawn(), before + 5000_00);
+    await page.close();
+  });
+
+  await step('a token that ends while a command is pending leaves word of it', async () => {
+    const token = await api(nodeOf.charterer, 'CreateToken', { party: 'charterer', role: 'ADMIN' });
+    const page = await visit(new URL(`/console/#token=${token.secret}`, nodeOf.charterer));
+    await act(page, 'New trade', trade('miller', `cut-${run}`), 'Open');
+    await api(nodeOf.charterer, 'RevokeToken', { id: token.id });
+    await see(page.locator('.sign-in'), 'The trade with miller may still happen');
+    await page.close();
+    await act(miller.getByRole('row', { name: `cut-${run}` }), 'Reject');
+  });
+
+  await step("a monitor's token is told that the console is not for it", async () => {
+    const token = await api(nodeOf.miller, 'CreateToken', { role: 'MONITOR' });
+    const page = await visit(new URL(`/console/#token=${token.secret}`, nodeOf.miller));
+    await see(page.locator('.sign-in'), "only for the node's metrics");
+    await page.close();
   });
 
   await step('a stall dims the page within seconds, and the page recovers as soon as it ends', async () => {
@@ -361,6 +459,14 @@ try {
     await act(hub, 'Drain');
     await see(hub, 'Draining: it takes no new lease');
     await see(hub, 'not listed as a hub');
+    // An offer that the node refuses leaves the hub as it was.
+    await press(hub, 'Stop draining');
+    await fill(hub, { rate: '9%', least: '900,000,000' });
+    await press(hub.locator('dialog'), 'Lend again');
+    await see(hub.locator('dialog'), 'INVALID');
+    assert.equal(await hub.getByText('Stop draining: done').count(), 0);
+    assert.equal((await api(nodeOf.athens, 'GetSummary', { party: 'athens' })).policy.draining, true);
+    await press(hub.locator('dialog'), 'Back');
     await act(hub, 'Stop draining', { rate: '9%' }, 'Lend again');
     await see(hub, 'to $20,000,000.00');
     await see(hub, '9.00% a year');

@@ -5,7 +5,7 @@ import { readFile } from 'node:fs/promises';
 import { test } from 'node:test';
 
 const source = await readFile(new URL('../../main/resources/console/format.js', import.meta.url));
-const { readCount, readDollars, readPercent, readRate } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
+const { readCount, readDollars, readPercent, readPeriod, readRate } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
 
 test('a percentage needs its sign, and is at most 100%', () => {
   assert.equal(readPercent('8.25%'), 82_500n);
@@ -22,4 +22,10 @@ test('an amount is not a percentage, and a count is not an amount', () => {
   assert.equal(readDollars('$1,250.50'), 125_050n);
   assert.throws(() => readDollars('8%'));
   assert.throws(() => readCount('$30'));
+});
+
+test('a quarter or a year may be written as desks write it', () => {
+  for (const text of ['Q2-30', '2030-Q2', 'q2 2030', '2030-04']) assert.deepEqual(readPeriod(text), { year: 2030, month: 4 }, text);
+  for (const text of ['Cal-30', 'Cal-2030']) assert.deepEqual(readPeriod(text), { year: 2030, month: 1 }, text);
+  assert.throws(() => readPeriod('Q5-30'));
 });

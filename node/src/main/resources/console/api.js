@@ -8,6 +8,7 @@ export class ApiError extends Error {
   constructor(code, detail) {
     super(`${code}: ${detail}`);
     this.code = code;
+    this.detail = detail;
   }
 }
 
@@ -33,8 +34,10 @@ async function send(path, options) {
   return response;
 }
 
+export const toJson = (whole) => JSON.stringify(whole, (_, value) => (typeof value === 'bigint' ? `${value}` : value));
+
 export async function call(name, query = {}) {
-  const body = JSON.stringify(query, (_, value) => (typeof value === 'bigint' ? `${value}` : value));
+  const body = toJson(query);
   const signal = AbortSignal.timeout(TIME_LIMIT_MS);
   return (await send(`/keelrow.v1.Keelrow/${name}`, { method: 'POST', body, signal })).json();
 }
@@ -66,20 +69,15 @@ export async function list(name, field, query, most, from = '') {
 }
 
 /**
- * A command under a new request id. Calling the function again repeats that same request.
+ * One try of a request that was first sent at the time `first`.
  * With no `wait_ms`, one that needs an approval is answered at once, and holds no connection.
  */
-export function request(party, command) {
-  const whole = { party, request_id: crypto.randomUUID(), ...command };
-  const first = Date.now();
-  return () =>
-    call('Execute', { ...whole, age_ms: Math.max(0, Date.now() - first) }).catch((error) =>
-      // A refusal of the call is certain. After a lost answer the command may still happen.
-      error instanceof ApiError && ['INVALID', 'UNAUTHENTICATED'].includes(error.code)
-        ? Promise.reject(error)
-        : { outcome: 'PENDING', detail: error.message },
-    );
-}
+export const attempt = (request, first, isRepeat) =>
+  call('Execute', { ...request, age_ms: Math.max(0, Date.now() - first) }).catch((error) =>
+    // Only the refusal of a first try is certain. After any other, the command may still happen.
+    !isRepeat && ['INVALID', 'UNAUTHENTICATED'].includes(error.code)
+      ? { outcome: 'FAILED', code: error.code, detail: error.detail }
+      : { outcome: 'PENDING', detail: error.message });
 
 export async function statement(party) {
   return (await send(`/statement.csv?${new URLSearchParams({ party })}`)).blob();

@@ -3,7 +3,8 @@
 import { call } from './api.js';
 import { html, show } from './dom.js';
 import { count, dollars, price, readSpan, size, unitOf } from './format.js';
-import { action, complain, dialog, notice } from './forms.js';
+import { action, dialog } from './forms.js';
+import { complain, notice } from './notices.js';
 import { panel } from './panels.js';
 import { suggestions } from './trade.js';
 import { badge, link, note, paged, table, warning } from './widgets.js';
@@ -41,9 +42,9 @@ export function blotterPanel(party) {
 function cancel(party, row) {
   async function confirm() {
     const { detail } = await call('CancelBlotterRow', { party, trade_id: row.trade_id });
-    notice(detail ? 'warn' : 'good', `${row.trade_id} is cancelled${detail && `, but ${detail}`}.`);
+    notice(detail ? 'warn' : 'good', `${party} · ${row.trade_id} is cancelled${detail && `, but ${detail}`}.`);
   }
-  dialog({ title: `Cancel ${row.trade_id}`, about: describe(row), steps: { 'Cancel the trade': confirm } });
+  dialog(party, { title: `Cancel ${row.trade_id}`, about: describe(row), steps: { 'Cancel the trade': confirm } });
 }
 
 function base64(file) {
@@ -68,13 +69,13 @@ async function importFile(party) {
     });
     const counts = `${count(receipt.added)} new, ${count(receipt.amended)} amended, ${count(receipt.unchanged)} unchanged, ${receipt.cancelled ? `${count(receipt.cancelled)} cancelled, ` : ''}${count(receipt.bad)} bad.`;
     if (receipt.saved && receipt.bad === 0) {
-      notice('good', `Entered: ${counts}`);
+      notice('good', `${party} · Entered: ${counts}`);
       return false;
     }
     show(output, note(receipt.saved ? 'Entered: ' : 'Nothing was entered. The file has ', counts), drawReceipt(receipt));
     return true;
   };
-  dialog({
+  dialog(party, {
     title: 'Import a blotter',
     about: 'Each trade opens once the other side has entered the same terms under the same trade id.',
     fields: [

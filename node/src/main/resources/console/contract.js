@@ -127,6 +127,7 @@ export function asksTable(party, asks) {
         facts(...effectOf(row.contract, row)),
         terms(party, row.contract),
       ],
+      done: approve ? 'your approval is given. It takes effect only if both ends can still sign it' : 'done',
       fields: approve ? [] : [{ name: 'reason', label: 'Reason', hint: 'for the other end to read', optional: true }],
       command: (read) => ({ decide: { contract: row.contract.id, ask: row.id, approve, reason: approve ? '' : read('reason') } }),
     }), approve && 'primary');

@@ -44,7 +44,11 @@ function scaled(text, scale) {
 }
 
 export const readCount = (text) => scaled(text, 1n);
-export const readPrice = (unit) => (text) => scaled(text.replace(/^\$/, ''), (100n * UNITS_PER_LOT[unit]) / partsOf(unit));
+export const readPrice = (unit) => (text) => {
+  const cents = scaled(text.replace(/^\$/, ''), 100n * UNITS_PER_LOT[unit]);
+  if (cents % partsOf(unit) !== 0n) throw new Error('must be an even number of cents, since the size has a half day');
+  return cents / partsOf(unit);
+};
 export const readLots = (unit) => (text) => scaled(text, partsOf(unit));
 export const readDollars = readPrice('DAY');
 
@@ -67,6 +71,16 @@ export const readRate = (unusual) => (text) => {
 
 export const readLimit = (text) => (text ? readDollars(text) : NO_LIMIT);
 export const readNames = (text) => text.split(/[\s,]+/).filter(Boolean);
+
+/** The first month of a month, a quarter or a year. */
+export function readPeriod(text) {
+  const forms = [/^(?<year>\d{4})-(?<month>0[1-9]|1[0-2])$/, /^(?<year>\d{4})[- ]?Q(?<quarter>[1-4])$/i,
+    /^Q(?<quarter>[1-4])[- ]?(?<year>\d\d|\d{4})$/i, /^Cal[- ]?(?<year>\d\d|\d{4})$/i];
+  const match = forms.map((form) => form.exec(text)).find(Boolean);
+  if (!match) throw new Error('is not a month such as 2030-03, a quarter such as Q1-30 or a year such as Cal-30');
+  const { year, month, quarter = 1 } = match.groups;
+  return { year: Number(year.padStart(4, '20')), month: Number(month ?? 3 * quarter - 2) };
+}
 
 const MS = { s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
 

@@ -143,7 +143,8 @@ const lendAgainForm = (offering) => ({
   ...offering,
   title: 'Stop draining',
   verb: 'Lend again',
-  command: (read) => [{ set_policy: { draining: false } }, offering.command(read)],
+  // The offer goes first, since it is the one that can be refused.
+  command: (read) => [offering.command(read), { set_policy: { draining: false } }],
 });
 
 function readCaps(text) {

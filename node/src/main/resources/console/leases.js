@@ -1,6 +1,6 @@
 // A hub's leases: the list, the search, and one lease with its repayments.
 
-import { call, shared } from './api.js';
+import { call, list, shared } from './api.js';
 import { html } from './dom.js';
 import { clock, count, dollars, percent, shortId } from './format.js';
 import { action, ask } from './forms.js';
@@ -41,19 +41,27 @@ export function foundLeases(party, text) {
     heading,
     panel({ title: 'Leases with such an id', content: listing(party, { id_prefix: text }, 'None. A hub forgets a lease soon after its last deadline, but keeps its repayments.') }),
     panel({ title: 'Leases of contracts with such an id', content: listing(party, { contract_prefix: text }, 'None.') }),
-    repaymentsPanel(party, text, () => 0),
+    repaymentsPanel(party, () => searchesFor(party, text), "None was found. Those of a lease that the hub has forgotten are found only by the lease's id."),
   ];
 }
 
-/** Reads the events from the height that `since` gives, each of them once. */
-function repaymentsPanel(party, subject_prefix, since) {
+/** A repayment is known by its lease, so a contract's are found through the leases that the hub still has. */
+async function searchesFor(party, text) {
+  const { entries } = await list('ListLeases', 'leases', { party, contract_prefix: text }, MOST_REPAYMENTS);
+  const others = entries.filter(({ id }) => !id.startsWith(text.toLowerCase()));
+  return [{ subject_prefix: text }, ...others.map(({ id, from }) => ({ subject_prefix: id, from_height: from }))];
+}
+
+/** Reads the events that `searches` ask for, each of them once. */
+function repaymentsPanel(party, searches, ifEmpty) {
   const found = [];
-  let query;
+  let queries;
   async function content() {
-    query ??= { party, subject_prefix, after: '0', from_height: await since() };
+    queries ??= (await searches()).map((each) => ({ party, after: '0', ...each }));
     const { last_event: last } = await shared('GetSummary', { party });
-    const isReading = () => BigInt(query.after) < BigInt(last) && found.length < MOST_REPAYMENTS;
-    for (const began = Date.now(); isReading() && Date.now() - began < READ_FOR_MS;) {
+    const unread = () => found.length < MOST_REPAYMENTS && queries.find(({ after }) => BigInt(after) < BigInt(last));
+    for (const began = Date.now(); unread() && Date.now() - began < READ_FOR_MS;) {
+      const query = unread();
       const { events, cursor } = await call('ListEvents', query);
       found.push(...await Promise.all(events.filter(({ kind }) => REPAYING.includes(kind)).map(async (event) =>
         ({ ...event, peer: (await shared('GetChannel', { party, id: `${event.channel}` })).peer.name }))));
@@ -67,8 +75,8 @@ function repaymentsPanel(party, subject_prefix, since) {
         '>Principal': (event) => dollars(event.amount),
         '>Last interest': (event) => gain(event.interest),
         Why: (event) => event.text,
-      }, !isReading() && 'Nothing has been repaid.'),
-      isReading() && note(`Still reading: ${count(query.after)} of ${count(last)} events.`),
+      }, !unread() && ifEmpty),
+      unread() && note(`Still reading: ${count(unread().after)} of ${count(last)} events.`),
       found.length >= MOST_REPAYMENTS && note('These are the first. Type more of the id.'),
     ];
   }
@@ -93,6 +101,6 @@ export function leaseView(party, { id = '' }) {
     panel({ width: 'bare', content: heading }),
     pathPanel(party, async () => (await load())?.id, 'This party no longer has its record.'),
     // Nothing is repaid before the lease's last term began.
-    repaymentsPanel(party, id, async () => (await load())?.from ?? 0),
+    repaymentsPanel(party, async () => [{ subject_prefix: id, from_height: (await load())?.from }], 'Nothing has been repaid.'),
   ];
 }

@@ -5,11 +5,13 @@ import { contractView } from './contract.js';
 import { deskView } from './desk.js';
 import { html, show } from './dom.js';
 import { clock, count, words } from './format.js';
-import { caller, dismissAll } from './forms.js';
+import { caller, turnTo } from './forms.js';
 import { hubView } from './hub.js';
 import { leaseView } from './leases.js';
 import { ledgerView } from './ledger.js';
 import { moneyView } from './money.js';
+import { clearNotices } from './notices.js';
+import { abandonOrders, resumeOrders } from './orders.js';
 import { repeat } from './panels.js';
 import { address, button, note, warning } from './widgets.js';
 
@@ -35,6 +37,7 @@ function route() {
   const place = wanted();
   if (place.token) {
     // Out of the address bar and the history, where it could be seen or copied.
+    abandonOrders();
     useToken(place.token);
     history.replaceState(null, '', location.pathname);
     start();
@@ -47,6 +50,7 @@ function draw(place) {
   const party = parties.find(({ name }) => name === place.party) ?? parties[0];
   const home = (listing) => (listing.offer ? 'hub' : 'desk');
   const view = !party ? 'ledger' : Object.hasOwn(VIEWS, place.view) ? place.view : home(party);
+  turnTo(party?.name);
   const current = VIEWS[view].under ?? view;
   show(part('tabs'),
     Object.entries(VIEWS)
@@ -74,7 +78,8 @@ function doubt(reason) {
 
 function clear(...content) {
   parties = null;
-  dismissAll();
+  turnTo(undefined);
+  clearNotices();
   doubt('');
   ['tabs', 'health', 'who'].forEach((id) => part(id).replaceChildren());
   part('view').replaceChildren(...content);
@@ -82,6 +87,7 @@ function clear(...content) {
 
 function signIn(problem) {
   forgetToken();
+  const unfinished = abandonOrders();
   const token = html('input', { type: 'password', required: true, autocomplete: 'off' });
   const onsubmit = (event) => {
     event.preventDefault();
@@ -94,6 +100,7 @@ function signIn(problem) {
       note('Use a token from "keelrow token create", or the one in operator.token. This tab keeps it until it closes.'),
       html('label', {}, html('span', {}, 'Token'), token),
       problem && warning(problem),
+      problem && unfinished.map((name) => warning(`${name} may still happen, so look before you enter it again.`)),
       html('button', { class: 'primary' }, 'Sign in'))));
   token.focus();
 }
@@ -119,11 +126,16 @@ function start() {
       const state = node.waiting_for || `${node.keepers_in_step} of 3 keepers`;
       const tone = !node.ready ? 'bad' : node.keepers_in_step < 3 ? 'warn' : 'good';
       say(tone, `${node.name} · block ${count(node.height)} · ${state}`);
+      if (caller.role === 'MONITOR') {
+        signIn("A monitor's token is only for the node's metrics. The console needs a read-only token at least.");
+        return false;
+      }
       if (!parties) {
         const { entries } = await list('ListParties', 'parties', { hosted_only: true }, MOST_PARTIES);
         if (!health.isConnected) return false;
         parties = entries;
         route();
+        resumeOrders();
       }
       return true;
     } catch (error) {

@@ -3,7 +3,8 @@
 import { call, shared, statement } from './api.js';
 import { html } from './dom.js';
 import { clock, dollars, plural, readDollars, shortId, words } from './format.js';
-import { action, ask, complain } from './forms.js';
+import { action, ask } from './forms.js';
+import { complain } from './notices.js';
 import { panel } from './panels.js';
 import { badge, button, gain, link, paged, table, tiles, warning } from './widgets.js';
 

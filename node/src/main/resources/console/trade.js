@@ -2,9 +2,10 @@
 
 import { call, list } from './api.js';
 import { show } from './dom.js';
-import { clock, count, dollars, percent, readDollars, readLots, readNames, readPrice, readSpan } from './format.js';
-import { caller, dialog, execute } from './forms.js';
+import { clock, count, dollars, percent, readDollars, readLots, readNames, readPeriod, readPrice, readSpan } from './format.js';
+import { caller, dialog } from './forms.js';
 import { runsOut } from './forward.js';
+import { execute } from './orders.js';
 import { facts, note, table, warning } from './widgets.js';
 
 const SUGGESTED = 200;
@@ -57,11 +58,11 @@ export async function newTrade(party) {
     return true;
   };
   const open = (read) =>
-    execute(party, `The trade with ${read('peer')}`, {
+    execute(party, `The trade with ${read('peer')}`, [{
       open: { ...readTrade(read), reference: read('reference'), confirm: read('confirm'), ...(quoted.path === pathOf(read) && { accept_rate_ppm: quoted.accept_rate_ppm }) },
       ...lifetimeIn(read),
-    });
-  dialog({ title: 'New trade', fields, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
+    }]);
+  dialog(party, { title: 'New trade', fields, steps: caller.role === 'READ_ONLY' ? { Quote: quote } : { Quote: quote, Open: open } });
 }
 
 /** A quote's price binds the open for as long as these fields stay as they were. */
@@ -69,10 +70,8 @@ const pathOf = (read) => JSON.stringify([read('peer'), read('via')]);
 
 /** For a strip, until its first month's. */
 function untilUsualMaturity(text) {
-  const match = /^(\d{4})-(?:(0[1-9]|1[0-2])|Q([1-4]))$|^Cal-(\d{4})$/i.exec(text);
-  if (!match) throw new Error('is not a month such as 2030-03, a quarter such as 2030-Q1 or a year such as Cal-2030');
-  const [, year, month, quarter = 1, calendar] = match;
-  const ms = Date.UTC(year ?? calendar, month ?? 3 * quarter - 2, 1 + GRACE_DAYS) - Date.now();
+  const { year, month } = readPeriod(text);
+  const ms = Date.UTC(year, month, 1 + GRACE_DAYS) - Date.now();
   if (ms <= 0) throw new Error('is over');
   return ms;
 }

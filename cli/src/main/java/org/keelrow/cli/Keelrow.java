@@ -42,7 +42,8 @@ import picocli.CommandLine.ScopeType;
     name = "keelrow",
     description = "Freight forwards through state-channel hubs. Start with 'keelrow demo'.",
     synopsisSubcommandLabel = "COMMAND",
-    footer = "%nExit codes: 0 done, 1 refused, 2 wrong usage, 3 pending, 4 node unavailable, 5 done in part.")
+    footer =
+        "%nExit codes: 0 done, 1 refused, 2 wrong usage, 3 pending, 4 node unavailable, 5 done in part.")
 public final class Keelrow implements Effects.Owner {
   /** What picocli's annotation holds when it is given no name. */
   private static final String UNNAMED = "<main class>";

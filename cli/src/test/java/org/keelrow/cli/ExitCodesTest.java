@@ -27,7 +27,9 @@ class ExitCodesTest {
   @BeforeAll
   static void up() {
     keelrow("up --fast").done();
-    as("shipowner", "policy --trust charterer --trust-publishers publisher --trust-any-price true --trust-limit 5,000,000")
+    as(
+            "shipowner",
+            "policy --trust charterer --trust-publishers publisher --trust-any-price true --trust-limit 5,000,000")
         .done();
   }
 
@@ -50,7 +52,8 @@ class ExitCodesTest {
 
   @Test
   void wordsThatCouldNotBeDecodedAreRefused() {
-    assertThat(as("miller", "transfer london 5 --request-id S\uFFFDby").failed(2)).contains("UTF-8");
+    assertThat(as("miller", "transfer london 5 --request-id S\uFFFDby").failed(2))
+        .contains("UTF-8");
   }
 
   @Test

@@ -57,6 +57,7 @@ public final class Effects {
 
   /** How a run ends that did its work, but could not write its output. */
   public Failure outputLost() {
-    return new Failure(done.isEmpty() ? Exit.REFUSED : Exit.PARTLY, (Output.LOST + " " + done).strip());
+    return new Failure(
+        done.isEmpty() ? Exit.REFUSED : Exit.PARTLY, (Output.LOST + " " + done).strip());
   }
 }

@@ -1,0 +1,13 @@
+# console-1: faults in the console
+
+**Found by** a model that tested that part of 0.5.0.
+
+**How it showed.** A form acted for the previous party. Esc or a reload hid a command, which was then entered twice. Stop draining said "done" when it was half done. Smaller faults came with these.
+
+**Cause.** Forms outlived their page, and only its form followed a command.
+
+**Fix.** A form names its party, closes with its page, and opens only for the party that is shown. `orders.js` follows a command from before it is sent, keeps it over a reload, refuses its twin, and says "done" only after its last step. A search by contract finds its repayments. An approval no longer claims that the deal is signed. The odd cent, `Q1-30`, the double click and the monitor token are mended too. Two faults are not: a row of positions with half days can be a cent off, and one refusal gives cents with no unit.
+
+**Test.** The browser check, and `format.test.mjs`.
+
+**Cost.** The same command cannot be entered twice while the first is pending.

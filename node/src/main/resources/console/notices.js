@@ -1,0 +1,22 @@
+// The notices in the corner of the page.
+
+import { html } from './dom.js';
+import { button } from './widgets.js';
+
+const NOTICE_MS = { good: 5000, warn: 60_000, bad: 60_000 };
+
+export const clearNotices = () => document.getElementById('notices').replaceChildren();
+
+export function lastingNotice(tone, text) {
+  const box = html('div', { class: `notice ${tone}` }, html('span', {}, text), button('Close', () => box.remove()));
+  document.getElementById('notices').append(box);
+  return box;
+}
+
+export function notice(tone, text) {
+  if (tone === 'good') document.querySelector('.notice.good')?.remove();
+  const box = lastingNotice(tone, text);
+  setTimeout(() => box.remove(), NOTICE_MS[tone]);
+}
+
+export const complain = (error) => notice('bad', error.message);

@@ -1,0 +1,72 @@
+// Follows each command from before it is sent until it ends, whatever becomes of its form or of the page.
+
+import { attempt, toJson } from './api.js';
+import { lastingNotice, notice } from './notices.js';
+
+const KEPT = 'keelrow.orders';
+const ASK_AGAIN_MS = 2000;
+
+/** What has not ended. An order is one form's commands, which are sent in turn. A reload keeps them. */
+let orders = JSON.parse(sessionStorage.getItem(KEPT) ?? '[]');
+const reloaded = [...orders];
+
+function keep(next) {
+  sessionStorage.setItem(KEPT, toJson(next));
+  orders = next;
+}
+
+const nameOf = ({ party, title }) => `${party} · ${title}`;
+
+/** Stops following every order, for a sign-out, and gives their names. */
+export function abandonOrders() {
+  const names = orders.map(nameOf);
+  reloaded.length = 0;
+  keep([]);
+  return names;
+}
+
+export const resumeOrders = () => reloaded.splice(0).forEach((order) => follow(order, true).catch((error) => tell(order, error)));
+
+const tell = (order, error) => notice('bad', `${nameOf(order)}: ${error.message}`);
+
+/** Ends when the order does, and throws if it failed. */
+async function follow(order, wasSent, onPending = () => {}) {
+  const { party, id, commands, first, done } = order;
+  const caution = (state) => `${nameOf(order)} is ${state}. It may still happen, so do not enter it again.`;
+  const box = lastingNotice('warn', caution('under way'));
+  try {
+    for (const [part, command] of commands.entries()) {
+      for (let isRepeat = wasSent; ; isRepeat = true) {
+        if (!orders.includes(order)) return;
+        const { outcome, code, detail } = await attempt({ party, request_id: `${id}/${part}`, ...command }, first, isRepeat);
+        if (!orders.includes(order)) return;
+        if (outcome === 'DONE') break;
+        if (outcome === 'FAILED') throw new Error(`${part > 0 ? 'Only its first step was done. ' : ''}${code}: ${detail}`);
+        box.firstChild.textContent = caution(`pending (${detail})`);
+        onPending();
+        await new Promise((resume) => setTimeout(resume, ASK_AGAIN_MS));
+      }
+    }
+    notice('good', `${nameOf(order)}: ${done}.`);
+  } finally {
+    box.remove();
+    keep(orders.filter((each) => each !== order));
+  }
+}
+
+/** Returns when the commands are done or pending, and throws if one fails before that. */
+export function execute(party, title, commands, done = 'done') {
+  if (orders.some((each) => each.party === party && toJson(each.commands) === toJson(commands))) {
+    throw new Error('The same command is still under way, so this one was not sent. A notice will say how it ends.');
+  }
+  const order = { party, title, commands, done, id: `t${Date.now()}-${crypto.randomUUID()}`, first: Date.now() };
+  keep([...orders, order]);
+  return new Promise((resolve, reject) => {
+    let fail = reject;
+    const onPending = () => {
+      fail = (error) => tell(order, error);
+      resolve();
+    };
+    follow(order, false, onPending).then(resolve, (error) => fail(error));
+  });
+}
