@@ -271,7 +271,7 @@ class HubPriceTest {
     publish(HUB, 40_000);
     scene.restart(ALICE);
     Blob terms = new BalanceTerms(new Amounts(STAKE, STAKE), 2 * LEASE).toBlob();
-    Ask.Scope earlier = new Ask.Scope(0, 0, null, pricedAt);
+    Ask.Scope earlier = new Ask.Scope(0, 0, null, pricedAt, Long.MAX_VALUE);
     var open = new Command.Open(BOB, BalanceRules.NAME, terms, "", Route.ANY, earlier);
     contract = scene.done(scene.clients.ask(ALICE, open)).contract();
     assertThat(hubs()).containsExactly(SPARE_HUB);

@@ -63,12 +63,37 @@ class ReferencesTest {
     assertThat(scene.view(BOB, open.contract()).phase()).isEqualTo(ContractView.Phase.INVITED);
   }
 
+  @Test
+  void aReferenceIsTheSameHoweverItsAccentsAreWritten() {
+    Hash first = scene.done(open(ALICE, "G\u00e9nova")).contract();
+    assertInUse(open(ALICE, "Ge\u0301nova"), first);
+
+    Blob id = new Blob("Se\u0300te".getBytes(UTF_8));
+    scene.done(scene.clients.ask(BOB, new Command.PutNotes(Map.of(id, id))));
+    Clients.Request open = open(ALICE, "S\u00e8te");
+    scene.world.runUntil(Scene.WINDOW / 2, () -> false);
+    assertThat(scene.view(BOB, open.contract()).phase()).isEqualTo(ContractView.Phase.INVITED);
+  }
+
+  @Test
+  void aContractThatWasAcceptedHoldsItsReferenceAgainstEveryone() {
+    Hash first = scene.done(open(ALICE, "T1")).contract();
+    assertInUse(open(BOB, Scene.SPARE_HUB, "T1"), first);
+    Clients.Request other = open(Scene.SPARE_HUB, BOB, "T1");
+    scene.world.runUntil(Scene.WINDOW / 2, () -> false);
+    assertThat(scene.view(BOB, other.contract()).phase()).isEqualTo(ContractView.Phase.INVITED);
+  }
+
   private Clients.Request open(int first, String reference) {
+    return open(first, ALICE + BOB - first, reference);
+  }
+
+  private Clients.Request open(int first, int second, String reference) {
     Amounts stakes = new Amounts(Scene.STAKE, Scene.STAKE);
     Blob terms = new BalanceTerms(stakes, scene.world.height() + 2 * Scene.LEASE).toBlob();
     return scene.clients.ask(
         first,
-        new Command.Open(ALICE + BOB - first, BalanceRules.NAME, terms, reference, Route.ANY));
+        new Command.Open(second, BalanceRules.NAME, terms, reference, Route.ANY));
   }
 
   private void assertInUse(Clients.Request request, Hash holder) {

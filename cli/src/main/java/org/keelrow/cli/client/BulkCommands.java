@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import org.keelrow.protocol.rules.Labels;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -141,7 +142,7 @@ public final class BulkCommands {
     for (Contract contract :
         all(session, ContractQuery.newBuilder().addAllPhases(Lookup.NOT_FAILED))
             .getContractsList()) {
-      for (String name : List.of(contract.getId(), contract.getReference())) {
+      for (String name : List.of(contract.getId(), Labels.key(contract.getReference()))) {
         named.computeIfAbsent(name, _ -> new ArrayList<>()).add(contract);
       }
     }
@@ -152,7 +153,7 @@ public final class BulkCommands {
             NOTHING,
             row -> {
               Contract contract =
-                  row.read("contract", name -> forward(named.getOrDefault(name, List.of())));
+                  row.read("contract", name -> forward(named.getOrDefault(Labels.key(name), List.of())));
               String month =
                   StripText.isStrip(contract) && !row.optional("month").isEmpty()
                       ? row.read("month", text -> monthOf(contract, text, byMonth))

@@ -57,11 +57,19 @@ abstract class ApiOnNetworkTestBase {
   }
 
   static void restart(String node, boolean losesItsDisk) throws Exception {
-    requireNonNull(SERVERS.get(node)).close();
-    network.stop(node);
+    stop(node);
     if (losesItsDisk) {
       Folders.delete(network.home(node).data());
     }
+    start(node);
+  }
+
+  static void stop(String node) throws Exception {
+    requireNonNull(SERVERS.get(node)).close();
+    network.stop(node);
+  }
+
+  static void start(String node) throws Exception {
     network.start(node);
     SERVERS.put(node, ApiServer.start(network.node(node)));
     OneJvmNetwork.await("the restart", () -> network.node(node).health().isReady());

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import java.util.Objects;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import org.keelrow.rules.StripTerms;
  */
 final class Blotter {
   private static final String NOT_OFFERED = "not offered, since ";
+  private static final String REPLACED = "another row has this trade id, spelt another way";
   private static final int NOTES_PER_SAVE = 2000;
   private static final int COMMANDS_PER_PASS = 5000;
 
@@ -46,6 +48,7 @@ final class Blotter {
   private final Names names;
   private final int account;
   private final OfferPace pace;
+  private final SavedTrades rows;
 
   /** Why each row's last offer failed, until the next pass. The party's thread adds to it. */
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
@@ -56,6 +59,9 @@ final class Blotter {
   /** The height of the next pass if there is no news. The greatest long if no row is unfinished. */
   private long dueAt;
 
+  /** The row at which the last pass had sent all that it may, and at which the next one begins. */
+  private String resumeAt = "";
+
   private boolean noticesOpen;
   private long lastEvent;
   private long restUntilNanos = System.nanoTime();
@@ -64,6 +70,7 @@ final class Blotter {
     this.host = host;
     this.names = names;
     this.account = account;
+    this.rows = new SavedTrades(host, account);
     this.pace = new OfferPace(host.network().params());
   }
 
@@ -78,6 +85,7 @@ final class Blotter {
       check.accept(change);
       change.tradeIds().forEach(pace::forget);
       dueAt = 0;
+      takeBack(change.narrowed());
       save(change.changes());
     }
     return change.receipt();
@@ -90,19 +98,46 @@ final class Blotter {
     if (note == null) {
       throw new ApiError(ErrorCode.NOT_FOUND, "the blotter has no trade " + Inputs.quoted(id));
     }
-    if (note.isBinding()) {
-      throw new ApiError(ErrorCode.WRONG_STATE, "it is already agreed, so settle its contract");
+    if (!note.isOpened()) {
+      dueAt = 0;
+      TradeNote cancelled = note.with(State.CANCELLED, note.contract(), "");
+      List<ContractView> left =
+          takeBack(Map.of(note, cancelled)).stream()
+              .map(contract -> host.views(account).contract(contract))
+              .filter(Objects::nonNull)
+              .toList();
+      cancelled = matching().next(cancelled, left).note();
+      if (!cancelled.isOpened()) {
+        save(List.of(cancelled));
+        return cancelled.show(names);
+      }
     }
-    TradeNote cancelled = cancelled(note);
-    dueAt = 0;
-    save(List.of(cancelled));
-    return cancelled.show(names);
+    throw new ApiError(ErrorCode.WRONG_STATE, "it is already agreed, so settle its contract");
   }
 
-  private static TradeNote cancelled(TradeNote note) {
-    String detail =
-        note.contract().isZero() ? "" : "its last offer may be accepted before it is withdrawn";
-    return note.with(State.CANCELLED, note.contract(), detail);
+  /**
+   * Withdraws what the rows' changes no longer allow. This comes before the changes are saved,
+   * since after a crash the party could sign before the next pass.
+   *
+   * @return the contracts that the rows had
+   */
+  private List<Hash> takeBack(Map<TradeNote, TradeNote> changes) {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    var contracts = new RowContracts(host.views(account), List.copyOf(changes.keySet()), _ -> {});
+    TradeMatching matching = matching();
+    Map<String, Command> withdrawals = new HashMap<>();
+    List<Hash> found = new ArrayList<>();
+    changes.forEach(
+        (known, next) -> {
+          contracts.of(known).forEach(contract -> found.add(contract.address()));
+          matching.next(next, contracts.of(known)).decisions().stream()
+              .filter(Command.WithdrawAsk.class::isInstance)
+              .forEach(one -> withdrawals.put(idOf(one, matching.clock().height()), one));
+        });
+    new Notes(host, account).tryAll(withdrawals);
+    return found;
   }
 
   synchronized void matchIfDue() {
@@ -141,7 +176,7 @@ final class Blotter {
       return Long.MAX_VALUE;
     }
     SaleNotices notices = new SaleNotices(account, host.network().params().lease());
-    Map<String, List<ContractView>> contracts = contractsOf(unfinished, notices);
+    RowContracts contracts = new RowContracts(host.views(account), unfinished, notices::add);
     restUntilNanos = System.nanoTime() + REST * (System.nanoTime() - began);
 
     TradeMatching matching = matching();
@@ -151,14 +186,19 @@ final class Blotter {
     int commands = 0;
     for (TradeNote note : unfinished) {
       if (commands >= COMMANDS_PER_PASS) {
+        resumeAt = note.id();
         next = height;
         break;
       }
-      List<ContractView> related = contracts.getOrDefault(note.id(), List.of());
+      if (rows.isReplaced(note)) {
+        changed.add(note.with(State.CANCELLED, Hash.ZERO, REPLACED));
+        continue;
+      }
+      List<ContractView> related = contracts.of(note);
       // A row that 0.4.0 saved stands for the usual time from now.
       TradeNote row = note.until() == 0 ? matching.start(note, 0) : note;
       next = matching.hasLapsed(row) ? next : Math.min(next, row.until() + 1);
-      TradeMatching.Move move = matching.next(row, related);
+      TradeMatching.Move move = matching.next(row, related).unlessHeldBy(contracts.rivalOf(row));
       move.decisions().forEach(decision -> decide(decision, height));
       commands += move.decisions().size();
       TradeNote after = withRefusal(move.note());
@@ -177,11 +217,13 @@ final class Blotter {
         if (notices.isOwed(after, related, height)) {
           boolean atOnce = theirs != null || SaleNotices.hasChanged(after, related);
           long at = atOnce ? height : pace.quietUntil(note, height);
+          // A notice's height must show that it came after the row's last change.
+          at = Math.max(at, after.pricedAt() + 1);
           if (at <= height) {
             giveNotice(note, matching);
             commands++;
           }
-          next = Math.min(next, Math.max(at, height + FIRST_PAUSE_BLOCKS));
+          next = Math.min(next, at > height ? at : height + FIRST_PAUSE_BLOCKS);
         }
       }
       if (!after.equals(note)) {
@@ -201,8 +243,11 @@ final class Blotter {
   }
 
   private void decide(Command.Once decision, long height) {
-    String requestId = "blotter-decision/" + height + "/" + Hash.of(decision.encode());
-    host.submit(account, requestId, decision, _ -> {});
+    host.submit(account, idOf(decision, height), decision, _ -> {});
+  }
+
+  private static String idOf(Command.Once decision, long height) {
+    return "blotter-decision/" + height + "/" + Hash.of(decision.encode());
   }
 
   private void giveNotice(TradeNote note, TradeMatching matching) {
@@ -222,20 +267,27 @@ final class Blotter {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** In their turn, so that a pass which stops short leaves none out for good. */
   private List<TradeNote> unfinished() {
     List<TradeNote> notes = new ArrayList<>();
+    List<TradeNote> before = new ArrayList<>();
     TradeMatching matching = matching();
     lastExpired = null;
     new Notes(host, account)
         .rows(
             "",
             note -> {
+              if (note.id().equals(resumeAt)) {
+                before.addAll(notes);
+                notes.clear();
+              }
               if (!matching.isFinished(note)) {
                 return notes.add(note);
               }
               watchIfExpired(note);
               return true;
             });
+    notes.addAll(before);
     return notes;
   }
 
@@ -248,27 +300,6 @@ final class Blotter {
     }
   }
 
-  /** By trade id. It also finds a contract that was opened by hand under that reference. */
-  private Map<String, List<ContractView>> contractsOf(List<TradeNote> notes, SaleNotices notices) {
-    Map<String, TradeNote> byId = new HashMap<>();
-    notes.forEach(note -> byId.put(note.id(), note));
-    Map<String, List<ContractView>> found = new HashMap<>();
-    host.views(account)
-        .contracts(
-            Hash.ZERO,
-            view -> {
-              notices.add(view);
-              TradeNote note = byId.get(view.reference());
-              if (note != null
-                  && (view.address().equals(note.contract())
-                      || view.terms().account(view.side().other()) == note.trade().peer())) {
-                found.computeIfAbsent(note.id(), _ -> new ArrayList<>()).add(view);
-              }
-              return true;
-            });
-    return found;
-  }
-
   private TradeNote offer(TradeNote note, TradeMatching matching) {
     Trade trade = note.trade();
     long height = matching.clock().height();
@@ -278,7 +309,7 @@ final class Blotter {
     if (!doubt.isEmpty()) {
       return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
     }
-    var scope = new Ask.Scope(0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt());
+    var scope = new Ask.Scope(0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt(), note.lastHeight());
     var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope);
     String requestId = "blotter/" + height + "/" + note.id();
     host.submit(
@@ -300,9 +331,16 @@ final class Blotter {
     return new TradeMatching(BlockClock.of(host), host.network().params().lease(), names::nameOf);
   }
 
+  /** Its contract may have opened since the last pass. */
   private @Nullable TradeNote saved(String id) {
-    Blob note = host.views(account).note(TradeNote.keyOf(id));
-    return note == null ? null : TradeNote.of(note);
+    TradeNote note = rows.find(id);
+    if (note == null || note.isOpened() || note.contract().isZero()) {
+      return note;
+    }
+    ContractView contract = host.views(account).contract(note.contract());
+    return contract != null && contract.isOpened()
+        ? matching().next(note, List.of(contract)).note()
+        : note;
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.rules.Labels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -82,7 +83,7 @@ final class ContractNames {
       views.contracts(
           Hash.ZERO,
           view ->
-              !(view.reference().equals(reference)
+              !(Labels.match(view.reference(), reference)
                   && reader.apply(withId(request, view.address())) instanceof Command.Once command
                   && views.outcome(request.getRequestId(), Views.digestOf(command), Hash.ZERO)
                       != null
@@ -123,7 +124,7 @@ final class ContractNames {
         view -> {
           List<ContractView> like =
               view.phase() == ContractView.Phase.FAILED && !withFailed ? failed : others;
-          if (like.size() < 2 && view.reference().equals(reference)) {
+          if (like.size() < 2 && Labels.match(view.reference(), reference)) {
             like.add(view);
           }
           return others.size() < 2;

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.rules.Labels;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Locale;
@@ -137,7 +138,7 @@ record Listings(Host host, Names names, ViewMapping mapping) {
                 || view.phase() == ContractView.Phase.FAILED
                 || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
-            && (query.getReference().isEmpty() || query.getReference().equals(view.reference()))
+            && (query.getReference().isEmpty() || Labels.match(query.getReference(), view.reference()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
             && (!query.getNeedsDecision()
                 || view.asks().stream().anyMatch(ask -> ViewMapping.needsDecision(ask, view)));
@@ -147,8 +148,8 @@ record Listings(Host host, Names names, ViewMapping mapping) {
     if (text.isEmpty()) {
       return _ -> true;
     }
-    String wanted = text.toLowerCase(Locale.ROOT);
-    Predicate<String> holds = field -> field.toLowerCase(Locale.ROOT).contains(wanted);
+    String wanted = Labels.key(text).toLowerCase(Locale.ROOT);
+    Predicate<String> holds = field -> Labels.key(field).toLowerCase(Locale.ROOT).contains(wanted);
     Predicate<Hash> starts =
         IdPrefix.fits(text) && text.length() >= LEAST_DIGITS
             ? IdPrefix.of("search", text)::has

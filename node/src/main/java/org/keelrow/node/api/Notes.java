@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import com.google.common.collect.Iterables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -29,6 +30,7 @@ record Notes(Host host, int account) {
 
   static final String TOKEN_REQUEST = "tokens";
 
+  private static final int AT_ONCE = 2000;
   private static final Duration SAVE_LIMIT = Duration.ofSeconds(10);
 
   /** Visits from the given trade id on, for as long as the visitor returns true. */
@@ -68,9 +70,33 @@ record Notes(Host host, int account) {
 
   /** The same for any command that is done when it is saved. */
   Reply.Done save(String requestId, Command command) {
+    return done(await(submit(requestId, command)));
+  }
+
+  /** Blocks until each of these commands, by request id, is saved or is refused for good. */
+  void tryAll(Map<String, Command> commands) {
+    for (var some : Iterables.partition(commands.entrySet(), AT_ONCE)) {
+      for (var sent : some.stream().map(one -> submit(one.getKey(), one.getValue())).toList()) {
+        Reply reply = await(sent);
+        if (!(reply instanceof Reply.Failed failed) || failed.code().isTransient()) {
+          done(reply);
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<Reply> submit(String requestId, Command command) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     host.submit(account, requestId, command, reply::complete);
-    return switch (reply.orTimeout(SAVE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join()) {
+    return reply;
+  }
+
+  private static Reply await(CompletableFuture<Reply> reply) {
+    return reply.orTimeout(SAVE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  private static Reply.Done done(Reply reply) {
+    return switch (reply) {
       case Reply.Done done -> done;
       case Reply.Failed failed -> throw failed.code().because(failed.detail());
       default -> throw Refusal.OVERLOADED.because("the party's queue is full");

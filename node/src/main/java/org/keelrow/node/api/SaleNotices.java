@@ -1,5 +1,7 @@
 package org.keelrow.node.api;
 
+import java.util.stream.LongStream;
+import org.keelrow.protocol.rules.Labels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +33,11 @@ final class SaleNotices {
   private static final Pattern REFERENCE =
       Pattern.compile("notice at (\\d{1,18}) of the sale (.*)", Pattern.DOTALL);
 
-  private record Key(int peer, String tradeId) {}
+  private record Key(int peer, String tradeId) {
+    Key {
+      tradeId = Labels.key(tradeId);
+    }
+  }
 
   private record Notice(long height, ContractView contract, Trade trade) {}
 
@@ -108,18 +114,21 @@ final class SaleNotices {
         && contracts.stream().anyMatch(contract -> contract.side() == Side.SECOND);
   }
 
-  /** Whether a sale that has no contract under way should be told to its counterparty. */
+  /**
+   * Whether a sale that has no contract under way should be told to its counterparty. A notice from
+   * before the row last changed does not count, since other terms may have stood in between.
+   */
   boolean isOwed(TradeNote note, List<ContractView> contracts, long height) {
     // The other cannot know that a desk which offered to buy now sells, so that desk speaks too.
     boolean speaks =
         theirs(note, contracts, height).isPresent()
             || hasChanged(note, contracts)
-            || (account < note.trade().peer() && lastOffer(contracts) < 0)
+            || (account < note.trade().peer() && lastOffer(contracts) < height - lease / 2)
             || contracts.stream().anyMatch(contract -> contract.side() == Side.FIRST);
     return speaks
         && sent(note, Side.FIRST)
             .max(Comparator.comparingLong(Notice::height))
-            .filter(last -> last.trade.equals(note.trade()) && last.height > height - lease)
+            .filter(last -> last.trade.equals(note.trade()) && last.height > Math.max(note.pricedAt(), height - lease))
             .isEmpty();
   }
 
@@ -145,13 +154,16 @@ final class SaleNotices {
         .filter(notice -> notice.contract.side() == own);
   }
 
-  /** When the counterparty last offered, or -1. An ask is kept until it expires, half a term on. */
+  /** When the counterparty last offered, or the least long. No ask stands over half a term. */
   private long lastOffer(List<ContractView> contracts) {
     return contracts.stream()
         .filter(contract -> contract.side() == Side.SECOND)
-        .flatMap(contract -> contract.asks().stream())
-        .mapToLong(ask -> ask.expiry() - lease / 2)
+        .flatMapToLong(
+            offer ->
+                LongStream.concat(
+                    LongStream.of(offer.progressedAt()),
+                    offer.asks().stream().mapToLong(ask -> ask.expiry() - lease / 2)))
         .max()
-        .orElse(-1);
+        .orElse(Long.MIN_VALUE);
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.rules.Labels;
 import java.math.BigDecimal;
 import java.time.Year;
 import java.time.YearMonth;
@@ -110,6 +111,16 @@ record Trade(
       }
     }
     return found;
+  }
+
+  /** Whether a desk would take the two for one trade, however the index is spelt. */
+  boolean isSameAs(Trade other) {
+    return withPlainIndex().differences(other.withPlainIndex(), String::valueOf).isEmpty();
+  }
+
+  private Trade withPlainIndex() {
+    return new Trade(
+        peer, buying, Labels.key(index), publisher, period, lots, unit, price, ownCollateral, theirCollateral);
   }
 
   @Override

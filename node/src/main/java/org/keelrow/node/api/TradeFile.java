@@ -1,5 +1,8 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.Labels;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -61,7 +64,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     try {
       return new TradeNote(
           Inputs.text("trade_id", id, TradeNote.MAX_LABEL),
-          row.optional("trade_time").isEmpty() ? "" : row.date("trade_time").toString(),
+          date(row),
           Inputs.text("book", row.optional("book"), TradeNote.MAX_LABEL),
           trade(row, period),
           kind.isCancelled(row) ? State.CANCELLED : State.ENTERED,
@@ -85,18 +88,45 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
         .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
   }
 
+  /** Nothing depends on it, so one that is no clear date is kept as it was written. */
+  private static String date(Row row) {
+    String written = row.optional("trade_time");
+    try {
+      return written.isEmpty() ? "" : row.date("trade_time").toString();
+    } catch (SheetException _) {
+      return Inputs.text("trade_time", written, TradeNote.MAX_LABEL);
+    }
+  }
+
+  /** The ledger tells the ways to write an accent apart, so the publisher's way is taken. */
+  private String index(Row row, int publisher) {
+    String index = Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES);
+    if (Labels.spellings(index).size() == 1) {
+      return index;
+    }
+    List<String> posted =
+        names.directory().fixings().series(publisher).stream()
+            .map(Fixings.Series::index)
+            .filter(name -> IndexNames.match(Labels.key(name), Labels.key(index)))
+            .toList();
+    return posted.isEmpty() || posted.stream().anyMatch(name -> IndexNames.match(name, index))
+        ? index
+        : posted.getFirst();
+  }
+
   private Trade trade(Row row, Period period) {
     Forward.Unit quoted = row.read("unit", Units::read);
     BigDecimal size = row.number("lots");
     Lots lots = row.read("lots", _ -> Lots.of(size, quoted));
     LotUnit unit = LotUnit.valueOf(lots.unit().name());
     long wholeLot = row.cents("price", unit.perLot());
+    int publisher = publisher(row);
     Trade trade =
         new Trade(
             row.read("counterparty", this::party),
             row.read("side", TradeFile::isBuy),
-            Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES),
-            publisher(row),
+            index(row, publisher),
+            publisher,
             Inputs.period(period.toString()),
             lots.count(),
             unit,
@@ -134,7 +164,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     if (Numbers.hasExponent(text)) {
       throw new SheetException("was rounded by a spreadsheet; format the column as text");
     }
-    return text;
+    return Labels.toSave(text);
   }
 
   private static boolean isBuy(String text) {

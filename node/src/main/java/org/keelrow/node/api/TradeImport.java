@@ -21,7 +21,8 @@ final class TradeImport {
   private final TradeMatching matching;
   private final Function<String, @Nullable TradeNote> saved;
   private final long lifetimeMs;
-  private final Map<String, Long> lines = new HashMap<>();
+  private final List<String> tradeIds = new ArrayList<>();
+  private final Map<TradeNote, TradeNote> narrowed = new HashMap<>();
   private final List<TradeNote> changes = new ArrayList<>();
   private final BlotterReceipt.Builder receipt = BlotterReceipt.newBuilder();
   private final List<Trade> commitments = new ArrayList<>();
@@ -31,11 +32,10 @@ final class TradeImport {
     this.matching = matching;
     this.saved = saved;
     lifetimeMs = Inputs.cents("lifetime_ms", file.upload().getLifetimeMs());
-    List<Row> rows = file.rows();
-    TradeKind kind = new TradeKind(rows.isEmpty() ? List.of() : rows.getFirst().columns());
-    for (Row row : rows) {
+    TradeLines lines = new TradeLines(file, saved);
+    for (Row row : lines.rows()) {
       try {
-        take(row, file.read(row, kind));
+        take(row, lines.entered(row));
       } catch (SheetException problem) {
         receipt.setBad(receipt.getBad() + 1);
         if (receipt.getProblemsCount() < MOST_SHOWN) {
@@ -61,23 +61,27 @@ final class TradeImport {
     return TradingLimits.riskOf(commitments, matching);
   }
 
+  /** The saved rows whose offers or approvals may no longer hold, each with what it becomes. */
+  Map<TradeNote, TradeNote> narrowed() {
+    return narrowed;
+  }
+
   Iterable<String> tradeIds() {
-    return lines.keySet();
+    return tradeIds;
   }
 
   BlotterReceipt receipt() {
     return receipt.setSaved(mayBeSaved()).build();
   }
 
-  private void take(Row row, TradeNote entered) {
-    // Even an exact repeat may be a second trade with a mistyped id, so it is not passed over.
-    Long earlier = lines.putIfAbsent(entered.id(), row.line());
-    if (earlier != null) {
-      throw TradeFile.problem(
-          row, "the trade_id " + Inputs.quoted(entered.id()) + " is also on line " + earlier);
-    }
-    TradeNote known = saved.apply(entered.id());
+  private void take(Row row, TradeNote written) {
+    TradeNote known = saved.apply(written.id());
+    TradeNote entered = known == null ? written : written.under(known.id());
     TradeNote next = merge(row, known, entered);
+    tradeIds.add(next.id());
+    if (known != null && narrows(known, next)) {
+      narrowed.put(known, next);
+    }
     if (commits(known, next)) {
       commitments.add(next.trade());
     }
@@ -109,21 +113,34 @@ final class TradeImport {
             || known.pricedAt() != next.pricedAt());
   }
 
+  private static boolean narrows(TradeNote known, TradeNote next) {
+    return (next.state() == State.CANCELLED && known.state() != State.CANCELLED)
+        || !known.trade().equals(next.trade())
+        || next.lastHeight() < known.lastHeight();
+  }
+
+  /** A new way to write an accent in the index amends a row only if the old one has not worked. */
+  private boolean isUnchanged(TradeNote known, Trade entered) {
+    return known.state() == State.DIFFERS || known.state() == State.RETRYING
+        ? known.trade().differences(entered, matching.nameOf()).isEmpty()
+        : known.trade().isSameAs(entered);
+  }
+
   /** A cancelled row stays so until its terms change, since a daily file may still have it. */
   private TradeNote merge(Row row, @Nullable TradeNote known, TradeNote entered) {
     if (entered.state() == State.CANCELLED) {
       return cancel(row, known, entered);
     }
-    if (known != null && known.trade().equals(entered.trade())) {
+    if (known != null && isUnchanged(known, entered.trade())) {
       // Nor does a daily file prolong a row, unless the import says for how long.
-      boolean renews = lifetimeMs > 0 && !known.isBinding() && known.state() != State.CANCELLED;
+      boolean renews = lifetimeMs > 0 && !known.isOpened() && known.state() != State.CANCELLED;
       TradeNote same =
           renews && known.state() == State.EXPIRED && !matching.isOver(known.trade())
               ? entered
               : entered.with(known.state(), known.contract(), known.detail());
-      return renews ? matching.start(same, lifetimeMs) : same.standingAs(known);
+      return (renews ? matching.start(same, lifetimeMs) : same.standingAs(known)).on(known.trade());
     }
-    if (known != null && known.isBinding()) {
+    if (known != null && known.isOpened()) {
       List<String> changed = known.trade().differences(entered.trade(), matching.nameOf());
       throw TradeFile.problem(
           row,
@@ -139,7 +156,7 @@ final class TradeImport {
   }
 
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
-    if (known != null && known.isBinding()) {
+    if (known != null && known.isOpened()) {
       throw TradeFile.problem(
           row,
           Inputs.quoted(known.id()) + " is cancelled here but already agreed; settle its contract");

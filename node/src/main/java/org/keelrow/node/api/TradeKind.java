@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.rules.Labels;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -15,16 +16,20 @@ import org.keelrow.api.sheet.SheetException;
 final class TradeKind {
   private static final String OF = "(trade|deal|order|contract|booking|instrument|product|ffa)?";
   private static final String NO = "n|no|false|0|none|n a|na";
+  private static final String TICK = "[✓✔☑✅]";
   private static final String DEAD =
       "cancel(l?ed|lation)?|canc|cxl|cxld|void(ed)?|deleted?|rejected|busted|withdrawn|dead";
 
-  private static final Pattern SIGNS = Pattern.compile("[^\\p{L}\\p{N}$€£¥]+");
+  /** A symbol, such as a tick or a currency's sign, can change what a cell says, so it is kept. */
+  private static final Pattern SIGNS = Pattern.compile("[^\\p{L}\\p{N}\\p{Sc}\\p{So}]+");
+
+  private static final Predicate<String> BLANK = like("\\p{Pd}?");
   private static final Predicate<String> STATUS =
       like(
           "(trade|deal|order|contract|booking|row|lifecycle|confirm(ation)?)?(status|state|action)");
   private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")(flag)?");
   private static final Predicate<String> SAYS_DEAD = like(DEAD);
-  private static final Predicate<String> SAYS_YES = like("y|yes|true|1|x|" + DEAD);
+  private static final Predicate<String> SAYS_YES = like("y|yes|true|1|x|" + TICK + "|" + DEAD);
 
   /** In a column with such a name, a cell must be empty or one of the usual ones. */
   private record Rule(Predicate<String> column, Predicate<String> usual, String complaint) {}
@@ -41,7 +46,7 @@ final class TradeKind {
           new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
           new Rule(
               like("(is)?(live|active)(flag)?"),
-              like("y|yes|true|1|x"),
+              like("y|yes|true|1|x|" + TICK),
               "says that it is not live"),
           new Rule(
               like(
@@ -83,8 +88,9 @@ final class TradeKind {
   /** Throws a {@link SheetException} unless the row is a dollar forward, live or cancelled. */
   void check(Row row) {
     for (Checked check : checks) {
-      String words = words(row.optional(check.column));
-      if (!words.isEmpty() && !check.rule.usual.test(words)) {
+      String cell = row.optional(check.column);
+      String words = words(cell);
+      if (!BLANK.test(cell) && !check.rule.usual.test(words)) {
         row.read(
             check.column,
             _ -> {
@@ -100,13 +106,15 @@ final class TradeKind {
   }
 
   private static List<String> named(List<String> columns, Predicate<String> name) {
-    return columns.stream().filter(column -> name.test(words(column).replace(" ", ""))).toList();
+    return columns.stream()
+        .filter(column -> name.test(words(column).replaceAll("[ \\p{So}\\p{Sc}]", "")))
+        .toList();
   }
 
   /** Cut short, since a pattern's repeats use the stack. */
   private static String words(String cell) {
     String start = cell.substring(0, Math.min(cell.length(), 200)).toLowerCase(Locale.ROOT);
-    return SIGNS.matcher(start).replaceAll(" ").strip();
+    return SIGNS.matcher(Labels.key(start)).replaceAll(" ").strip();
   }
 
   private static Predicate<String> like(String pattern) {

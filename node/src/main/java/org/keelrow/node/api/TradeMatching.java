@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -44,6 +45,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   record Move(TradeNote note, List<Command.Once> decisions, boolean offer) {
     static Move to(TradeNote note) {
       return new Move(note, List.of(), false);
+    }
+
+    /** The party would refuse an approval while another contract holds the row's id. */
+    Move unlessHeldBy(@Nullable Hash rival) {
+      return rival != null && note.state() == State.OPENING && !decisions.isEmpty()
+          ? to(note.with(State.RETRYING, Hash.ZERO, "its id is in use by contract " + rival))
+          : this;
     }
   }
 
@@ -134,22 +142,35 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   private Move underWay(TradeNote note, ContractView contract, List<ContractView> contracts) {
     Hash address = contract.address();
     if (note.state() == State.CANCELLED) {
-      return withdraw(note.with(State.CANCELLED, address, note.detail()), contract);
+      return contract.pending()
+          ? Move.to(note.with(State.CANCELLED, address, "its last offer is signed, and may still open"))
+          : withdraw(note.with(State.CANCELLED, address, ""), contract);
     }
-    if (contract.side() == Side.SECOND
-        || contract.asks().stream().allMatch(ask -> ask.stage() == Ask.Stage.GRANTED)) {
+    boolean agreed =
+        contract.side() == Side.SECOND
+            || contract.asks().stream().allMatch(ask -> ask.stage() == Ask.Stage.GRANTED);
+    if (contract.pending()) {
       return Move.to(note.with(State.OPENING, address, ""));
     }
-    if (hasLapsed(note)) {
+    if (hasLapsed(note) || outlasts(contract, note)) {
       return withdraw(waiting(note, address), contract);
     }
     if (!differences(note.trade(), contract).isEmpty()) {
       String detail = "the offer from before it was amended is being withdrawn";
       return withdraw(note.with(State.WAITING, address, detail), contract);
     }
+    if (agreed) {
+      return Move.to(note.with(State.OPENING, address, ""));
+    }
     TradeNote standing =
         hasNews(note) ? note.with(note.state(), address, note.detail()) : waiting(note, address);
     return answer(standing, contracts, false);
+  }
+
+  /** The party enforces only the ask's own expiry, and does so before it signs. */
+  private static boolean outlasts(ContractView contract, TradeNote note) {
+    return contract.side() == Side.FIRST
+        && contract.asks().stream().anyMatch(ask -> ask.expiry() > note.lastHeight());
   }
 
   /** If it is too late for that, the contract opens and the row says so. */

@@ -77,9 +77,23 @@ record TradeNote(
     return standing(known.pricedAt, known.until);
   }
 
-  /** Whether both sides have agreed, so that the row can no longer be changed. */
-  boolean isBinding() {
-    return state == State.OPENING || state == State.OPENED || state == State.OPENED_DIFFERENTLY;
+  /** With a saved row's spelling of the id, which is its key. */
+  TradeNote under(String spelling) {
+    return new TradeNote(spelling, date, book, trade, state, contract, detail, until, pricedAt);
+  }
+
+  TradeNote on(Trade terms) {
+    return new TradeNote(id, date, book, terms, state, contract, detail, until, pricedAt);
+  }
+
+  /** The last height at which this end may sign its open. */
+  long lastHeight() {
+    return until == 0 ? Long.MAX_VALUE : until;
+  }
+
+  /** Whether its contract has opened, so that the row can no longer be changed. */
+  boolean isOpened() {
+    return state == State.OPENED || state == State.OPENED_DIFFERENTLY;
   }
 
   /** Whether it is a sale with no contract under way, which only an offer can move on. */

@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.crypto.Hash;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -117,7 +118,7 @@ class BlotterImportTest extends ScriptedApiTestBase {
         HEADER
             + GOOD
             + GOOD
-            + GOOD.replace("T1,2027-01-14", "T2,03/04/2027")
+            + GOOD.replace("T1", "T2").replace("2099-03", "soon")
             + GOOD.replace("T1", "1.23457E+11")
             + GOOD.replace("T1", "T3").replace("bob", "1")
             + GOOD.replace("T1", "T4").replace("bob", "alice")
@@ -129,7 +130,7 @@ class BlotterImportTest extends ScriptedApiTestBase {
         .map(BlotterReceipt.Problem::getDetail)
         .containsExactly(
             "line 3: the trade_id 'T1' is also on line 2",
-            "line 4, trade_time: '03/04/2027 09:15' is ambiguous: it could be 2027-04-03 or 2027-03-04",
+            "line 4, month: 'soon' is not a month such as 2027-03",
             "line 5, trade_id: '1.23457E+11' was rounded by a spreadsheet; format the column as text",
             "line 6, counterparty: '1' is not a party in the directory",
             "line 7: the counterparty is this party itself",
@@ -190,6 +191,13 @@ class BlotterImportTest extends ScriptedApiTestBase {
     "Product,C5 Put,Capesize 5TC",
     "Put/Call,P,",
     "Strike,25.00,",
+    "currency,₩,-",
+    "currency,₹,$",
+    "deleted,*,no",
+    "status,❌,live",
+    "status,live ❌,live",
+    "live,✗,✓",
+    "option,✓,",
     "status,Pending,Confirmed",
     "Deal State,Novated,LIVE"
   })
@@ -203,7 +211,7 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"status,CANCELLED", "Trade Status,void", "Action,Cancel", "Cancelled,Y"})
+  @CsvSource({"status,CANCELLED", "Trade Status,void", "Action,Cancel", "Cancelled,Y", "void,✔️"})
   void aRowThatSaysItIsCancelledIsEnteredSo(String column, String cell) {
     assertThat(send(withColumn(column, cell).setDryRun(true)).getRows(0).getState())
         .isEqualTo(BlotterRow.State.CANCELLED);
@@ -252,10 +260,57 @@ class BlotterImportTest extends ScriptedApiTestBase {
     assertThat(after(5).next(amended, List.of()).offer()).isFalse();
   }
 
-  private TradeNote imported(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
+  @Test
+  void aTradeTimeThatIsNoClearDateIsKeptAsWritten() {
+    String csv = HEADER + GOOD.replace("2027-01-14 09:15", "1/7/2027 9:15");
+    assertThat(send(upload(csv).setDryRun(true)).getRowsList())
+        .map(BlotterRow::getTradeDate)
+        .containsExactly("1/7/2027 9:15");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CANCELLED,C5,c 5", "OPENED,C5,C 5", "EXPIRED,C5,c5", "CANCELLED,G\u00e9n,Ge\u0301n"})
+  void anIndexThatIsSpeltAnewAmendsNothing(BlotterRow.State state, String before, String after) {
+    TradeNote row =
+        imported(upload(HEADER + GOOD.replace("C5", before)), null, 0).with(state, Hash.ZERO, "");
+    var again = upload(HEADER + GOOD.replace("C5", after));
+    assertThat(changeBy(again, row, 1).receipt().getUnchanged()).isEqualTo(1);
+  }
+
+  @Test
+  void aCancellationIsNeverTheLineThatIsSkipped() {
+    String header = HEADER.strip() + ",status\n";
+    String live = GOOD.strip() + ",live\n";
+    String dead = GOOD.strip() + ",cancelled\n";
+    String unreadable = dead.replace("24.55", "n/a");
+    TradeNote known = imported(upload(header + live), null, 0);
+    for (String lines : List.of(live + dead, dead + live, live + unreadable)) {
+      var file = upload(header + lines).setSkipBadRows(true);
+      assertThat(imported(file, null, 0).state()).isEqualTo(BlotterRow.State.CANCELLED);
+      assertThat(imported(file, known, 0).state()).isEqualTo(BlotterRow.State.CANCELLED);
+    }
+    assertThat(imported(upload(header + unreadable), known, 0).state())
+        .isEqualTo(BlotterRow.State.CANCELLED);
+  }
+
+  @Test
+  void noLineOfAnIdIsEnteredIfAnotherContradictsIt() {
+    for (String price : List.of("24.60", "n/a")) {
+      var file = upload(HEADER + GOOD + GOOD.replace("24.55", price)).setSkipBadRows(true);
+      assertThat(send(file).getBad()).isEqualTo(2);
+    }
+    String twins = GOOD.replace("T1", "G\u00e9") + GOOD.replace("T1", "Ge\u0301").replace("buy", "sell");
+    assertThat(send(upload(HEADER + twins).setSkipBadRows(true)).getBad()).isEqualTo(2);
+    assertThat(savedIds()).isEmpty();
+  }
+
+  private TradeImport changeBy(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
     TradeFile file = new TradeFile(0, new Names(host.directory()), upload.build());
-    List<TradeNote> changes =
-        new TradeImport(file, after(hours), id -> id.equals("T1") ? known : null).changes();
+    return new TradeImport(file, after(hours), id -> id.equals("T1") ? known : null);
+  }
+
+  private TradeNote imported(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
+    List<TradeNote> changes = changeBy(upload, known, hours).changes();
     return changes.isEmpty() ? requireNonNull(known) : changes.getFirst();
   }
 

@@ -36,8 +36,9 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    *     null, an open takes their rates when the command is taken, and a re-route keeps to the
    *     contract's accepted price.
    * @param pricedAt for an open with no rate, the height whose rates the owner accepted; 0 for now
+   * @param until the last height at which it may be signed, however late the command is taken
    */
-  public record Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt) {
+  public record Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt, long until) {
     /** For an owner that has not said what it saw, and is taken to know only the terms. */
     public static final long AS_OPENED = -1;
 
@@ -49,7 +50,7 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
     }
 
     public Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm) {
-      this(seenVersion, lifetimeMs, ratePpm, 0);
+      this(seenVersion, lifetimeMs, ratePpm, 0, Long.MAX_VALUE);
     }
   }
 

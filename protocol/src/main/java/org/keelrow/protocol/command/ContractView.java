@@ -71,6 +71,14 @@ public record ContractView(
     FROZEN,
     ENDED,
     /** It never opened. */
-    FAILED
+    FAILED;
+
+    /** Whether no other contract may open under the same reference. */
+    public boolean holdsReference() {
+      return switch (this) {
+        case OPENING, LIVE, DISPUTED, FROZEN -> true;
+        case INVITED, SETTLED, ENDED, FAILED -> false;
+      };
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import org.keelrow.protocol.command.Command;
 import java.util.List;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ContractView;
@@ -55,7 +56,7 @@ final class ContractAsks {
         new Ask(
             step,
             route,
-            c.margins.askExpiry(c.height(), lifetimeMs),
+            Math.min(c.margins.askExpiry(c.height(), lifetimeMs), scope.until()),
             free ? Ask.Stage.GRANTED : Ask.Stage.SENT,
             AskBases.basisFor(contract, step, scope));
     contract.asks.put(ask);
@@ -181,14 +182,18 @@ final class ContractAsks {
         c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, "withdrawn by this end"));
   }
 
+  /** The last height at which this end holds to an ask. */
+  static long lastHeight(ContractContext c, ContractState contract, Ask ask) {
+    return (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
+        + (ask.step().by() == contract.side ? 0 : c.margins.window());
+  }
+
   /** Ends asks that are expired or stale, repeats this end's, and queues those that are granted. */
   static void advance(ContractContext c, ContractState contract, boolean repeat) {
     for (Ask ask : contract.asks.all()) {
       Step step = ask.step();
       boolean own = step.by() == contract.side;
-      long expiry =
-          (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
-              + (own ? 0 : c.margins.window());
+      long expiry = lastHeight(c, contract, ask);
       if (c.height() > expiry
           && Endings.isByRelease(contract, ask)
           && c.port.hasLeaseStatusesWaiting()) {
@@ -345,6 +350,7 @@ final class ContractAsks {
     }
     if (c.contracts.get(contract.address) == null) {
       c.contracts.add(contract);
+      contract.waits.progressed(c.height());
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.put(ask);

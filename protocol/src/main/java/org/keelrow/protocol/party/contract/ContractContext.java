@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import org.keelrow.protocol.rules.Labels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -72,7 +73,8 @@ final class ContractContext extends MachineContext {
 
   /** Whether the owner's blotter has a row under this reference. */
   boolean hasBlotterRow(String reference) {
-    return store.get(Records.key(account, Records.Kind.NOTE, reference.getBytes(UTF_8))) != null;
+    return Labels.spellings(reference).stream()
+        .anyMatch(id -> store.get(Records.key(account, Records.Kind.NOTE, id.getBytes(UTF_8))) != null);
   }
 
   /** Notes an event that the owner's books tie to the trade. */

@@ -31,7 +31,7 @@ final class ContractTotals {
 
   void add(ContractState contract, int sign) {
     ContractView.Phase phase = contract.inFlight.counted;
-    references.set(contract, sign > 0 && References.holds(phase));
+    references.set(contract, sign > 0 && phase.holdsReference());
     trustStakes += sign * contract.funding.trustStake();
     live += phase == ContractView.Phase.LIVE ? sign : 0;
     if (phase == ContractView.Phase.INVITED) {

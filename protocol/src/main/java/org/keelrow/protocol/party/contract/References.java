@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import org.keelrow.protocol.rules.Labels;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,10 @@ import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Lets a trade id stand for one contract at a time. A contract holds its reference from when this
- * party offers or approves it until it fails or is settled. Different counterparties may happen to
- * use one id, so their offers do not meet each other; this party's own opens all do.
+ * party offers or approves it until it fails or is settled.
+ *
+ * <p>Saved contracts with different counterparties may share a reference, so each also holds it
+ * against its own counterparty.
  */
 final class References {
   private static final int ANY_PEER = -1;
@@ -44,13 +47,6 @@ final class References {
     c.totals.references.set(contract, true);
   }
 
-  static boolean holds(ContractView.Phase phase) {
-    return switch (phase) {
-      case OPENING, LIVE, DISPUTED, FROZEN -> true;
-      case INVITED, SETTLED, ENDED, FAILED -> false;
-    };
-  }
-
   void set(ContractState contract, boolean held) {
     for (long key : keysOf(contract)) {
       if (held) {
@@ -66,7 +62,7 @@ final class References {
       Hash address = holders.get(key);
       ContractState other =
           address == null || address.equals(contract.address) ? null : c.contracts.get(address);
-      if (other != null && holds(other.shownPhase())) {
+      if (other != null && other.shownPhase().holdsReference()) {
         return address;
       }
     }
@@ -77,10 +73,8 @@ final class References {
     if (contract.reference.isEmpty()) {
       return new long[0];
     }
-    long withPeer = keyOf(contract.peer(), contract.reference);
-    return contract.side == Side.FIRST
-        ? new long[] {withPeer, keyOf(ANY_PEER, contract.reference)}
-        : new long[] {withPeer};
+    String reference = Labels.key(contract.reference);
+    return new long[] {keyOf(contract.peer(), reference), keyOf(ANY_PEER, reference)};
   }
 
   private static long keyOf(int peer, String reference) {

@@ -1,0 +1,175 @@
+package org.keelrow.deploy.whole;
+
+import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.deploy.whole.OneJvmNetwork.await;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelrow.api.v1.BlotterQuery;
+import org.keelrow.api.v1.BlotterReceipt;
+import org.keelrow.api.v1.BlotterRow;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.api.v1.BlotterRowId;
+import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.Contract.Phase;
+import org.keelrow.api.v1.ContractQuery;
+
+/** A row opens only as its owner last left it, whichever node is away. */
+class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
+  private static final String HEADER =
+      "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral\n";
+
+  @BeforeEach
+  void trustNobody() throws Exception {
+    done("alice", "set_policy { trust_anyone: false }");
+    done("bob", "set_policy { trust_anyone: false }");
+  }
+
+  @Test
+  void aRowThatExpiresWhileItsNodeIsOffDoesNotOpen() throws Exception {
+    enter("alice", "LATE", "buy", 2000, 0);
+    await("the offer", () -> contracts("bob", "LATE", Phase.INVITED).size() == 1);
+    enter("alice", "LATE", "buy", 2000, 2000);
+    long expiry = height("alice") + 20;
+    await(
+        "the shorter offer",
+        () ->
+            contracts("bob", "LATE", Phase.INVITED).size() == 1
+                && contracts("bob", "LATE", Phase.FAILED).size() == 1
+                || height("alice") > expiry);
+    assertThat(contracts("alice", "LATE", Phase.OPENING))
+        .flatMap(Contract::getAsksList)
+        .map(ask -> ask.getExpiry())
+        .allMatch(height -> height <= expiry);
+    stop("alice");
+    await("the expiry", () -> height("bob") > expiry);
+    enter("bob", "LATE", "sell", 2000, 0);
+    await("the seller's answer", () -> row("bob", "LATE").getState() != State.ENTERED);
+    start("alice");
+    await("the row's end", () -> List.of(State.EXPIRED, State.OPENED).contains(state("alice", "LATE")));
+    assertThat(state("alice", "LATE")).isEqualTo(State.EXPIRED);
+  }
+
+  @Test
+  void anApprovalEndsWithItsRowAndCanBeCancelledUntilItIsSigned() throws Exception {
+    for (String id : List.of("BRIEF", "STOPPED")) {
+      enter("alice", id, "buy", 2000, 0);
+      await("the offer", () -> contracts("bob", id, Phase.INVITED).size() == 1);
+    }
+    stop("alice");
+    try {
+      enter("bob", "STOPPED", "sell", 2000, 0);
+      await("the approval", () -> state("bob", "STOPPED") == State.OPENING);
+      assertThat(cancel("bob", "STOPPED").getState()).isEqualTo(State.CANCELLED);
+      assertThat(contracts("bob", "STOPPED", Phase.OPENING)).isEmpty();
+
+      enter("bob", "BRIEF", "sell", 2000, 240_000);
+      await("the approval", () -> contracts("bob", "BRIEF", Phase.OPENING).size() == 1);
+    } finally {
+      start("alice");
+    }
+    await("the row that stands", () -> state("bob", "BRIEF") == State.OPENED);
+    assertThat(contracts("bob", "STOPPED", Phase.LIVE)).isEmpty();
+  }
+
+  @Test
+  void anOfferIsWithdrawnBeforeItsRowsChangeIsConfirmed() throws Exception {
+    enter("alice", "BACK", "buy", 2000, 0);
+    await("the offer", () -> contracts("bob", "BACK", Phase.INVITED).size() == 1);
+    Contract first = contracts("alice", "BACK", Phase.OPENING).getFirst();
+    enter("alice", "BACK", "buy", 1900, 0);
+    assertThat(contracts("alice", "BACK", Phase.FAILED)).map(Contract::getId).contains(first.getId());
+    await("the next offer", () -> contracts("alice", "BACK", Phase.OPENING).size() == 1);
+    cancel("alice", "BACK");
+    assertThat(contracts("alice", "BACK", Phase.OPENING)).isEmpty();
+  }
+
+  @Test
+  void anIdIsTheSameHoweverItsAccentsAreWritten() throws Exception {
+    enter("alice", "G\u00e9nova", "buy", 2000, 0);
+    enter("bob", "Ge\u0301nova", "sell", 2000, 0);
+    assertThat(enter("alice", "Ge\u0301nova", "buy", 2000, 0).getUnchanged()).isEqualTo(1);
+    await("the open", () -> state("bob", "Ge\u0301nova") == State.OPENED);
+    assertThat(contracts("bob", "Ge\u0301nova", Phase.LIVE)).hasSize(1);
+  }
+
+  @Test
+  void aSellerThatCorrectsASlipIsOfferedTheTradeAgain() throws Exception {
+    enter("alice", "SLIP", "sell", 2000, 0);
+    await("the first notice", () -> notices("SLIP") == 1);
+    enter("alice", "SLIP", "buy", 2000, 0);
+    enter("bob", "SLIP", "buy", 2000, 0);
+    await("the rejection", () -> !contracts("bob", "SLIP", Phase.FAILED).isEmpty());
+    await(
+        "the buyer to hear of it",
+        () ->
+            state("bob", "SLIP") == State.DIFFERS
+                && contracts("bob", "SLIP", Phase.OPENING).isEmpty());
+    enter("alice", "SLIP", "sell", 2000, 0);
+    await("the open", () -> state("bob", "SLIP") == State.OPENED);
+  }
+
+  @Test
+  void aSaleWhoseIdAnotherContractHoldsSaysSo() throws Exception {
+    String open = "open { peer: 'far' reference: 'HELD' confirm: true " + FORWARD.formatted("TC") + "}";
+    done("far", "set_policy { trust_anyone: false }");
+    calls("bob").execute(request("bob", open).toBuilder().setWaitMs(1).build());
+    await("the other open", () -> contracts("bob", "HELD", Phase.OPENING).size() == 1);
+    enter("alice", "HELD", "buy", 2000, 0);
+    enter("bob", "HELD", "sell", 2000, 0);
+    await("the reason", () -> row("bob", "HELD").getDetail().contains("in use by contract"));
+    assertThat(state("bob", "HELD")).isEqualTo(State.RETRYING);
+  }
+
+  private static long notices(String id) {
+    return calls("bob")
+        .listContracts(ContractQuery.newBuilder().addPhases(Phase.FAILED).build())
+        .getContractsList()
+        .stream()
+        .filter(contract -> contract.getReference().endsWith("of the sale " + id))
+        .count();
+  }
+
+  private static BlotterReceipt enter(String desk, String id, String side, int price, long ms) {
+    String peer = desk.equals("alice") ? "bob" : "alice";
+    String line = "%s,%s,%s,TC,2099-03,1,day,%d,600,600\n".formatted(id, peer, side, price);
+    BlotterReceipt receipt =
+        calls(desk)
+            .importBlotter(
+                BlotterUpload.newBuilder()
+                    .setPublisher("far")
+                    .setLifetimeMs(ms)
+                    .setCsv(ByteString.copyFromUtf8(HEADER + line))
+                    .build());
+    assertThat(receipt.getProblemsList()).isEmpty();
+    return receipt;
+  }
+
+  private static BlotterRow cancel(String desk, String id) {
+    return calls(desk).cancelBlotterRow(BlotterRowId.newBuilder().setTradeId(id).build());
+  }
+
+  private static State state(String desk, String id) {
+    return row(desk, id).getState();
+  }
+
+  private static BlotterRow row(String desk, String id) {
+    return calls(desk).listBlotter(BlotterQuery.getDefaultInstance()).getRowsList().stream()
+        .filter(row -> row.getTradeId().equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<Contract> contracts(String desk, String id, Phase phase) {
+    return calls(desk)
+        .listContracts(ContractQuery.newBuilder().setReference(id).addPhases(phase).build())
+        .getContractsList();
+  }
+
+  private static long height(String node) {
+    return network.node(node).health().height();
+  }
+}

@@ -1,0 +1,64 @@
+package org.keelrow.node.api;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableListMultimap;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.rules.Labels;
+
+/** Finds a blotter's saved row by any spelling of its id. */
+final class SavedTrades {
+  /** Releases up to 0.5.0 saved a row for each spelling. The greatest of them is the trade's. */
+  private static final Comparator<TradeNote> STANDING =
+      Comparator.comparing(TradeNote::isOpened)
+          .thenComparingLong(TradeNote::pricedAt)
+          .thenComparing(TradeNote::id);
+
+  private final Host host;
+  private final int account;
+
+  /** The ids in a spelling that only those releases saved, by their keys. */
+  private final Supplier<ImmutableListMultimap<String, String>> mixed =
+      Suppliers.memoize(this::readMixed);
+
+  SavedTrades(Host host, int account) {
+    this.host = host;
+    this.account = account;
+  }
+
+  @Nullable TradeNote find(String id) {
+    return Stream.concat(Labels.spellings(id).stream(), mixed.get().get(Labels.key(id)).stream())
+        .map(spelling -> host.views(account).note(TradeNote.keyOf(spelling)))
+        .filter(Objects::nonNull)
+        .map(TradeNote::of)
+        .max(STANDING)
+        .orElse(null);
+  }
+
+  /** Whether another row stands for this one's trade. */
+  boolean isReplaced(TradeNote note) {
+    if (Labels.spellings(note.id()).size() == 1) {
+      return false;
+    }
+    TradeNote standing = find(note.id());
+    return standing != null && !standing.id().equals(note.id());
+  }
+
+  private ImmutableListMultimap<String, String> readMixed() {
+    var found = ImmutableListMultimap.<String, String>builder();
+    new Notes(host, account)
+        .rows(
+            "",
+            note -> {
+              if (!Labels.toSave(note.id()).equals(note.id())) {
+                found.put(Labels.key(note.id()), note.id());
+              }
+              return true;
+            });
+    return found.build();
+  }
+}

@@ -1,0 +1,121 @@
+package org.keelrow.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.node.api.ScriptedHost.ALICE;
+import static org.keelrow.node.api.ScriptedHost.BOB;
+
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.api.sheet.Period;
+import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.rules.LotUnit;
+
+/** A blotter over saved rows, whose offers all come to nothing. */
+@Timeout(120)
+class BlotterPassTest {
+  private final NavigableMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
+  private final Set<String> offered = new HashSet<>();
+  private final ScriptedHost scripted;
+  private final Blotter blotter;
+  private int offers;
+
+  BlotterPassTest(@TempDir Path folder) {
+    scripted = new ScriptedHost(folder);
+    scripted.script = this::take;
+    Views views = new Views(ALICE, scripted.network(), new Saved());
+    Host host =
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, args) ->
+                    method.getName().equals("views") ? views : method.invoke(scripted, args));
+    blotter = new Blotter(host, new Names(host.directory()), ALICE);
+  }
+
+  @Test
+  void everyRowHasItsTurnThoughOthersAreAlwaysDue() throws Exception {
+    for (int i = 0; i < 5500; i++) {
+      save("T" + i, 1);
+    }
+    pass();
+    assertThat(offered).hasSize(5000);
+    pass();
+    assertThat(offered.size()).isEqualTo(5500);
+  }
+
+  @Test
+  void ofRowsThatWereSavedInSeveralSpellingsOnlyTheLatestStands() throws Exception {
+    String mixed = "\u00e9e\u0301";
+    save("\u00e9\u00e9", 1);
+    save(mixed, 3);
+    save("e\u0301e\u0301", 2);
+    pass();
+    assertThat(offered).containsExactly(mixed);
+    assertThat(blotter.cancel("\u00e9\u00e9").getTradeId()).isEqualTo(mixed);
+  }
+
+  private void pass() throws InterruptedException {
+    scripted.height += 100;
+    for (int before = offers; offers == before; Thread.sleep(1)) {
+      blotter.matchIfDue();
+    }
+  }
+
+  private void save(String id, long enteredAt) {
+    var trade = new Trade(BOB, true, "C5", 2, Period.read("2099-03"), 5, LotUnit.DAY, 100, 30, 40);
+    var note = new TradeNote(id, "", "", trade, State.ENTERED, Hash.ZERO, "", 9000, enteredAt);
+    put(TradeNote.keyOf(id), new Blob(note.encode()));
+  }
+
+  private void put(Blob id, Blob note) {
+    records.put(
+        Records.key(ALICE, Records.Kind.NOTE, id.bytes()), Records.begin(null).put(note).toBytes());
+  }
+
+  private Reply take(Command command) {
+    if (command instanceof Command.PutNotes put) {
+      put.notes().forEach(this::put);
+    } else if (command instanceof Command.Open open) {
+      offered.add(open.reference());
+      offers++;
+    }
+    return Reply.Done.with(1);
+  }
+
+  private final class Saved implements Store {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return records.get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+      for (byte[] key : List.copyOf(records.tailMap(from, true).keySet())) {
+        if (!Arrays.equals(prefix, Arrays.copyOf(key, prefix.length))
+            || !visitor.test(key, records.get(key))) {
+          return;
+        }
+      }
+    }
+  }
+}
