@@ -92,8 +92,7 @@ class ReferencesTest {
     Amounts stakes = new Amounts(Scene.STAKE, Scene.STAKE);
     Blob terms = new BalanceTerms(stakes, scene.world.height() + 2 * Scene.LEASE).toBlob();
     return scene.clients.ask(
-        first,
-        new Command.Open(second, BalanceRules.NAME, terms, reference, Route.ANY));
+        first, new Command.Open(second, BalanceRules.NAME, terms, reference, Route.ANY));
   }
 
   private void assertInUse(Clients.Request request, Hash holder) {

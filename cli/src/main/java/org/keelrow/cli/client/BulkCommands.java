@@ -1,6 +1,5 @@
 package org.keelrow.cli.client;
 
-import org.keelrow.protocol.rules.Labels;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ import org.keelrow.api.v1.UpdateContract;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Words;
+import org.keelrow.protocol.rules.Labels;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -153,7 +153,8 @@ public final class BulkCommands {
             NOTHING,
             row -> {
               Contract contract =
-                  row.read("contract", name -> forward(named.getOrDefault(Labels.key(name), List.of())));
+                  row.read(
+                      "contract", name -> forward(named.getOrDefault(Labels.key(name), List.of())));
               String month =
                   StripText.isStrip(contract) && !row.optional("month").isEmpty()
                       ? row.read("month", text -> monthOf(contract, text, byMonth))

@@ -1,11 +1,11 @@
 package org.keelrow.deploy.whole;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -38,7 +38,7 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
         "the shorter offer",
         () ->
             contracts("bob", "LATE", Phase.INVITED).size() == 1
-                && contracts("bob", "LATE", Phase.FAILED).size() == 1
+                    && contracts("bob", "LATE", Phase.FAILED).size() == 1
                 || height("alice") > expiry);
     assertThat(contracts("alice", "LATE", Phase.OPENING))
         .flatMap(Contract::getAsksList)
@@ -49,7 +49,9 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     enter("bob", "LATE", "sell", 2000, 0);
     await("the seller's answer", () -> row("bob", "LATE").getState() != State.ENTERED);
     start("alice");
-    await("the row's end", () -> List.of(State.EXPIRED, State.OPENED).contains(state("alice", "LATE")));
+    await(
+        "the row's end",
+        () -> List.of(State.EXPIRED, State.OPENED).contains(state("alice", "LATE")));
     assertThat(state("alice", "LATE")).isEqualTo(State.EXPIRED);
   }
 
@@ -81,7 +83,9 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     await("the offer", () -> contracts("bob", "BACK", Phase.INVITED).size() == 1);
     Contract first = contracts("alice", "BACK", Phase.OPENING).getFirst();
     enter("alice", "BACK", "buy", 1900, 0);
-    assertThat(contracts("alice", "BACK", Phase.FAILED)).map(Contract::getId).contains(first.getId());
+    assertThat(contracts("alice", "BACK", Phase.FAILED))
+        .map(Contract::getId)
+        .contains(first.getId());
     await("the next offer", () -> contracts("alice", "BACK", Phase.OPENING).size() == 1);
     cancel("alice", "BACK");
     assertThat(contracts("alice", "BACK", Phase.OPENING)).isEmpty();
@@ -114,7 +118,8 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
 
   @Test
   void aSaleWhoseIdAnotherContractHoldsSaysSo() throws Exception {
-    String open = "open { peer: 'far' reference: 'HELD' confirm: true " + FORWARD.formatted("TC") + "}";
+    String open =
+        "open { peer: 'far' reference: 'HELD' confirm: true " + FORWARD.formatted("TC") + "}";
     done("far", "set_policy { trust_anyone: false }");
     calls("bob").execute(request("bob", open).toBuilder().setWaitMs(1).build());
     await("the other open", () -> contracts("bob", "HELD", Phase.OPENING).size() == 1);

@@ -1,11 +1,11 @@
 package org.keelrow.node.api;
 
-import java.util.Objects;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -309,7 +309,8 @@ final class Blotter {
     if (!doubt.isEmpty()) {
       return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
     }
-    var scope = new Ask.Scope(0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt(), note.lastHeight());
+    var scope =
+        new Ask.Scope(0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt(), note.lastHeight());
     var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope);
     String requestId = "blotter/" + height + "/" + note.id();
     host.submit(

@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.rules.Labels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.rules.Labels;
 
 /** Lets a contract's reference stand for its id. Finding it reads the party's whole book. */
 final class ContractNames {

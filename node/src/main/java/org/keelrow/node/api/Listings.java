@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.rules.Labels;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +27,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.rules.StripTerms;
 
 /** A party's channels, leases and contracts, one at a time or in pages. */
@@ -138,7 +138,8 @@ record Listings(Host host, Names names, ViewMapping mapping) {
                 || view.phase() == ContractView.Phase.FAILED
                 || !SaleNotices.isNotice(view))
             && (peer == null || peer == view.terms().account(view.side().other()))
-            && (query.getReference().isEmpty() || Labels.match(query.getReference(), view.reference()))
+            && (query.getReference().isEmpty()
+                || Labels.match(query.getReference(), view.reference()))
             && (!query.getNeedsRateConsent() || view.needsRateConsent())
             && (!query.getNeedsDecision()
                 || view.asks().stream().anyMatch(ask -> ViewMapping.needsDecision(ask, view)));

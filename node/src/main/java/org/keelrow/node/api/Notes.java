@@ -1,8 +1,8 @@
 package org.keelrow.node.api;
 
-import com.google.common.collect.Iterables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import java.time.Duration;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package org.keelrow.node.api;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
@@ -39,7 +39,9 @@ final class RowContracts {
     return rivals.get(note.id());
   }
 
-  /** Failed offers pile up, and of those only the row's own and each side's latest tell anything. */
+  /**
+   * Failed offers pile up, and of those only the row's own and each side's latest tell anything.
+   */
   private void add(TradeNote note, ContractView view) {
     if (!view.address().equals(note.contract())
         && view.terms().account(view.side().other()) != note.trade().peer()) {

@@ -1,7 +1,5 @@
 package org.keelrow.node.api;
 
-import java.util.stream.LongStream;
-import org.keelrow.protocol.rules.Labels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.protocol.command.Ask;
@@ -18,6 +17,7 @@ import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.rules.StripTerms;
 
 /**
@@ -128,7 +128,10 @@ final class SaleNotices {
     return speaks
         && sent(note, Side.FIRST)
             .max(Comparator.comparingLong(Notice::height))
-            .filter(last -> last.trade.equals(note.trade()) && last.height > Math.max(note.pricedAt(), height - lease))
+            .filter(
+                last ->
+                    last.trade.equals(note.trade())
+                        && last.height > Math.max(note.pricedAt(), height - lease))
             .isEmpty();
   }
 

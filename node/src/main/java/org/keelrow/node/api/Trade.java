@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.rules.Labels;
 import java.math.BigDecimal;
 import java.time.Year;
 import java.time.YearMonth;
@@ -18,6 +17,7 @@ import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
@@ -120,7 +120,16 @@ record Trade(
 
   private Trade withPlainIndex() {
     return new Trade(
-        peer, buying, Labels.key(index), publisher, period, lots, unit, price, ownCollateral, theirCollateral);
+        peer,
+        buying,
+        Labels.key(index),
+        publisher,
+        period,
+        lots,
+        unit,
+        price,
+        ownCollateral,
+        theirCollateral);
   }
 
   @Override

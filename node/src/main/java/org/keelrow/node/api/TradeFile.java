@@ -1,8 +1,5 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.rules.IndexNames;
-import org.keelrow.protocol.rules.Fixings;
-import org.keelrow.protocol.rules.Labels;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +16,9 @@ import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Fixings;
+import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;

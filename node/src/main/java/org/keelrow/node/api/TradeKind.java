@@ -1,12 +1,12 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.rules.Labels;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
+import org.keelrow.protocol.rules.Labels;
 
 /**
  * What a row's other columns say about it. A desk's export has options, other currencies and dead

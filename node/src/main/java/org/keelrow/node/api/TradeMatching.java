@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.protocol.command.Ask;
@@ -143,7 +143,8 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     Hash address = contract.address();
     if (note.state() == State.CANCELLED) {
       return contract.pending()
-          ? Move.to(note.with(State.CANCELLED, address, "its last offer is signed, and may still open"))
+          ? Move.to(
+              note.with(State.CANCELLED, address, "its last offer is signed, and may still open"))
           : withdraw(note.with(State.CANCELLED, address, ""), contract);
     }
     boolean agreed =

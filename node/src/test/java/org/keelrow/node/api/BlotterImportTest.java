@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.crypto.Hash;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.crypto.Hash;
 
 /** What an import reads, refuses and saves. */
 class BlotterImportTest extends ScriptedApiTestBase {
@@ -299,7 +299,8 @@ class BlotterImportTest extends ScriptedApiTestBase {
       var file = upload(HEADER + GOOD + GOOD.replace("24.55", price)).setSkipBadRows(true);
       assertThat(send(file).getBad()).isEqualTo(2);
     }
-    String twins = GOOD.replace("T1", "G\u00e9") + GOOD.replace("T1", "Ge\u0301").replace("buy", "sell");
+    String twins =
+        GOOD.replace("T1", "G\u00e9") + GOOD.replace("T1", "Ge\u0301").replace("buy", "sell");
     assertThat(send(upload(HEADER + twins).setSkipBadRows(true)).getBad()).isEqualTo(2);
     assertThat(savedIds()).isEmpty();
   }

@@ -38,7 +38,8 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    * @param pricedAt for an open with no rate, the height whose rates the owner accepted; 0 for now
    * @param until the last height at which it may be signed, however late the command is taken
    */
-  public record Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt, long until) {
+  public record Scope(
+      long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt, long until) {
     /** For an owner that has not said what it saw, and is taken to know only the terms. */
     public static final long AS_OPENED = -1;
 

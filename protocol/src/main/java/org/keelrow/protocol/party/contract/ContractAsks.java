@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.contract;
 
-import org.keelrow.protocol.command.Command;
 import java.util.List;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ContractView;

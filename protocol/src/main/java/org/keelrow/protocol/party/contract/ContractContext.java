@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.contract;
 
-import org.keelrow.protocol.rules.Labels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import org.keelrow.protocol.party.core.Table;
 import org.keelrow.protocol.party.seam.ContractPort;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -74,7 +74,8 @@ final class ContractContext extends MachineContext {
   /** Whether the owner's blotter has a row under this reference. */
   boolean hasBlotterRow(String reference) {
     return Labels.spellings(reference).stream()
-        .anyMatch(id -> store.get(Records.key(account, Records.Kind.NOTE, id.getBytes(UTF_8))) != null);
+        .anyMatch(
+            id -> store.get(Records.key(account, Records.Kind.NOTE, id.getBytes(UTF_8))) != null);
   }
 
   /** Notes an event that the owner's books tie to the trade. */

@@ -101,9 +101,12 @@ final class ContractSteps {
   /** Refuses a step of the other end's unless this end's owner or policy has consented to it. */
   void requireConsent(Step step) {
     Ask ask = contract.asks.get(StepId.of(step));
-    boolean agreed = ask != null && step.fulfils(ask.step()) && isAgreed(contract, ask)
-    // After a pause, a proposal is read before the ask is found to have expired.
-    && c.height() <= ContractAsks.lastHeight(c, contract, ask);
+    boolean agreed =
+        ask != null
+            && step.fulfils(ask.step())
+            && isAgreed(contract, ask)
+            // After a pause, a proposal is read before the ask is found to have expired.
+            && c.height() <= ContractAsks.lastHeight(c, contract, ask);
     // Standing policy does not overrule the owner.
     Refusal.REJECTED.unless(
         ask == null

@@ -1,13 +1,11 @@
 package org.keelrow.protocol.party.contract;
 
-import org.keelrow.protocol.rules.Labels;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.crypto.Hash;
-import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
