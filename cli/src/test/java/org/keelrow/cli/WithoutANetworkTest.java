@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
+import org.keelrow.deploy.Site;
 import org.keelrow.net.EncryptedText;
+import org.keelrow.net.Endpoint;
 import org.keelrow.net.Version;
 
 class WithoutANetworkTest {
@@ -99,6 +101,36 @@ class WithoutANetworkTest {
     Files.writeString(passphrase, "a long enough passphrase");
     Outcome.of("keys decrypt" + with).done();
     assertThat(keys).hasContent(clear);
+  }
+
+  @Test
+  void keysAreNotEncryptedInAWayThatWouldFailLater() throws IOException {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "a\nb\nc\nd\n");
+    String plan = " --hubs 1 --traders 4 --traders-per-process 1 --out " + folder.resolve("net");
+    Outcome.of("plan " + hosts + plan).done();
+    Path passphrase = Files.writeString(folder.resolve("passphrase"), "a long enough passphrase");
+    String with = " --dir " + folder.resolve("net/a") + " --passphrase-file " + passphrase;
+
+    Path twin = Files.createLink(folder.resolve("twin"), folder.resolve("net/a/hubs-0/party.keys"));
+    assertThat(Outcome.of("keys encrypt hubs-0" + with).failed(1)).contains("hard links");
+    Files.delete(twin);
+    Outcome.of("keys encrypt hubs-0" + with).done();
+    Files.writeString(passphrase, "another long passphrase");
+    assertThat(Outcome.of("keys encrypt traders-3" + with).failed(1))
+        .contains("hubs-0", "another passphrase");
+  }
+
+  @Test
+  void aRepeatedReplacementOfAKeeperPrintsItsLinesAgain() throws IOException {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "a\nb\nc\nd\n");
+    Outcome.of("plan " + hosts + " --hubs 2 --traders 4 --out " + folder.resolve("net")).done();
+    Site site = new Site(folder.resolve("net/a"));
+    Endpoint old = site.home("hubs-0").config().keepers().getFirst();
+    String replace =
+        "keeper replace %s@%s %s@e:7400 --dir %s"
+            .formatted(old.fingerprint(), old.address(), "ab".repeat(32), site.folder());
+    String first = Outcome.of(replace).done();
+    assertThat(Outcome.of(replace).done()).endsWith(first.substring(first.indexOf("For hubs-0")));
   }
 
   @Test

@@ -5,8 +5,11 @@ import static java.util.stream.Collectors.joining;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.DiskSpace;
+import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
@@ -19,20 +22,33 @@ import org.keelrow.net.ProcessConfig;
  */
 public record Condition(long pid, String version, List<Problem> problems) {
   public static Condition of(Site site, Home home) {
-    ProcessConfig config = home.config();
     long pid = RunLock.process(site, home).map(ProcessHandle::pid).orElse(0L);
     if (home.isPinned() && !Files.isDirectory(home.pinnedJars())) {
       String detail = "cannot start, since " + home.pinnedJars() + " leads to no folder";
       return new Condition(pid, "", List.of(Problem.fault("pin_broken", detail)));
     }
-    if (pid != 0 && home.isPinned()) {
-      String detail = "is pinned to another release, whose 'keelrow status' tells how it is";
-      return new Condition(pid, "", List.of(Problem.warning("pinned", detail)));
+    ProcessConfig config;
+    try {
+      config = readWhatAStartNeeds(home);
+    } catch (ConfigException e) {
+      return new Condition(pid, "", List.of(Problem.cannotStart(e)));
     }
     if (pid != 0) {
-      return Monitor.ask(config)
-          .map(report -> new Condition(pid, report.version(), report.problems()))
-          .orElseGet(() -> silent(pid, config, "silent", "does not answer"));
+      Optional<Condition> own =
+          Monitor.ask(config)
+              .map(report -> new Condition(pid, report.version(), report.problems()));
+      if (own.isEmpty()
+          && home.isPinned()
+          && !Monitor.hasRunFor(config)
+          && Ports.accepts(config.listen())) {
+        // Release 0.4.0 has no monitor.
+        String detail = "is pinned to another release, whose 'keelrow status' tells how it is";
+        return new Condition(pid, "", List.of(Problem.warning("pinned", detail)));
+      }
+      Condition running = own.orElseGet(() -> silent(pid, config, "silent", "does not answer"));
+      return home.isPinned()
+          ? running.with(Problem.warning("pinned", "is pinned to another release"))
+          : running;
     }
     boolean supervised = RunLock.holder(site).isPresent();
     return silent(0, config, "down", "is down" + (supervised ? lastWords(home) : ""));
@@ -47,9 +63,31 @@ public record Condition(long pid, String version, List<Problem> problems) {
     return problems.stream().noneMatch(problem -> problem.kind() == Problem.Kind.WAITING);
   }
 
+  /** What would keep it down, if it stopped now. */
+  public List<Problem> obstaclesToAStart() {
+    return problems.stream()
+        .filter(problem -> List.of(Problem.CANNOT_START, "pin_broken").contains(problem.cause()))
+        .toList();
+  }
+
   /** All of its problems, as words that follow its name. */
   public String why() {
     return problems.stream().map(Problem::detail).collect(joining("; "));
+  }
+
+  private Condition with(Problem more) {
+    return new Condition(pid, version, Stream.concat(problems.stream(), Stream.of(more)).toList());
+  }
+
+  /** All but a node's keys, which only its own environment may be able to read. */
+  private static ProcessConfig readWhatAStartNeeds(Home home) {
+    ProcessConfig config = home.config();
+    home.resources();
+    Identity.read(config.identity());
+    if (!Files.isReadable(config.genesis())) {
+      throw new ConfigException(config.genesis(), "cannot be read");
+    }
+    return config;
   }
 
   private static Condition silent(long pid, ProcessConfig config, String cause, String detail) {

@@ -32,7 +32,7 @@ public record Home(Path folder) {
     return folder.resolve("party.keys");
   }
 
-  /** The names of a node's parties, one a line, for the command line to find them by. */
+  /** The names of a node's parties, one a line, which the node keeps for the command line. */
   public Path partiesFile() {
     return folder.resolve("parties.txt");
   }
@@ -91,7 +91,8 @@ public record Home(Path folder) {
 
   /** Where it listens, and who must answer there. */
   public Endpoint endpoint() {
-    return new Endpoint(config().listen(), Identity.read(identityFile()).fingerprint());
+    ProcessConfig config = config();
+    return new Endpoint(config.listen(), Identity.read(config.identity()).fingerprint());
   }
 
   /** The token that acts for every party that it hosts. */

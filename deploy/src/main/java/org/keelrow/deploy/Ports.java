@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -18,6 +19,7 @@ import org.keelrow.net.Address;
  * until {@link #close}.
  */
 public final class Ports implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 250;
   private static final int FIRST = 10_000;
   private static final int END = 16_000;
   private static final int BLOCK = 50;
@@ -81,6 +83,16 @@ public final class Ports implements AutoCloseable {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether a process of this machine listens at an address. */
+  static boolean accepts(Address address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(address.resolve(), CONNECT_MILLIS);
+      return true;
+    } catch (IOException notYet) {
+      return false;
     }
   }
 }

@@ -23,7 +23,11 @@ public final class Readiness implements AutoCloseable {
   private final LedgerClient ledger;
 
   public Readiness(Site site) {
-    this.replicas = site.homes().getFirst().config().ledger();
+    this(site, Invitation.of(site).ledger());
+  }
+
+  public Readiness(Site site, List<Endpoint> replicas) {
+    this.replicas = replicas;
     this.ledger = new LedgerClient(transport, replicas, site.genesis().network());
   }
 

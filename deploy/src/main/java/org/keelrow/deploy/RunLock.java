@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -23,6 +24,9 @@ public final class RunLock implements AutoCloseable {
 
   /** Onlookers try this byte, so that they never make a supervisor's claim fail. */
   private static final long SIGN = 1001;
+
+  /** A time of change that no write gives to a file. */
+  private static final long HURRY_MILLIS = 2000;
 
   private final FileChannel channel;
 
@@ -63,6 +67,20 @@ public final class RunLock implements AutoCloseable {
     return supervisor.isEmpty()
         ? Optional.empty()
         : named(home.pidFile()).filter(process -> process.parent().equals(supervisor));
+  }
+
+  /** The id of the last process that was started for a home, or no line before the first. */
+  public static List<String> lastStarted(Home home) {
+    return TextFiles.lastLines(home.pidFile());
+  }
+
+  /** Asks the supervisor not to pause before a home's next start. This needs no room on disk. */
+  public static void hurry(Home home) {
+    var _ = home.pidFile().toFile().setLastModified(HURRY_MILLIS);
+  }
+
+  static boolean isHurried(Home home) {
+    return home.pidFile().toFile().lastModified() == HURRY_MILLIS;
   }
 
   /** Notes which process the supervisor runs for a home. */

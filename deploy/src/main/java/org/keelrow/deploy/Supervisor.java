@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.Warnings;
 import org.slf4j.Logger;
@@ -29,10 +27,12 @@ public final class Supervisor {
   /** How long a process gets to stop in good order. A kill loses nothing but time. */
   public static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 
+  /** Between two starts of a process that keeps dying. */
+  public static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
-  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
   private static final Duration HEALTHY_LIFE = Duration.ofMinutes(1);
   private static final long LONGEST_LOG_BYTES = 64 << 20;
 
@@ -139,6 +139,9 @@ public final class Supervisor {
         child = null;
       }
       long lived = System.nanoTime() - startedAt;
+      if (RunLock.isHurried(home)) {
+        pause = FIRST_PAUSE;
+      }
       if (retired || lived < pause.toNanos()) {
         return;
       }
@@ -163,17 +166,8 @@ public final class Supervisor {
     /** A node opens its ports last. Asking its monitor would take much more of the core. */
     boolean listens() {
       return child != null
-          && accepts(child.config().listen())
-          && accepts(child.config().nodeSettings().api());
-    }
-
-    private static boolean accepts(Address address) {
-      try (Socket socket = new Socket()) {
-        socket.connect(address.resolve(), (int) TICK.toMillis());
-        return true;
-      } catch (IOException notYet) {
-        return false;
-      }
+          && Ports.accepts(child.config().listen())
+          && Ports.accepts(child.config().nodeSettings().api());
     }
 
     boolean isKeeper() {

@@ -93,6 +93,11 @@ public final class Monitor implements AutoCloseable {
     }
   }
 
+  /** Whether a process with a monitor has ever run on this config's data. */
+  public static boolean hasRunFor(ProcessConfig process) {
+    return Files.exists(process.data().resolve(ADDRESS_FILE));
+  }
+
   /** The port that it really got. */
   public int port() {
     return server.getAddress().getPort();

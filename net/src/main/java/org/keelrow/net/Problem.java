@@ -9,6 +9,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param detail what is wrong, in words that anyone who can reach the process may read
  */
 public record Problem(Kind kind, String cause, String detail) {
+  public static final String CANNOT_START = "cannot_start";
+
   public enum Kind {
     /** The process waits for others, and goes on by itself once they answer. */
     @JsonProperty("waiting")
@@ -28,6 +30,11 @@ public record Problem(Kind kind, String cause, String detail) {
 
   public static Problem fault(String cause, String detail) {
     return new Problem(Kind.FAULT, cause, detail);
+  }
+
+  /** Whether or not the process runs now, this file would keep it down. */
+  public static Problem cannotStart(ConfigException why) {
+    return fault(CANNOT_START, "could not start as its files are now: " + why.getMessage());
   }
 
   public static Problem warning(String cause, String detail) {

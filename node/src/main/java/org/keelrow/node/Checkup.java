@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Problem;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Store;
 
 /** The checks by which a serving node learns that it, or a party on it, cannot do its job. */
@@ -15,20 +14,26 @@ final class Checkup implements AutoCloseable {
   private final Saver saver;
   private final PartyChecks parties;
   private final OwnAddress address;
+  private final KeysCheck keysCheck;
+  private final PartiesFile partiesFile;
   private final Thread thread = Thread.ofPlatform().name("checkup").daemon().unstarted(this::run);
 
-  Checkup(Host host, Submitter submitter, Saver saver, Transport transport, int keys) {
+  Checkup(Host host, Submitter submitter, Saver saver, Peers peers, int keys) {
     this.host = host;
     this.saver = saver;
-    this.parties = new PartyChecks(host, submitter, keys);
-    this.address = new OwnAddress(host, submitter, transport);
+    this.parties = new PartyChecks(host, submitter, peers.self(), keys);
+    this.address = new OwnAddress(host, submitter, peers);
+    this.keysCheck = new KeysCheck(host.config().nodeSettings().keys());
+    this.partiesFile = new PartiesFile(host, keys);
   }
 
   /** Before the node first says that it serves, so that it never looks ready by mistake. */
   void start(Store store) {
     parties.start(store);
     address.start();
-    host.problems().watch(this::quota).watch(this::keeperAway);
+    keysCheck.turn();
+    partiesFile.update();
+    host.problems().watch(keysCheck::problem).watch(this::quota).watch(this::keeperAway);
     thread.start();
   }
 
@@ -41,6 +46,8 @@ final class Checkup implements AutoCloseable {
     try {
       while (true) {
         parties.turn();
+        keysCheck.turn();
+        partiesFile.update();
         address.turn();
         Thread.sleep(TURN);
       }

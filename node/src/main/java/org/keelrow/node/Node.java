@@ -119,7 +119,7 @@ public final class Node implements Host, AutoCloseable {
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));
     }
-    this.checkup = new Checkup(this, this::submitOwn, saver, transport, signers.size());
+    this.checkup = new Checkup(this, this::submitOwn, saver, peers, signers.size());
     problems.watch(cache.damage()::problem);
 
     this.feed =

@@ -101,6 +101,9 @@ final class Outbound {
     Route before = routes.put(listing.account(), route);
     if (before != null && before.peer != null) {
       peers.release(before.peer);
+      if (route.peer != null && route.peer != before.peer) {
+        route.peer.hasMovedHere();
+      }
     }
     return route;
   }

@@ -1,53 +1,59 @@
 package org.keelrow.node;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Address;
-import org.keelrow.net.Connection;
-import org.keelrow.net.Endpoint;
-import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Problem;
-import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 
 /**
- * Publishes the node's address for each party that the ledger lists at another. It does so once for
- * each party and start, so an address that a client publishes later is left alone.
+ * Watches that the ledger lists each party at an address that leads to this process. It replaces
+ * one that it finds wrong at the party's start. One that goes wrong later is only reported, since a
+ * client may have published it, or a name may be out of service for a while.
  */
 final class OwnAddress {
-  private static final int DIAL_SECONDS = 3;
   private static final int TURNS_BETWEEN_TRIES = 10;
+  private static final int MISSES_FOR_A_FAULT = 2;
 
   private final Host host;
   private final Submitter parties;
-  private final Transport transport;
+  private final Peers peers;
+  private final Fingerprint self;
   private final Address own;
   private final boolean ownIsExplicit;
+
+  /** Those whose listing has not been right since their start. */
   private final Set<Integer> misplaced = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable String obstacle;
+  private volatile @Nullable String deadAddress;
 
   // Used by one thread at a time.
   private final Set<Integer> seen = new HashSet<>();
+  private final Set<Integer> addressed = new HashSet<>();
+  private final Map<String, Integer> misses = new HashMap<>();
   private int turnsToNextTry;
 
-  OwnAddress(Host host, Submitter parties, Transport transport) {
+  OwnAddress(Host host, Submitter parties, Peers peers) {
     Address explicit = host.config().nodeSettings().address();
     this.host = host;
     this.parties = parties;
-    this.transport = transport;
+    this.peers = peers;
+    this.self = peers.self();
     this.own = Objects.requireNonNullElse(explicit, host.config().listen());
     this.ownIsExplicit = explicit != null;
   }
@@ -61,38 +67,60 @@ final class OwnAddress {
   /** About once a second. It may block for a few. */
   void turn() throws InterruptedException {
     compare();
-    if (misplaced.isEmpty()) {
-      obstacle = null;
+    Map<String, List<Integer>> elsewhere =
+        addressed.stream()
+            .filter(this::isListedElsewhere)
+            .collect(groupingBy(account -> profile(account).address()));
+    misses.keySet().retainAll(elsewhere.keySet());
+    if (elsewhere.isEmpty()) {
+      turnsToNextTry = 0;
     } else if (--turnsToNextTry < 0) {
       turnsToNextTry = TURNS_BETWEEN_TRIES;
-      Map<String, Boolean> tried = new HashMap<>();
-      for (int account : Set.copyOf(misplaced)) {
-        String listed = profile(account).address();
-        if (!tried.containsKey(listed)) {
-          tried.put(listed, !ownIsExplicit && leadsHere(listed));
-        }
-        if (tried.getOrDefault(listed, false)) {
-          misplaced.remove(account);
-        } else {
-          publish(account);
-        }
+      for (var listed : elsewhere.entrySet()) {
+        check(listed.getKey(), listed.getValue());
       }
     }
+    if (misplaced.isEmpty()) {
+      obstacle = null;
+    }
+    deadAddress =
+        misses.entrySet().stream()
+            .filter(address -> address.getValue() >= MISSES_FOR_A_FAULT)
+            .map(Map.Entry::getKey)
+            .findAny()
+            .orElse(null);
+  }
+
+  private void check(String listed, List<Integer> accounts) throws InterruptedException {
+    boolean works = leadsHere(listed);
+    if (works || misplaced.containsAll(accounts)) {
+      misses.remove(listed);
+    } else {
+      misses.merge(listed, 1, Integer::sum);
+    }
+    if (works && !ownIsExplicit) {
+      accounts.forEach(misplaced::remove);
+    }
+    accounts.stream().filter(misplaced::contains).forEach(this::publish);
   }
 
   private void compare() {
     for (int account : host.accounts()) {
-      if (seen.add(account) && !profile(account).address().isEmpty()) {
-        if (!isListedHere(account)) {
-          misplaced.add(account);
-        }
+      boolean isNew = seen.add(account);
+      if (!profile(account).address().isEmpty()
+          && addressed.add(account)
+          && isNew
+          && isListedElsewhere(account)) {
+        misplaced.add(account);
       }
     }
-    misplaced.removeIf(this::isListedHere);
+    misplaced.removeIf(account -> !isListedElsewhere(account));
   }
 
-  private boolean isListedHere(int account) {
-    return profile(account).address().equals(own.toString());
+  /** A listing under another identity is not this node's to mend. */
+  private boolean isListedElsewhere(int account) {
+    Profile listed = profile(account);
+    return self.matches(listed.node().encode()) && !listed.address().equals(own.toString());
   }
 
   private void publish(int account) {
@@ -117,27 +145,21 @@ final class OwnAddress {
 
   /** A host name or a forwarded port may be another way to write the same address. */
   private boolean leadsHere(String listed) throws InterruptedException {
-    CountDownLatch opened = new CountDownLatch(1);
-    FrameHandler probe =
-        new FrameHandler() {
-          @Override
-          public void onOpen(Connection connection) {
-            opened.countDown();
-          }
-
-          @Override
-          public void onFrame(Connection connection, byte[] frame) {}
-        };
-    try (var _ =
-        transport.connect(
-            new Endpoint(Address.parse(listed), transport.identity().fingerprint()), probe)) {
-      return opened.await(DIAL_SECONDS, SECONDS);
+    try {
+      return peers.leadsHere(Address.parse(listed));
     } catch (IllegalArgumentException notAnAddress) {
       return false;
     }
   }
 
   private @Nullable Problem problem() {
+    String dead = deadAddress;
+    if (dead != null) {
+      return Problem.fault(
+          "address",
+          "is listed at '%s', where it does not answer; restart it to publish %s"
+              .formatted(dead, own));
+    }
     if (misplaced.isEmpty()) {
       return null;
     }

@@ -1,12 +1,17 @@
 package org.keelrow.node;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Problem;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView.Phase;
@@ -27,7 +32,9 @@ final class PartyChecks {
 
   private final Host host;
   private final Submitter parties;
+  private final Fingerprint self;
   private final int keys;
+  private final Set<Integer> everAddressed = ConcurrentHashMap.newKeySet();
   private final Set<Integer> keyless = ConcurrentHashMap.newKeySet();
   private final Set<Integer> shortOfFees = ConcurrentHashMap.newKeySet();
   private final List<Integer> toAsk = new ArrayList<>();
@@ -35,7 +42,8 @@ final class PartyChecks {
   /**
    * @param keys how many the node was given
    */
-  PartyChecks(Host host, Submitter parties, int keys) {
+  PartyChecks(Host host, Submitter parties, Fingerprint self, int keys) {
+    this.self = self;
     this.host = host;
     this.parties = parties;
     this.keys = keys;
@@ -50,11 +58,13 @@ final class PartyChecks {
       }
     }
     findMissingRules(store);
+    noteAddresses();
     host.problems().watch(this::missingKeys).watch(this::unlistedKeys).watch(this::fees);
   }
 
   /** Asks the next few parties about their money. One thread calls it, about once a second. */
   void turn() {
+    noteAddresses();
     if (toAsk.isEmpty()) {
       toAsk.addAll(host.accounts());
     }
@@ -119,6 +129,14 @@ final class PartyChecks {
   }
 
   private @Nullable Problem unlistedKeys() {
+    Set<Integer> taken = host.accounts().stream().filter(this::isListedAtAnother).collect(toSet());
+    if (!taken.isEmpty()) {
+      return Problem.fault(
+          "key_unlisted",
+          "gets no mail for "
+              + names(taken)
+              + ", whom the ledger now lists under another identity: restart it if you gave it one");
+    }
     int unlisted = keys - host.accounts().size();
     return unlisted <= 0
         ? null
@@ -126,6 +144,21 @@ final class PartyChecks {
             "key_unlisted",
             "has keys that the ledger does not list at this node (%d): mistyped, not sponsored yet, or another node's"
                 .formatted(unlisted));
+  }
+
+  /** A party that has never had an address takes no mail, and any node may host it. */
+  private boolean isListedAtAnother(int account) {
+    return everAddressed.contains(account) && !self.matches(profile(account).node().encode());
+  }
+
+  private void noteAddresses() {
+    host.accounts().stream()
+        .filter(account -> !profile(account).address().isEmpty())
+        .forEach(everAddressed::add);
+  }
+
+  private Profile profile(int account) {
+    return requireNonNull(host.directory().listing(account)).profile();
   }
 
   private @Nullable Problem fees() {

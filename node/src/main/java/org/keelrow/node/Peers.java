@@ -1,15 +1,23 @@
 package org.keelrow.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.message.Message;
 
@@ -24,11 +32,19 @@ final class Peers {
   /** Mail behind more than this would be sent again before it was read. */
   private static final int MOST_QUEUED_BYTES = 16 << 20;
 
+  /** The first byte of a frame that a node sends itself, where mail has its format. */
+  private static final char PROBE = '?';
+
+  private static final int PROBE_SECONDS = 3;
+
   private final Transport transport;
   private final boolean direct;
   private final FrameHandler inbound;
   private final Map<Endpoint, Peer> peers = new HashMap<>();
   private final Map<Fingerprint, Connection> invited = new ConcurrentHashMap<>();
+
+  /** The probes under way, by their random frames. */
+  private final Map<Blob, CountDownLatch> probes = new ConcurrentHashMap<>();
 
   /**
    * @param direct false if all that the node sends must go through its proxy
@@ -47,6 +63,7 @@ final class Peers {
     private final boolean leads;
 
     private int users;
+    private volatile boolean moved;
 
     private Peer(Endpoint endpoint) {
       this.link = transport.connectOnDemand(endpoint, new Side(true));
@@ -55,15 +72,25 @@ final class Peers {
               < 0;
     }
 
+    /** Its old copy may still run and dial, so from now on mail goes only to its address. */
+    void hasMovedHere() {
+      moved = true;
+    }
+
     /** Returns false if the frame was dropped at once. */
     boolean send(byte[] frame) {
-      Connection theirs = invited.get(link.endpoint().fingerprint());
+      Connection theirs = moved ? null : invited.get(link.endpoint().fingerprint());
       Connection own = link.connection();
       Connection open = theirs != null && (leads || own == null) ? theirs : own;
       return open == null
           ? link.send(frame)
           : open.queuedBytes() < MOST_QUEUED_BYTES && open.send(frame);
     }
+  }
+
+  /** This node's identity. */
+  Fingerprint self() {
+    return transport.identity().fingerprint();
   }
 
   /** The peer at an endpoint, which is kept until each caller has {@link #release}d it. */
@@ -77,6 +104,31 @@ final class Peers {
     if (--peer.users == 0) {
       peers.remove(peer.link.endpoint());
       peer.link.close();
+    }
+  }
+
+  /**
+   * Whether a dial to an address reaches this very process. Another copy of the node has the same
+   * certificate, so only the arrival here of a random frame proves it. It may block for seconds.
+   */
+  boolean leadsHere(Address address) throws InterruptedException {
+    byte[] frame = (PROBE + UUID.randomUUID().toString()).getBytes(UTF_8);
+    CountDownLatch arrived = new CountDownLatch(1);
+    probes.put(new Blob(frame), arrived);
+    FrameHandler prober =
+        new FrameHandler() {
+          @Override
+          public void onOpen(Connection connection) {
+            connection.send(frame);
+          }
+
+          @Override
+          public void onFrame(Connection connection, byte[] ignored) {}
+        };
+    try (var _ = transport.connect(new Endpoint(address, self()), prober)) {
+      return arrived.await(PROBE_SECONDS, SECONDS);
+    } finally {
+      probes.remove(new Blob(frame));
     }
   }
 
@@ -101,11 +153,17 @@ final class Peers {
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
-      if (!Arrays.equals(frame, INVITATION)) {
+      if (isProbe(connection, frame)) {
+        Optional.ofNullable(probes.get(new Blob(frame))).ifPresent(CountDownLatch::countDown);
+      } else if (!Arrays.equals(frame, INVITATION)) {
         inbound.onFrame(connection, frame);
       } else if (direct) {
         invited.put(connection.peer(), connection);
       }
+    }
+
+    private boolean isProbe(Connection connection, byte[] frame) {
+      return frame.length > 0 && frame[0] == PROBE && connection.peer().equals(self());
     }
 
     @Override

@@ -20,13 +20,18 @@ class PeersTest {
   private static final byte[] MAIL = {1, 2, 3};
 
   private static final class End implements AutoCloseable {
-    final Transport transport = new Transport(Identity.generate(), null, 1);
+    final Transport transport;
     final BlockingQueue<Connection> heardOn = new LinkedBlockingQueue<>();
     final Peers peers;
     final Endpoint endpoint;
     final AtomicInteger callers = new AtomicInteger();
 
     End(boolean direct) {
+      this(Identity.generate(), direct);
+    }
+
+    End(Identity identity, boolean direct) {
+      transport = new Transport(identity, null, 1);
       peers =
           new Peers(
               transport,
@@ -93,6 +98,29 @@ class PeersTest {
 
       first.peers.release(peer);
       assertThat(first.peers.at(second.endpoint)).isNotSameAs(peer);
+    }
+  }
+
+  @Test
+  void anotherCopyOfTheNodeIsNotTakenForIt() throws Exception {
+    try (End old = new End(true);
+        End moved = new End(old.transport.identity(), true)) {
+      assertThat(moved.peers.leadsHere(old.endpoint.address())).isFalse();
+      assertThat(old.heardOn).isEmpty();
+      assertThat(moved.peers.leadsHere(new Address("localhost", moved.endpoint.address().port())))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void mailForANodeThatHasMovedDoesNotGoToItsOldCopy() throws Exception {
+    try (End old = new End(true);
+        End moved = new End(old.transport.identity(), true);
+        End neighbour = new End(true)) {
+      old.mail(neighbour);
+      neighbour.peers.at(moved.endpoint).hasMovedHere();
+      neighbour.mail(moved);
+      assertThat(old.heardOn).isEmpty();
     }
   }
 }

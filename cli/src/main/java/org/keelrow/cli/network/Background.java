@@ -45,18 +45,21 @@ public final class Background {
             if (supervisor.filter(ProcessHandle::isAlive).isEmpty()) {
               throw Failure.refused("The network did not start:\n" + TextFiles.tail(log));
             }
-            return true;
           });
     }
   }
 
-  /** Waits until a process that is {@code wanted} is ready, or waiting longer would not help. */
-  static Condition awaitSettled(Site site, Home home, BooleanSupplier wanted) {
+  /**
+   * Waits until a process is ready, or waiting longer would not help.
+   *
+   * @param check runs before each look, and throws to end the wait
+   */
+  static Condition awaitSettled(Site site, Home home, Runnable check) {
     long started = System.nanoTime();
     while (true) {
-      boolean isWanted = wanted.getAsBoolean();
+      check.run();
       Condition now = Condition.of(site, home);
-      if (isWanted && now.isSettled()) {
+      if (now.isSettled()) {
         return now;
       }
       if (System.nanoTime() - started > START_PATIENCE.toNanos()) {

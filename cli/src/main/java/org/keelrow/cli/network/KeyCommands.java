@@ -1,5 +1,7 @@
 package org.keelrow.cli.network;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -35,20 +37,37 @@ public final class KeyCommands {
       return nodeNamed(node, folder).config().nodeSettings().keys();
     }
 
+    /**
+     * A machine's nodes get one passphrase, and a second hard link would keep the keys in clear.
+     */
+    void requireOnePassphraseAndOneName() throws IOException {
+      for (Home other : folder.existing().homes()) {
+        if (other.isNode()) {
+          EncryptedText.read(other.config().nodeSettings().keys(), passphrase);
+        }
+      }
+      if (!Files.getAttribute(file(), "unix:nlink").equals(1)) {
+        throw Failure.refused(
+            file() + " has other hard links, which would stay in clear. Remove them first.");
+      }
+    }
+
     String text() {
       return EncryptedText.read(file(), passphrase);
     }
   }
 
   @Command(description = "Put a node's keys under a passphrase")
-  void encrypt(@Mixin Keys keys, @Mixin Screen screen) {
+  void encrypt(@Mixin Keys keys, @Mixin Screen screen) throws IOException {
+    keys.requireOnePassphraseAndOneName();
     EncryptedText.write(keys.file(), keys.text(), keys.passphrase);
     screen.say(
         "Encrypted " + keys.file() + ". Without the passphrase, its parties' money is lost.");
     screen.say(
-        "Before the node next starts, start 'keelrow run' or 'keelrow up' again with "
+        "If this machine runs without "
             + EncryptedText.PASSPHRASE_VARIABLE
-            + " set.");
+            + " set to that file, the node cannot start again."
+            + " Run 'keelrow down' now, and then 'keelrow up' or 'keelrow run' with it set.");
   }
 
   @Command(

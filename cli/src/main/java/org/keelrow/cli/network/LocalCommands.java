@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
@@ -12,12 +13,17 @@ import org.keelrow.cli.text.Words;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
+import org.keelrow.deploy.LocalApi;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Readiness;
+import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Params;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,7 +78,11 @@ public final class LocalCommands {
         throw Failure.refused(
             "This network's clock was set when it was made. For a fast one, choose another --dir.");
       }
-      screen.note("Starting the network in " + site.folder());
+      screen.note(
+          RunLock.holder(site).isEmpty()
+              ? "Starting the network in " + site.folder()
+              : site.folder()
+                  + " is already running, and keeps the release and environment that it was started with. To change those, run 'keelrow down' first.");
       Background.start(site);
     }
     List<State> states = states(site);
@@ -120,20 +130,22 @@ public final class LocalCommands {
   }
 
   private static List<State> states(Site site) {
-    try (Readiness readiness = new Readiness(site)) {
-      return site.homes().stream().map(home -> state(site, home, readiness)).toList();
-    }
+    return site.homes().stream().map(home -> state(site, home)).toList();
   }
 
-  private static State state(Site site, Home home, Readiness readiness) {
-    ProcessConfig config = home.config();
+  private static State state(Site site, Home home) {
+    Optional<ProcessConfig> config = ifReadable(home::config);
     Condition condition = Condition.of(site, home);
     long pid = condition.pid();
     boolean ready = condition.isReady();
-    Optional<ReplicaState> replica =
-        ready && !home.isPinned() && config.role() == ProcessConfig.Role.LEDGER
-            ? readiness.describe(config)
-            : Optional.empty();
+    Optional<ReplicaState> replica = Optional.empty();
+    Optional<Edition> edition = Optional.empty();
+    if (ready && !home.isPinned() && config.filter(own -> own.role() == Role.LEDGER).isPresent()) {
+      try (Readiness readiness = new Readiness(site, config.get().ledger())) {
+        replica = readiness.describe(config.get());
+        edition = replica.flatMap(_ -> readiness.edition(config.get()));
+      }
+    }
     String state =
         replica
             .map(known -> Words.of(known.role()))
@@ -143,21 +155,30 @@ public final class LocalCommands {
                     : pid == 0 ? "down" : condition.isSettled() ? "not ready" : "starting");
     return new State(
         home.name(),
-        Words.of(config.role()),
+        config.map(own -> Words.of(own.role())).orElse(""),
         state,
         ready,
         pid,
         replica.map(ReplicaState::height).orElse(0L),
-        replica.flatMap(_ -> readiness.edition(config)).map(String::valueOf).orElse(""),
-        Cards.of(home.endpoint()),
-        home.isNode() ? home.api().uri().toString() : "",
+        edition.map(String::valueOf).orElse(""),
+        ifReadable(home::endpoint).map(Cards::of).orElse(""),
+        config.map(ProcessConfig::node).map(node -> new LocalApi(node).uri().toString()).orElse(""),
         home.parties(),
         condition.version(),
         condition.problems());
   }
 
+  /** A wrong file is among its own process's problems, and must not hide the other processes. */
+  private static <T> Optional<T> ifReadable(Supplier<T> reader) {
+    try {
+      return Optional.of(reader.get());
+    } catch (ConfigException reported) {
+      return Optional.empty();
+    }
+  }
+
   private static void show(List<State> states, Screen screen) {
-    screen.show(table(states));
+    screen.show(table(states), "This machine has no process.");
     for (State state : states) {
       for (Problem problem : state.problems) {
         screen.say("%s %s. [%s]".formatted(state.name, problem.detail(), problem.cause()));

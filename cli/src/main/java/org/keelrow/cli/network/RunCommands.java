@@ -1,5 +1,7 @@
 package org.keelrow.cli.network;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.deploy.Supervisor;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -41,15 +44,51 @@ public final class RunCommands {
       @Mixin Screen screen) {
     Site site = folder.existing();
     Home home = folder.home(name);
-    ProcessHandle old =
-        RunLock.process(site, home)
-            .orElseThrow(() -> Failure.refused(name + " is not running. See 'keelrow status'."));
-    old.destroy();
-    Condition next = Background.awaitSettled(site, home, () -> !old.isAlive());
+    if (RunLock.holder(site).isEmpty()) {
+      throw Failure.refused("This machine is not running. Start it with 'keelrow up'.");
+    }
+    requireThatItCanStart(site, home);
+    List<String> before = RunLock.lastStarted(home);
+    RunLock.hurry(home);
+    RunLock.process(site, home).ifPresent(RunCommands::end);
+    Background.await(
+        () -> !RunLock.lastStarted(home).equals(before),
+        Supervisor.LONGEST_PAUSE.plus(Supervisor.STOP_PATIENCE),
+        name + " has not been started again. The output of 'keelrow run', or run.log, says why.");
+    Condition next = Background.awaitSettled(site, home, () -> {});
     if (!next.isReady()) {
       throw new Failure(Failure.Exit.UNAVAILABLE, name + " has restarted, but " + next.why() + ".");
     }
-    screen.say(name + " is serving again.");
+    screen.say(
+        next.version().isEmpty()
+            ? name + " has restarted. It " + next.why() + "."
+            : name + " is serving again.");
+  }
+
+  private static void requireThatItCanStart(Site site, Home home) {
+    Background.await(
+        () -> {
+          List<Problem> obstacles = Condition.of(site, home).obstaclesToAStart();
+          for (Problem obstacle : obstacles) {
+            if (obstacle.kind() == Problem.Kind.FAULT) {
+              throw Failure.refused(
+                  "%s is left as it is. It %s.".formatted(home.name(), obstacle.detail()));
+            }
+          }
+          return obstacles.isEmpty();
+        },
+        Background.START_PATIENCE,
+        home.name() + " is still checking its keys file, and is left as it is.");
+  }
+
+  /** A frozen process never acts on the first signal. */
+  private static void end(ProcessHandle process) {
+    process.destroy();
+    process
+        .onExit()
+        .completeOnTimeout(process, Supervisor.STOP_PATIENCE.toMillis(), MILLISECONDS)
+        .join();
+    process.destroyForcibly();
   }
 
   @Command(
