@@ -56,6 +56,9 @@ final class Archiver {
     long periodMs = (long) params.lease() * params.blockMs() / 4;
     // It begins soon, or a node that restarts every day would never get to it.
     long firstMs = Math.min(periodMs, Duration.ofMinutes(10).toMillis());
+    var check = new ArchiveCheck(host, archive);
+    host.problems().watch(check::problem);
+    var _ = thread.scheduleWithFixedDelay(check::run, 0, periodMs, TimeUnit.MILLISECONDS);
     var _ = thread.scheduleWithFixedDelay(this::run, firstMs, periodMs, TimeUnit.MILLISECONDS);
   }
 
@@ -86,7 +89,7 @@ final class Archiver {
     long before = host.health().height() - host.network().params().retention();
     List<Event> events = new ArrayList<>();
     host.views(account)
-        .events(
+        .keptEvents(
             after,
             event ->
                 event.number() <= last

@@ -9,6 +9,7 @@ import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.MissingEvents;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ final class ApiError extends RuntimeException {
     return switch (failure) {
       case ApiError error -> error;
       case Refused refused -> new ApiError(codeOf(refused.code()), refused.detail());
+      case MissingEvents lost -> new ApiError(ErrorCode.EXPIRED, String.valueOf(lost.getMessage()));
       case Malformed malformed -> invalid(String.valueOf(malformed.getMessage()));
       case CompletionException wrapper -> of(Objects.requireNonNull(wrapper.getCause()));
       case TimeoutException _ -> new ApiError(ErrorCode.NOT_READY, "no answer came in time");

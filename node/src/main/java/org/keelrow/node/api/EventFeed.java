@@ -3,7 +3,6 @@ package org.keelrow.node.api;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.function.Predicate;
-import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.EventQuery;
 import org.keelrow.node.Host;
@@ -52,41 +51,30 @@ record EventFeed(Host host, Names names) {
     }
   }
 
-  /** A cursor that would silently skip events is refused. */
-  static ApiError gone(long number) {
-    return new ApiError(ErrorCode.EXPIRED, "event " + number + " is no longer kept");
-  }
-
   private EventPage read(int account, long cursor, EventQuery query) {
     Views views = host.views(account);
     long height = Inputs.cents("from_height", query.getFromHeight());
-    long after =
-        Inputs.cents("after", cursor) == 0 && height > 0
-            ? new EventRange(0, host.lastEvent(account)).from(height, views).after()
-            : cursor;
+    EventRange rest = new EventRange(Inputs.cents("after", cursor), host.lastEvent(account));
+    EventRange range = cursor == 0 && height > 0 ? rest.from(height, views) : rest;
+    int size = Page.size(query.getPageSize());
     IdPrefix subjects = IdPrefix.of("subject_prefix", query.getSubjectPrefix());
-    EventPage.Builder page = EventPage.newBuilder().setCursor(after);
+    EventPage.Builder page = EventPage.newBuilder().setCursor(range.after());
     EventMapping mapping = new EventMapping(names, BlockClock.of(host));
     Predicate<Event> visitor =
         new Page(query.getPageSize())
             .visitor(
                 Event::number,
-                event -> subjects.has(event.subject()),
+                event -> event.height() >= height && subjects.has(event.subject()),
                 event -> page.addEvents(mapping.show(event)));
-    long[] first = {0};
-    views.events(
-        after,
+    range.readOn(
+        views,
         event -> {
-          first[0] = first[0] == 0 ? event.number() : first[0];
           boolean taken = visitor.test(event);
           if (taken) {
             page.setCursor(event.number());
           }
-          return taken;
+          return taken && page.getEventsCount() < size;
         });
-    if (after > 0 && first[0] > after + 1) {
-      throw gone(after + 1);
-    }
     return page.build();
   }
 }

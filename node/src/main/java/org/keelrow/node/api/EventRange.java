@@ -3,9 +3,11 @@ package org.keelrow.node.api;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.store.MissingEvents;
 
 /**
  * The events numbered above {@code after}, up to and with {@code last}.
@@ -51,14 +53,18 @@ record EventRange(long after, long last, List<EventRange> gaps) {
         && gaps.stream().anyMatch(gap -> gap.after < number && number <= gap.last);
   }
 
-  /** Those in a block from this height on. Events that are lost count as the next that is kept. */
+  /**
+   * Those in a block from this height on.
+   *
+   * @throws MissingEvents if lost events could be on either side of that height
+   */
   EventRange from(long height, Views views) {
     long low = after;
     long high = last;
     while (low < high) {
       long middle = (low + high) >>> 1;
       long[] found = {Long.MAX_VALUE};
-      views.events(
+      views.keptEvents(
           middle,
           event -> {
             found[0] = event.height();
@@ -70,14 +76,36 @@ record EventRange(long after, long last, List<EventRange> gaps) {
         low = middle + 1;
       }
     }
-    return new EventRange(low, last);
+    EventRange rest = new EventRange(low, last);
+    rest.read(views, _ -> false);
+    return rest;
   }
 
-  static ApiError missing(long first, long last) {
-    return new ApiError(
-        ErrorCode.EXPIRED,
-        "events %d to %d are in neither the node's records nor its archive; put the archive back and restart the node, or ask for the statement after event %d"
-            .formatted(first, last, last));
+  /**
+   * Visits them in order, for as long as the visitor returns true.
+   *
+   * @throws MissingEvents on coming to any that are lost
+   */
+  void read(Views views, Predicate<Event> visitor) {
+    if (after < last) {
+      readOn(views, event -> visitor.test(event) && event.number() < last);
+    }
+  }
+
+  /** The same, but it goes on to any that have been saved since. */
+  void readOn(Views views, Predicate<Event> visitor) {
+    long[] seen = {after};
+    boolean[] wanted = {true};
+    views.events(
+        after,
+        event -> {
+          seen[0] = event.number();
+          wanted[0] = visitor.test(event);
+          return wanted[0];
+        });
+    if (wanted[0] && seen[0] < last) {
+      throw new MissingEvents(seen[0] + 1, last);
+    }
   }
 
   private static Instant startOf(int day) {

@@ -33,9 +33,9 @@ final class InterestBook {
   synchronized InterestReport report(Names names) {
     long endNanos = System.nanoTime() + TIME_PER_CALL.toNanos();
     complete = true;
-    host.views(account)
-        .events(
-            cursor,
+    new EventRange(cursor, host.lastEvent(account))
+        .readOn(
+            host.views(account),
             event -> {
               add(event);
               complete = System.nanoTime() - endNanos < 0;

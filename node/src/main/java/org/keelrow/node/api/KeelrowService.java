@@ -254,7 +254,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
           new Statement(host, names, id)
               .write(
                   query,
-                  summary(id),
+                  () -> summary(id),
                   csv -> outlet.send(StatementChunk.newBuilder().setCsv(csv).build()));
         });
   }

@@ -73,7 +73,7 @@ final class PlainRoutes {
                   .setFrom(context.queryParams().get("from", ""))
                   .setTo(context.queryParams().get("to", ""))
                   .build(),
-              commands.summary(account).join(),
+              () -> commands.summary(account).join(),
               csv -> {
                 caller.requireValid();
                 out.complete(body);

@@ -29,7 +29,6 @@ final class ProfitBook {
   private final Map<String, Profit.Builder> months = new TreeMap<>();
   private final ProfitPage.Totals.Builder totals = ProfitPage.Totals.newBuilder();
   private final Profit.Builder total = Profit.newBuilder();
-  private long cursor;
 
   ProfitBook(Names names, BlockClock clock, ProfitQuery query) {
     this.names = names;
@@ -43,24 +42,14 @@ final class ProfitBook {
   ProfitPage page(Views views, long lastEvent) {
     EventRange range =
         new EventRange(0, lastEvent).within(query.getFrom(), query.getTo(), views, clock);
-    cursor = range.after();
-    long[] next = {range.last() + 1};
-    views.events(
-        cursor,
+    range.read(
+        views,
         event -> {
-          if (event.number() > range.last() || event.number() != cursor + 1) {
-            next[0] = Math.min(next[0], event.number());
-            return false;
-          }
-          cursor = event.number();
-          if (!range.leavesOut(cursor)) {
+          if (!range.leavesOut(event.number())) {
             add(event);
           }
           return true;
         });
-    if (cursor < range.last()) {
-      throw EventRange.missing(cursor + 1, next[0] - 1);
-    }
     ProfitPage.Builder page = ProfitPage.newBuilder();
     if (trades.size() > size) {
       page.setNextPageToken(trades.pollLastEntry().getKey().toString());

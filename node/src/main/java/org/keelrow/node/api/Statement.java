@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Status;
@@ -49,8 +50,13 @@ final class Statement {
     this.clock = BlockClock.of(host);
   }
 
-  /** Writes the events asked for, up to the summary's. The first chunk has the header. */
-  void write(StatementQuery query, Summary summary, Consumer<String> chunks) {
+  /**
+   * Writes the events asked for, up to the present. The first chunk has the header.
+   *
+   * @param present waits for a summary of the party, all of whose writes are in the store
+   */
+  void write(StatementQuery query, Supplier<Summary> present, Consumer<String> chunks) {
+    Summary summary = present.get();
     Inputs.range("after", query.getAfter(), 0, summary.lastEvent());
     EventRange range =
         new EventRange(query.getAfter(), summary.lastEvent())
@@ -62,11 +68,9 @@ final class Statement {
       readAll(after, 1); // So that a missing start is refused before any line is sent.
     }
     // Summing from the first event needs no quiet moment, but it would read the whole archive.
-    List<Event> oldest = read(0, 1);
-    boolean whole = !oldest.isEmpty() && oldest.getFirst().number() == 1;
-    if (after > 0 && (!whole || host.store().archive().through(account) > 0)) {
+    if (after > 0 && !recordsHaveAll()) {
       cursor = after;
-      workBackFromPresent(summary);
+      workBackFromPresent(summary, present);
     }
     advance(after, _ -> "", _ -> {});
     StatementRows opening = rows(0);
@@ -112,24 +116,22 @@ final class Statement {
 
   /**
    * A starting balance after some event is the present one less all changes since. A channel's
-   * record and the events are read apart, so a reading holds only if no event on that channel came
-   * in between.
+   * record and the events are written and read apart, so a reading holds only if no event on that
+   * channel came between a summary before it and one after it.
    */
-  private void workBackFromPresent(Summary summary) {
+  private void workBackFromPresent(Summary summary, Supplier<Summary> present) {
     Map<Integer, Long> changes = new HashMap<>();
-    long[] seen = {cursor};
     Set<Integer> moved = new HashSet<>();
     Predicate<Event> count =
         event -> {
-          if (event.change() != 0
-              && (event.channel() != Event.LEDGER || event.number() <= summary.lastEvent())) {
+          if (event.change() != 0) {
             changes.merge(event.channel(), event.change(), Long::sum);
             moved.add(event.channel());
           }
-          seen[0] = event.number();
           return true;
         };
-    views.events(seen[0], count);
+    EventRange counted = new EventRange(cursor, summary.lastEvent());
+    counted.read(views, count);
     balances.put(Event.LEDGER, summary.balance().free() - changes.getOrDefault(Event.LEDGER, 0L));
     Set<Integer> unknown = new HashSet<>(changes.keySet());
     views.channels(
@@ -145,7 +147,8 @@ final class Statement {
         balances.put(channel, freeIn(channel) - changes.getOrDefault(channel, 0L));
       }
       moved.clear();
-      views.events(seen[0], count);
+      counted = new EventRange(counted.last(), present.get().lastEvent());
+      counted.read(views, count);
       unknown.retainAll(moved);
     }
   }
@@ -160,24 +163,22 @@ final class Statement {
         .of(view.side());
   }
 
-  private List<Event> read(long after, int most) {
-    List<Event> events = new ArrayList<>();
-    views.events(after, event -> events.add(event) && events.size() < most);
-    return events;
+  private boolean recordsHaveAll() {
+    boolean[] first = {false};
+    if (host.store().archive().through(account) == 0) {
+      views.keptEvents(
+          0,
+          event -> {
+            first[0] = event.number() == 1;
+            return false;
+          });
+    }
+    return first[0];
   }
 
   private List<Event> readAll(long after, int count) {
-    List<Event> events = read(after, count);
-    if (events.size() < count || events.getLast().number() > after + count) {
-      long next = after + 1;
-      for (Event event : events) {
-        if (event.number() > next) {
-          throw EventRange.missing(next, event.number() - 1);
-        }
-        next++;
-      }
-      throw EventRange.missing(next, after + count);
-    }
+    List<Event> events = new ArrayList<>(count);
+    new EventRange(after, after + count).read(views, events::add);
     return events;
   }
 

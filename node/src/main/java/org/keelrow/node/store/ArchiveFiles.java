@@ -18,20 +18,25 @@ import java.util.zip.GZIPOutputStream;
 import org.keelrow.net.NumberedFiles;
 import org.keelrow.net.PrivateFiles;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.store.Archive;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An archive in a folder for each account. Each file has a run of events, is named for the last of
  * them, and never changes, so copying the folder at any moment is a backup.
  */
 public final class ArchiveFiles implements Archive {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveFiles.class);
   private static final int FORMAT = 1;
   private static final String SUFFIX = ".events.gz";
 
   private final Path folder;
   private final Map<Integer, NavigableSet<Long>> ends = new ConcurrentHashMap<>();
+  private final NavigableSet<Path> unreadable = new ConcurrentSkipListSet<>();
 
   public ArchiveFiles(Path folder) {
     this.folder = folder;
@@ -62,18 +67,31 @@ public final class ArchiveFiles implements Archive {
         if (event.number() > seen && !visitor.test(event)) {
           return false;
         }
+        seen = Math.max(seen, event.number());
       }
-      seen = last;
     }
     return true;
   }
 
-  private static List<Event> events(Path file) {
-    try (InputStream zipped = new GZIPInputStream(Files.newInputStream(file))) {
-      return In.decode(
-          zipped.readAllBytes(), in -> in.format(FORMAT).list(Integer.MAX_VALUE, Event::read));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the archive's " + file, e);
+  /** The files that could not be read when they were last tried. */
+  public List<Path> unreadable() {
+    return List.copyOf(unreadable);
+  }
+
+  /** A file that cannot be read has none, so that its events count as lost and no others do. */
+  private List<Event> events(Path file) {
+    try (InputStream stored = Files.newInputStream(file);
+        InputStream zipped = new GZIPInputStream(stored)) {
+      List<Event> events =
+          In.decode(
+              zipped.readAllBytes(), in -> in.format(FORMAT).list(Integer.MAX_VALUE, Event::read));
+      unreadable.remove(file);
+      return events;
+    } catch (IOException | Malformed e) {
+      if (unreadable.add(file)) {
+        LOG.warn("Cannot read the archive's {}: {}", file, e.toString());
+      }
+      return List.of();
     }
   }
 

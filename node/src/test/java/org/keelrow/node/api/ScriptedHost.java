@@ -42,6 +42,7 @@ import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Archive;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
@@ -59,6 +60,7 @@ final class ScriptedHost implements Host {
   volatile Duration lag = Duration.ZERO;
   volatile long height = 1;
   volatile List<Event> events = List.of();
+  volatile Archive archive = Archive.NONE;
 
   /** Returns null to leave a command unanswered. */
   volatile Function<Command, @Nullable Reply> script = this::agree;
@@ -125,7 +127,7 @@ final class ScriptedHost implements Host {
             0,
             new TreeMap<>(Map.of(0L, 5)),
             0,
-            events.size(),
+            lastEvent(ALICE),
             Policy.DEFAULT,
             0,
             0,
@@ -202,13 +204,18 @@ final class ScriptedHost implements Host {
   public Store store() {
     return new Store() {
       @Override
+      public Archive archive() {
+        return archive;
+      }
+
+      @Override
       public byte @Nullable [] get(byte[] key) {
         return null;
       }
 
       @Override
       public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-        byte[] key = Records.key(ALICE, Records.Kind.EVENTS, events.size());
+        byte[] key = Records.key(ALICE, Records.Kind.EVENTS, lastEvent(ALICE));
         if (Arrays.equals(prefix, Records.prefix(ALICE, Records.Kind.EVENTS))) {
           var _ = visitor.test(key, Records.begin(null).list(events).toBytes());
         }
@@ -223,7 +230,7 @@ final class ScriptedHost implements Host {
 
   @Override
   public long lastEvent(int account) {
-    return events.size();
+    return events.isEmpty() ? archive.through(ALICE) : events.getLast().number();
   }
 
   @Override

@@ -151,7 +151,12 @@ public final class Views {
         (key, value) -> visitor.test(new Blob(Records.id(key)), noteIn(value)));
   }
 
-  /** Visits the events numbered above the cursor. They are kept for 45 lease lengths. */
+  /** Visits those events above the cursor that are not lost. No report may be made of them. */
+  public void keptEvents(long after, Predicate<Event> visitor) {
+    Journal.readKept(store, account, after, visitor);
+  }
+
+  /** Visits the events numbered above the cursor, and throws {@code MissingEvents} at a gap. */
   public void events(long after, Predicate<Event> visitor) {
     Journal.read(store, account, after, visitor);
   }

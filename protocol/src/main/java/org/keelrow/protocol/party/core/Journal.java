@@ -8,6 +8,7 @@ import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.store.MissingEvents;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -33,10 +34,30 @@ public final class Journal {
   }
 
   /**
-   * A scan is no snapshot: of two records written while it runs, it may see only the later. So a
-   * gap is believed only when a second scan finds it too.
+   * Visits the events after a number, in order.
+   *
+   * @throws MissingEvents on coming to a gap
    */
   public static void read(Store store, int account, long after, Predicate<Event> visitor) {
+    long[] next = {after + 1};
+    readKept(
+        store,
+        account,
+        after,
+        event -> {
+          if (event.number() > next[0]) {
+            throw new MissingEvents(next[0], event.number() - 1);
+          }
+          next[0]++;
+          return visitor.test(event);
+        });
+  }
+
+  /**
+   * Steps over lost events. A scan is no snapshot: of two records written while it runs, it may see
+   * only the later. So a gap is believed only when a second scan finds it too.
+   */
+  public static void readKept(Store store, int account, long after, Predicate<Event> visitor) {
     var reader =
         new Predicate<Event>() {
           long next = after + 1;
@@ -77,7 +98,7 @@ public final class Journal {
 
   public void restore(Store store, int account) {
     last = self.eventsNoted();
-    read(
+    readKept(
         store,
         account,
         last,

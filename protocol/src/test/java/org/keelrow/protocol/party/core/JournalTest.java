@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,8 +24,9 @@ class JournalTest {
   }
 
   @Test
-  void eventsThatWereSweptStayGone() {
-    assertThat(read(List.of(List.of(7, 8), List.of(7, 8)))).containsExactly(7L, 8L);
+  void lostEventsAreNotSteppedOver() {
+    assertThatThrownBy(() -> read(List.of(List.of(7, 8), List.of(7, 8))))
+        .hasMessageStartingWith("events 1 to 6 ");
   }
 
   /** Reads from a store whose scans see these events, in turn. */
