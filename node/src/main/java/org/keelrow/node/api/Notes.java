@@ -16,6 +16,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -45,9 +46,9 @@ record Notes(Host host, int account) {
     host.views(account).notes(new Blob(new Out().u8(QUOTE).toBytes()), visitor);
   }
 
-  /** Visits tokens' ids and notes. */
+  /** Visits tokens' ids and notes, also if the node no longer hosts the party. */
   void tokens(BiConsumer<String, Blob> visitor) {
-    host.views(account)
+    new Views(account, host.network(), host.store())
         .notes(
             tokenKey(""),
             (id, note) -> {

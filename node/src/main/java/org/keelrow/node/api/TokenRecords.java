@@ -149,12 +149,12 @@ final class TokenRecords implements AutoCloseable {
   }
 
   private boolean savedOperator() {
-    catchUp();
-    if (!caughtUp || host.accounts().isEmpty() || !host.health().isReady()) {
-      return false;
-    }
-    String present = tokens.operatorId();
     try {
+      catchUp();
+      if (!caughtUp || host.accounts().isEmpty() || !host.health().isReady()) {
+        return false;
+      }
+      String present = tokens.operatorId();
       synchronized (changing) {
         Map.copyOf(latest)
             .forEach(
