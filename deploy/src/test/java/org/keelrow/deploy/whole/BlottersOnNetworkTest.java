@@ -37,8 +37,8 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     await(
         "the shorter offer",
         () ->
-            contracts("bob", "LATE", Phase.INVITED).size() == 1
-                    && contracts("bob", "LATE", Phase.FAILED).size() == 1
+            (contracts("bob", "LATE", Phase.INVITED).size() == 1
+                    && contracts("bob", "LATE", Phase.FAILED).size() == 1)
                 || height("alice") > expiry);
     assertThat(contracts("alice", "LATE", Phase.OPENING))
         .flatMap(Contract::getAsksList)
@@ -69,7 +69,10 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
       assertThat(contracts("bob", "STOPPED", Phase.OPENING)).isEmpty();
 
       enter("bob", "BRIEF", "sell", 2000, 240_000);
+      long expiry = height("bob") + 2400;
       await("the approval", () -> contracts("bob", "BRIEF", Phase.OPENING).size() == 1);
+      assertThat(contracts("bob", "BRIEF", Phase.OPENING).getFirst().getAsks(0).getExpiry())
+          .isLessThan(expiry);
     } finally {
       start("alice");
     }

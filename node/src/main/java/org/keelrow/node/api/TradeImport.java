@@ -121,7 +121,7 @@ final class TradeImport {
 
   /** A new way to write an accent in the index amends a row only if the old one has not worked. */
   private boolean isUnchanged(TradeNote known, Trade entered) {
-    return known.state() == State.DIFFERS || known.state() == State.RETRYING
+    return (known.state() == State.DIFFERS || known.state() == State.RETRYING)
         ? known.trade().differences(entered, matching.nameOf()).isEmpty()
         : known.trade().isSameAs(entered);
   }

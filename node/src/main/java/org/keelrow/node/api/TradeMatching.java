@@ -170,8 +170,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
 
   /** The party enforces only the ask's own expiry, and does so before it signs. */
   private static boolean outlasts(ContractView contract, TradeNote note) {
-    return contract.side() == Side.FIRST
-        && contract.asks().stream().anyMatch(ask -> ask.expiry() > note.lastHeight());
+    return contract.asks().stream().anyMatch(ask -> ask.expiry() > note.lastHeight());
   }
 
   /** If it is too late for that, the contract opens and the row says so. */
@@ -219,7 +218,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
             new Command.Decide(offer.address(), ask, false, objection(note.trade(), offer)));
         next = matched ? next : differs(note, note.contract(), String.join("; ", differences));
       } else if (free && !matched) {
-        decisions.add(new Command.Decide(offer.address(), ask, true));
+        decisions.add(new Command.Decide(offer.address(), ask, true, "", note.lastHeight()));
         next = note.with(State.OPENING, offer.address(), "");
         matched = true;
       }

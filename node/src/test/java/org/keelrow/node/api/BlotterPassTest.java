@@ -37,6 +37,7 @@ class BlotterPassTest {
   private final ScriptedHost scripted;
   private final Blotter blotter;
   private int offers;
+  private int passes;
 
   BlotterPassTest(@TempDir Path folder) {
     scripted = new ScriptedHost(folder);
@@ -75,7 +76,7 @@ class BlotterPassTest {
   }
 
   private void pass() throws InterruptedException {
-    scripted.height += 100;
+    scripted.height = 100L * ++passes;
     for (int before = offers; offers == before; Thread.sleep(1)) {
       blotter.matchIfDue();
     }

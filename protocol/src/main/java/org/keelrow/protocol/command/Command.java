@@ -156,15 +156,21 @@ public sealed interface Command {
    * Approves or rejects what the other end asked for, an open included. Done when saved.
    *
    * @param reason goes with a rejection to the other end, once, so it may be lost
+   * @param until for an approval, the last height at which this end may sign
    */
-  record Decide(Hash contract, long ask, boolean approve, String reason) implements OnContract {
+  record Decide(Hash contract, long ask, boolean approve, String reason, long until)
+      implements OnContract {
     public static final int MAX_REASON = 500;
 
     public Decide(Hash contract, long ask, boolean approve) {
       this(contract, ask, approve, "");
     }
 
-    /** The reason is left out: under one id, a decision is the same however it is worded. */
+    public Decide(Hash contract, long ask, boolean approve, String reason) {
+      this(contract, ask, approve, reason, Long.MAX_VALUE);
+    }
+
+    /** Under one id, a decision is the same however it is worded, and however long it stands. */
     @Override
     public void write(Out out) {
       out.u8(10).put(contract).i64(ask).flag(approve);

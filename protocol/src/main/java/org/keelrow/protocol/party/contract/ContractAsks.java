@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.List;
 import org.keelrow.protocol.command.Ask;
+import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
@@ -122,8 +123,9 @@ final class ContractAsks {
   }
 
   /** The owner's decision on what the other end asked for. */
-  static void decide(
-      ContractContext c, ContractState contract, long id, boolean approve, String reason) {
+  static void decide(ContractContext c, ContractState contract, Command.Decide decision) {
+    long id = decision.ask();
+    boolean approve = decision.approve();
     StepId step = new StepId(contract.side.other(), id);
     Ask ask = contract.asks.get(step);
     if (ask == null) {
@@ -142,11 +144,18 @@ final class ContractAsks {
       if (contract.isFrozen()) {
         tryOut(c, contract, ask.step());
       }
+      Refusal.EXPIRED.unless(c.height() <= decision.until(), "the time to approve it has passed");
       AskBases.spend(c, contract, id);
-      grant(c, contract, ask);
+      // The other end's ask is kept for a window after its expiry.
+      grant(c, contract, ask.until(Math.max(0, decision.until() - c.margins.window())));
       reply(c, contract, ask.at(Ask.Stage.GRANTED));
     } else {
-      close(c, contract, ask, new Reply.Failed(Refusal.REJECTED, "rejected by this end"), reason);
+      close(
+          c,
+          contract,
+          ask,
+          new Reply.Failed(Refusal.REJECTED, "rejected by this end"),
+          decision.reason());
     }
   }
 

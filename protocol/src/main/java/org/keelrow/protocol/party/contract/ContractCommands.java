@@ -179,8 +179,7 @@ final class ContractCommands {
   static Reply.Done decide(ContractContext c, Command.Decide decide, TokenDeals deals) {
     ContractState contract = find(c, decide.contract());
     Ask ask = contract.asks.get(new StepId(contract.side.other(), decide.ask()));
-    Runnable decision =
-        () -> ContractAsks.decide(c, contract, decide.ask(), decide.approve(), decide.reason());
+    Runnable decision = () -> ContractAsks.decide(c, contract, decide);
     if (decide.approve() && ask != null && ask.stage() == Ask.Stage.WAITING) {
       AskBases.requireCurrent(!AskBases.isStale(contract, ask));
       deals.make(contract, ask.step(), null, decision);
