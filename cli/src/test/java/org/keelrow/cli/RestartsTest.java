@@ -37,6 +37,7 @@ class RestartsTest extends OnAMachineTestBase {
     aProcessIdThatCouldNotBeNotedIsNotedLater(node);
     aWrongFileIsNamedAndHarmsNoOtherProcess(site.home("keeper-0"), site.home("keeper-1"));
     aFrozenProcessIsRestarted(site.home("keeper-2"));
+    anOldInvitationGivesANewcomerTheReplicasOfToday(site);
   }
 
   @Test
@@ -104,6 +105,25 @@ class RestartsTest extends OnAMachineTestBase {
     signal("STOP", frozen);
     assertThat(keelrow("restart keeper-2").done()).contains("serving again");
     assertThat(frozen.isAlive()).isFalse();
+  }
+
+  private void anOldInvitationGivesANewcomerTheReplicasOfToday(Site site) throws Exception {
+    Path invitation = folder.resolve("invitation");
+    keelrow("invite " + invitation).done();
+    String old = card(site.home("ledger-0"));
+    String add = "replica add %s --heap-mb 256 --listen %s --replaces %s --invitation " + invitation;
+    String next = keelrow(add.formatted("ledger-3", ports.next(), old)).done().strip();
+    keelrow("replica replace " + old + " " + next).done();
+    awaitStatus(0, "ledger-3");
+
+    Site spare = new Site(folder.resolve("spare"));
+    Outcome.of(add.formatted("ledger-4", ports.next(), card(site.home("ledger-1"))) + " --dir " + spare.folder()).done();
+    assertThat(spare.home("ledger-4").config().ledger())
+        .containsExactly(site.home("ledger-3").endpoint(), spare.home("ledger-4").endpoint(), site.home("ledger-2").endpoint());
+  }
+
+  private static String card(Home home) {
+    return home.endpoint().fingerprint() + "@" + home.endpoint().address();
   }
 
   private ProcessHandle process(Home home) {

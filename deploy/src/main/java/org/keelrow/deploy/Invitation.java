@@ -1,5 +1,11 @@
 package org.keelrow.deploy;
 
+import org.keelrow.ledger.client.Seats;
+import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.Identity;
+import org.keelrow.net.Transport;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +29,22 @@ public record Invitation(Path genesis, List<Endpoint> ledger) {
 
   public static Invitation read(Path folder) {
     return TomlFiles.read(folder.resolve(FILE), Invitation.class);
+  }
+
+  /**
+   * An invitation ages whenever a replica is replaced. This gives the replicas that the ledger names
+   * now or, if it does not say, those of the machine's own configs, which each replacement edits.
+   */
+  public Invitation upToDateFor(Site site) {
+    boolean isMember = site.exists() && !site.homes().isEmpty();
+    List<Endpoint> known = isMember ? of(site).ledger() : ledger;
+    List<Endpoint> asked = Stream.concat(known.stream(), ledger.stream()).distinct().toList();
+    try (var transport = new Transport(Identity.generate(), null, 1);
+        var client = new LedgerClient(transport, asked, GenesisFile.read(genesis).network())) {
+      return new Invitation(
+          genesis,
+          client.seats().thenApply(Seats::replicas).exceptionally(_ -> known).join());
+    }
   }
 
   public void write(Path folder) {

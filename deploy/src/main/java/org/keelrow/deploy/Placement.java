@@ -31,6 +31,18 @@ public final class Placement {
   /** The rest is for RocksDB, network buffers, the JVMs themselves and the page cache. */
   private static final double HEAP_SHARE = 0.55;
 
+  /** What a replica needs for the exit of the full market's busiest hub. */
+  public static final int REPLICA_HEAP_MB = 3072;
+
+  /** The same, for a keeper. */
+  public static final int KEEPER_HEAP_MB = 768;
+
+  /** A replica has no RocksDB, so one with a machine to itself may take more. */
+  private static final double LONE_REPLICA_SHARE = 0.75;
+
+  /** A keeper takes heap from the nodes beside it only while each keeps this much. */
+  private static final int FAIR_NODE_HEAP_MB = 512;
+
   private static final int LEAST_HEAP_MB = 96;
   private static final int MOST_HEAP_MB = 16 * 1024;
   private static final int MOST_THREADS = 8;
@@ -172,13 +184,29 @@ public final class Placement {
     return name;
   }
 
+  private static int heapMb(Machine machine, List<Seat> sharing, Kind kind) {
+    int all = (int) (machine.memoryMb() * HEAP_SHARE);
+    if (sharing.size() == 1 && kind == Kind.REPLICA) {
+      return Math.max(all, Math.min(REPLICA_HEAP_MB, (int) (machine.memoryMb() * LONE_REPLICA_SHARE)));
+    }
+    int weights = sharing.stream().mapToInt(seat -> seat.kind.heapWeight).sum();
+    boolean keeperIsShort =
+        all / weights < KEEPER_HEAP_MB
+            && all - KEEPER_HEAP_MB >= FAIR_NODE_HEAP_MB * (sharing.size() - 1)
+            && sharing.stream().anyMatch(seat -> seat.kind == Kind.KEEPER)
+            && sharing.stream().noneMatch(seat -> seat.kind == Kind.REPLICA);
+    if (!keeperIsShort) {
+      return all * kind.heapWeight / weights;
+    }
+    return kind == Kind.KEEPER ? KEEPER_HEAP_MB : (all - KEEPER_HEAP_MB) / (sharing.size() - 1);
+  }
+
   private Server server(String name) {
     Machine machine = machineOf(name);
     List<Seat> sharing = requireNonNull(seats.get(machine));
     int index = sharing.stream().map(Seat::name).toList().indexOf(name);
     Kind kind = sharing.get(index).kind;
-    int weights = sharing.stream().mapToInt(seat -> seat.kind.heapWeight).sum();
-    int heapMb = (int) (machine.memoryMb() * HEAP_SHARE * kind.heapWeight / weights);
+    int heapMb = heapMb(machine, sharing, kind);
     if (heapMb < LEAST_HEAP_MB) {
       throw new DeployException(
           "%s has too little memory for %d processes. Add machines, or put more parties in a process."

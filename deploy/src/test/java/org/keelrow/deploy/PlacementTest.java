@@ -59,8 +59,17 @@ class PlacementTest {
     nodes.forEach(node -> servers.add(node.server()));
     assertThat(servers).extracting(Server::address).doesNotHaveDuplicates();
     assertThat(servers.stream().collect(groupingBy(server -> server.address().host())).values())
+        .filteredOn(share -> !placement.replicas().containsAll(share))
         .allMatch(
             share -> share.stream().mapToInt(server -> server.resources().heapMb()).sum() < 2400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12,3,6", "100,29,68", "1000,200,797"})
+  void hostsOfTheUsualSizeGetTheHeapsThatAMassExitNeeds(int machines, int hubs, int traders) {
+    Placement placement = place(machines, 3, hubs, traders);
+    assertThat(placement.replicas()).allMatch(replica -> replica.resources().heapMb() == 3072);
+    assertThat(placement.keepers()).allMatch(keeper -> keeper.resources().heapMb() >= 768);
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.client.Seats;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,7 @@ final class Desk implements AutoCloseable {
   private final Chain chain;
   private final Feed feed;
   private final Upgrades upgrades;
+  private final Supplier<Seats> seats;
   private final Snapshots snapshots;
   private final Duration probePace;
   private final ExecutorService reader =
@@ -53,7 +56,9 @@ final class Desk implements AutoCloseable {
       Intake in,
       Chain chain,
       Feed feed,
-      Upgrades upgrades) {
+      Upgrades upgrades,
+      Supplier<Seats> seats) {
+    this.seats = seats;
     this.upgrades = upgrades;
     this.log = log;
     this.batcher = batcher;
@@ -73,6 +78,7 @@ final class Desk implements AutoCloseable {
           intake.take(client, submit).<Writable>thenApply(receipts -> out -> out.list(receipts));
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
       case Request.AskEditions _ -> CompletableFuture.completedFuture(chain.editions());
+      case Request.AskSeats _ -> probe().thenApply(_ -> seats.get());
       case Request.Upgrade _ -> upgrades.upgrade();
       case Request.Probe _ -> probe();
       case Request.AskTime _ ->

@@ -1,5 +1,6 @@
 package org.keelrow.ledger;
 
+import org.keelrow.ledger.client.Seats;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class ReplicaLinks implements Peers {
   private final Map<Integer, Caller> others = new ConcurrentHashMap<>();
   private final Map<Fingerprint, Relay> relays = new ConcurrentHashMap<>();
   private final Map<Integer, Boolean> wasConnected = new ConcurrentHashMap<>();
+  private volatile List<Endpoint> seats = List.of();
 
   ReplicaLinks(Transport transport, Hash network, List<Endpoint> seats) {
     this.transport = transport;
@@ -64,6 +66,7 @@ final class ReplicaLinks implements Peers {
     if (seats.size() != count || seatIn(seats) != self) {
       throw new IllegalArgumentException("the number and order of [[ledger]] entries are fixed");
     }
+    this.seats = List.copyOf(seats);
     for (int seat = 0; seat < count; seat++) {
       Caller holder = others.get(seat);
       if (seat != self && (holder == null || !holder.endpoint().equals(seats.get(seat)))) {
@@ -100,6 +103,14 @@ final class ReplicaLinks implements Peers {
   CompletableFuture<Long> timeAt(int seat) {
     return Objects.requireNonNull(others.get(seat))
         .call(new Request.AskTime(), In::i64, CALL_LIMIT);
+  }
+
+  Seats seats() {
+    return new Seats(seats);
+  }
+
+  List<Endpoint> outOfReach() {
+    return others.values().stream().filter(holder -> !holder.isConnected()).map(Caller::endpoint).toList();
   }
 
   Set<Integer> others() {

@@ -207,7 +207,18 @@ public final class PlanCommand implements Runnable {
     }
     screen.show(table);
     screen.blank();
+    noteSmallHeaps("replica", blueprint.replicas(), Placement.REPLICA_HEAP_MB);
+    noteSmallHeaps("keeper", blueprint.keepers(), Placement.KEEPER_HEAP_MB);
     screen.say("Move each folder to its machine, and start it there with 'keelrow run FOLDER'.");
     screen.say("The folders hold the founders' keys. Anyone else joins with 'keelrow join'.");
+  }
+
+  private void noteSmallHeaps(String kind, List<Server> servers, int neededMb) {
+    int least = servers.stream().mapToInt(server -> server.resources().heapMb()).min().orElse(neededMb);
+    if (least < neededMb) {
+      screen.say(
+          "A %s here gets a heap of only %d MB. A mass exit of 400,000 leases needs %d MB, and so more or larger hosts."
+              .formatted(kind, least, neededMb));
+    }
   }
 }

@@ -110,6 +110,11 @@ public final class LedgerClient implements AutoCloseable {
     return askOne(replica, new Request.AskEditions(), Editions::read, System.nanoTime());
   }
 
+  /** Who the replicas are now. One of release 0.5.0 or earlier refuses. */
+  public CompletableFuture<Seats> seats() {
+    return replicas.call(new Request.AskSeats(), Seats::read);
+  }
+
   /**
    * Puts the latest edition of a replica's program in force, if all replicas have it. This client
    * must know only that replica, and have its identity.

@@ -30,6 +30,7 @@ public sealed interface Request extends Writable {
       case 12 -> new AskTime();
       case 13 -> new Collect();
       case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
+      case 15 -> new AskSeats();
       default -> throw new Malformed("unknown request");
     };
   }
@@ -141,6 +142,14 @@ public sealed interface Request extends Writable {
     @Override
     public void write(Out out) {
       out.u8(12);
+    }
+  }
+
+  /** The seats, from a replica that a quorum has just confirmed. */
+  record AskSeats() implements Request {
+    @Override
+    public void write(Out out) {
+      out.u8(15);
     }
   }
 
