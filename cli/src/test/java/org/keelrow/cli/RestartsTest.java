@@ -111,15 +111,23 @@ class RestartsTest extends OnAMachineTestBase {
     Path invitation = folder.resolve("invitation");
     keelrow("invite " + invitation).done();
     String old = card(site.home("ledger-0"));
-    String add = "replica add %s --heap-mb 256 --listen %s --replaces %s --invitation " + invitation;
+    String add =
+        "replica add %s --heap-mb 256 --listen %s --replaces %s --invitation " + invitation;
     String next = keelrow(add.formatted("ledger-3", ports.next(), old)).done().strip();
     keelrow("replica replace " + old + " " + next).done();
     awaitStatus(0, "ledger-3");
 
     Site spare = new Site(folder.resolve("spare"));
-    Outcome.of(add.formatted("ledger-4", ports.next(), card(site.home("ledger-1"))) + " --dir " + spare.folder()).done();
+    Outcome.of(
+            add.formatted("ledger-4", ports.next(), card(site.home("ledger-1")))
+                + " --dir "
+                + spare.folder())
+        .done();
     assertThat(spare.home("ledger-4").config().ledger())
-        .containsExactly(site.home("ledger-3").endpoint(), spare.home("ledger-4").endpoint(), site.home("ledger-2").endpoint());
+        .containsExactly(
+            site.home("ledger-3").endpoint(),
+            spare.home("ledger-4").endpoint(),
+            site.home("ledger-2").endpoint());
   }
 
   private static String card(Home home) {

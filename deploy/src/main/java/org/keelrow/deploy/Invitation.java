@@ -1,19 +1,19 @@
 package org.keelrow.deploy;
 
-import org.keelrow.ledger.client.Seats;
-import org.keelrow.ledger.client.GenesisFile;
-import org.keelrow.ledger.client.LedgerClient;
-import org.keelrow.net.Identity;
-import org.keelrow.net.Transport;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.keelrow.ledger.client.GenesisFile;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.net.Transport;
 
 /** All that is needed to reach a network: its genesis and its replicas. It holds no secret. */
 public record Invitation(Path genesis, List<Endpoint> ledger) {
@@ -32,8 +32,9 @@ public record Invitation(Path genesis, List<Endpoint> ledger) {
   }
 
   /**
-   * An invitation ages whenever a replica is replaced. This gives the replicas that the ledger names
-   * now or, if it does not say, those of the machine's own configs, which each replacement edits.
+   * An invitation ages whenever a replica is replaced. This gives the replicas that the ledger
+   * names now or, if it does not say, those of the machine's own configs, which each replacement
+   * edits.
    */
   public Invitation upToDateFor(Site site) {
     boolean isMember = site.exists() && !site.homes().isEmpty();
@@ -42,8 +43,7 @@ public record Invitation(Path genesis, List<Endpoint> ledger) {
     try (var transport = new Transport(Identity.generate(), null, 1);
         var client = new LedgerClient(transport, asked, GenesisFile.read(genesis).network())) {
       return new Invitation(
-          genesis,
-          client.seats().thenApply(Seats::replicas).exceptionally(_ -> known).join());
+          genesis, client.seats().thenApply(Seats::replicas).exceptionally(_ -> known).join());
     }
   }
 

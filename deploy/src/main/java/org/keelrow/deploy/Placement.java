@@ -187,7 +187,8 @@ public final class Placement {
   private static int heapMb(Machine machine, List<Seat> sharing, Kind kind) {
     int all = (int) (machine.memoryMb() * HEAP_SHARE);
     if (sharing.size() == 1 && kind == Kind.REPLICA) {
-      return Math.max(all, Math.min(REPLICA_HEAP_MB, (int) (machine.memoryMb() * LONE_REPLICA_SHARE)));
+      return Math.max(
+          all, Math.min(REPLICA_HEAP_MB, (int) (machine.memoryMb() * LONE_REPLICA_SHARE)));
     }
     int weights = sharing.stream().mapToInt(seat -> seat.kind.heapWeight).sum();
     boolean keeperIsShort =

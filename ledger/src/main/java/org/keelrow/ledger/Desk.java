@@ -1,13 +1,12 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.client.Seats;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.BlockSizes;
@@ -16,6 +15,7 @@ import org.keelrow.ledger.client.Holdings;
 import org.keelrow.ledger.client.Overview;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.client.ReplicaState.Role;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.feed.Snapshots;

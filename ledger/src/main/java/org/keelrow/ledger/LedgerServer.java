@@ -76,7 +76,14 @@ public final class LedgerServer implements AutoCloseable {
     var intake = new Intake(chain, batcher, config.threads());
     this.desk =
         new Desk(
-            genesis.params(), log, batcher, intake, chain, feed, new Upgrades(links, log, chain), links::seats);
+            genesis.params(),
+            log,
+            batcher,
+            intake,
+            chain,
+            feed,
+            new Upgrades(links, log, chain),
+            links::seats);
     var figures = new Figures(chain, intake);
     problems.watch(this::problem).watch(log::slowness).watch(this::oldEdition);
     this.monitor = Monitor.start(config, problems, scrape -> figures.addTo(scrape, log.leads()));
@@ -101,7 +108,8 @@ public final class LedgerServer implements AutoCloseable {
     Problem known = log.problem();
     List<Endpoint> away = links.outOfReach();
     if (known != null && known.kind() == Problem.Kind.WAITING && !away.isEmpty()) {
-      return new Problem(known.kind(), known.cause(), known.detail() + ", and cannot reach " + away);
+      return new Problem(
+          known.kind(), known.cause(), known.detail() + ", and cannot reach " + away);
     }
     return known != null || feed.sinceLastBlock().compareTo(longestGap) < 0
         ? known

@@ -1,6 +1,5 @@
 package org.keelrow.ledger;
 
-import org.keelrow.ledger.client.Seats;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.ReplicaState;
+import org.keelrow.ledger.client.Seats;
 import org.keelrow.ledger.raft.Peers;
 import org.keelrow.ledger.wire.Caller;
 import org.keelrow.ledger.wire.Frames;
@@ -110,7 +110,10 @@ final class ReplicaLinks implements Peers {
   }
 
   List<Endpoint> outOfReach() {
-    return others.values().stream().filter(holder -> !holder.isConnected()).map(Caller::endpoint).toList();
+    return others.values().stream()
+        .filter(holder -> !holder.isConnected())
+        .map(Caller::endpoint)
+        .toList();
   }
 
   Set<Integer> others() {

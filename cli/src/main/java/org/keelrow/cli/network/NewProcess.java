@@ -63,6 +63,7 @@ final class NewProcess {
       throw Failure.usage("This machine is in no network yet, so give --invitation.");
     }
     return new Newcomers(
-        site, invitation == null ? Invitation.of(site) : Invitation.read(invitation).upToDateFor(site));
+        site,
+        invitation == null ? Invitation.of(site) : Invitation.read(invitation).upToDateFor(site));
   }
 }

@@ -214,7 +214,8 @@ public final class PlanCommand implements Runnable {
   }
 
   private void noteSmallHeaps(String kind, List<Server> servers, int neededMb) {
-    int least = servers.stream().mapToInt(server -> server.resources().heapMb()).min().orElse(neededMb);
+    int least =
+        servers.stream().mapToInt(server -> server.resources().heapMb()).min().orElse(neededMb);
     if (least < neededMb) {
       screen.say(
           "A %s here gets a heap of only %d MB. A mass exit of 400,000 leases needs %d MB, and so more or larger hosts."
