@@ -154,22 +154,38 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, its cause, its fix, its test and what that cost.
 
+- [admin-1](admin-1.md): A restore brought back a revoked token.
+- [admin-3](admin-3.md): A change of listing was DONE though another took its revision.
+- [admin-6](admin-6.md): A repeated `keeper replace` printed no `keeper serve` lines.
+- [again-1](again-1.md): Trust opened a forward whose cut-off left out most of its dates.
+- [again-2](again-2.md): An upgrade told of a strip's waiting month twice.
+- [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
 - [check-4](check-4.md): The party's invariants were off in real processes.
 - [check-5](check-5.md): A fix that only a pinned seed held.
 - [ci-1](ci-1.md): Merged files that were never deleted.
 - [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
+- [client-1](client-1.md): A repeat by reference turned DONE or PENDING into FAILED.
+- [client-2](client-2.md): A token's FAILED was not final.
+- [client-4](client-4.md): A trade number named another contract.
+- [client-9](client-9.md): A repeat after OVERLOADED was never weighed.
+- [client-10](client-10.md): A request id depended on the locale.
+- [client-14](client-14.md): A blotter row escaped the count for interest.
+- [console-1](console-1.md): Faults in the console.
 - [core-1](core-1.md): Failed syncs made a node and its keepers discard their records.
 - [core-2](core-2.md): A node that waited for its keepers answered no dispute.
 - [core-3](core-3.md): A read that failed once made a starting replica discard its open log file.
 - [desk-1](desk-1.md): An unwind's collateral stayed locked.
 - [desk-2](desk-2.md): Posting an unchanged value again restarted its correction time.
+- [desk-3](desk-3.md): An expired blotter row opened if its node was off when it expired.
 - [desk-4](desk-4.md): Trust sold at $0 when the asker chose a coarse rounding step.
 - [desk-5](desk-5.md): A strip's matured month was priced again.
 - [desk-6](desk-6.md): A strip that was settled at $2,100 showed $2,400.
 - [desk-7](desk-7.md): A strip's month that waited for a fixing told neither end.
 - [desk-8](desk-8.md): A top-up that put a final gain at risk counted for nothing.
+- [desk-9](desk-9.md): Two blotters never matched after the seller corrected a slip.
+- [desk-10](desk-10.md): Cancelled blotter trades opened from ordinary files.
 - [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
 - [ends-4](ends-4.md): A locale's digits hid a keeper's log.
 - [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
@@ -184,16 +200,37 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
 - [known-1](known-1.md): An open paid the price of a quote that nobody saw.
 - [known-2](known-2.md): A confirmed save was not defended after a power cut.
+- [known-3](known-3.md): A token got its limit back after a crash or a restore.
+- [known-4](known-4.md): The limit counted one term of a rise in price.
+- [known-5](known-5.md): A request that reused a mark's id was DONE and never happened.
 - [known-6](known-6.md): One leader's wrong clock spoilt statements and maturities.
 - [known-7](known-7.md): A node whose clock went back stopped as fenced.
 - [known-8](known-8.md): A log that had forked erased a node's last good disk.
 - [known-9](known-9.md): A keeper that was stopped beside an absent one stranded its node.
+- [known-10](known-10.md): A trade id with a combining accent did not match its twin, or opened twice.
 - [known-11](known-11.md): Replicas with slow disks or links elected nobody.
 - [known-12](known-12.md): A stranger's free requests to open put a node over its quota (open).
 - [ops-1](ops-1.md): A change of identity rolled a node back.
 - [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.
+- [ops-3](ops-3.md): A node whose parties were listed under another identity said that it was ready.
+- [ops-4](ops-4.md): A restored node could not be used with `--as`.
+- [ops-5](ops-5.md): After `keys encrypt`, the node could not start again and nothing said so.
+- [ops-6](ops-6.md): The start-up cache decided the exit code.
+- [ops-7](ops-7.md): A damaged start-up cache crashed every command.
+- [ops-8](ops-8.md): A second sponsor was told that it had paid.
+- [ops-9](ops-9.md): `keeper serve` commands overwrote each other.
+- [ops-10](ops-10.md): After a full disk, `status` called a serving node down.
 - [ops-11](ops-11.md): A waiting node ignored the replacement of its keepers.
+- [ops-12](ops-12.md): A restored node never published its address.
 - [ops-13](ops-13.md): A node that lacks a rules jar dies once such a contract freezes or matures.
+- [ops-14](ops-14.md): `keelrow restart` never restarted a frozen process.
+- [ops-15](ops-15.md): `keeper serve` rewrote a config's paths.
+- [ops-16](ops-16.md): `keys encrypt` left linked keys in clear.
+- [promise-1](promise-1.md): A mark acted twice if only its first try gave an age.
+- [promise-2](promise-2.md): A renewed blotter row was not counted.
+- [promise-3](promise-3.md): A blotter cell that held only a symbol was read as empty.
+- [promise-4](promise-4.md): A row could not be cancelled while its open was under way.
+- [promise-5](promise-5.md): One party had three live contracts under one reference.
 - [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
 - [read-2](read-2.md): A richer party's claims hold up everyone else's (open).
 - [read-5](read-5.md): The names of the ledger's log files were not synced.
@@ -212,9 +249,11 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [store-3](store-3.md): A bad sector in a keeper's log was never mended.
 - [store-4](store-4.md): A running replica never checked its open log file.
 - [store-5](store-5.md): A leader that nobody could dial went on making blocks.
+- [store-6](store-6.md): A moved node took its old copy for itself.
 - [store-7](store-7.md): An older copy that had been waiting fenced the newer one.
 - [store-8](store-8.md): A keeper that had lost tables said that it had caught up.
 - [store-10](store-10.md): A waiting node never learnt of replaced keepers.
 - [store-11](store-11.md): A node refused its own disk from before a change of identity.
+- [stress-4](stress-4.md): A post of fixings was FAILED with most values on the ledger.
 - [suspended-views](suspended-views.md): A view of the ledger did not age while its machine was suspended.
 - [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.

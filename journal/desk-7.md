@@ -11,7 +11,7 @@ became a count of parts in the same byte. The promise check now allows one such 
 
 **Test.** `StripsTest.bothEndsAreToldOnceOfEachMonthThatWaits`.
 
-**Cost.** One more visit and write of a strip for each month. A strip that 0.5.0 saved learns of its cut-offs at its first visit after the upgrade,
-and one whose last month was already waiting is told of it once more.
+**Cost.** One more visit and write of a strip for each month. A strip that 0.5.0 saved learns of its cut-offs at its first visit after the upgrade.
+The stored count had a fault of its own (again-2.md).
 
 **Wrong guesses.** None.

@@ -21,7 +21,6 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.IdentityFiles;
 import org.keelrow.node.NodeFiles;
-import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Network;
@@ -79,8 +78,7 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
       }
     }
     if (!Files.exists(files.next())) {
-      if (!Files.exists(files.previous())
-          && !RocksCache.holdsALog(config.data().resolve("records"))) {
+      if (!Files.exists(files.previous()) && !NodeFiles.hasRecords(config.data())) {
         throw new DeployException(
             ("%s has no records on its disk, and only its old identity can read those at its keepers."
                     + " Restore %s from a backup.")

@@ -17,6 +17,7 @@ import java.util.Map;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.TomlFiles;
+import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -33,6 +34,11 @@ public final class NodeFiles {
           .build();
 
   private NodeFiles() {}
+
+  /** Whether a node's data folder holds a state of its log. The node may be running. */
+  public static boolean hasRecords(Path data) {
+    return RocksCache.holdsALog(data.resolve("records"));
+  }
 
   /** A policy as a config's {@code [node.policy]} table. */
   public static Map<String, Object> policyTable(Policy policy) {

@@ -3,6 +3,8 @@ package org.keelrow.rules;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.doc.Amounts;
@@ -141,6 +143,21 @@ public final class ForwardRules implements ContractRules {
         && terms.dates().equals(PricingDates.weekdaysOf(terms.dates().month()))
         && !new Pricing(terms, fixings).isOver()
         && doubt(params, fixings).isEmpty();
+  }
+
+  @Override
+  public boolean maturesEarly(Blob params, ToLongFunction<LocalDate> heightAt) {
+    return maturesEarly(alone(params), heightAt);
+  }
+
+  /** One that ends before its first date moves no money. */
+  static boolean maturesEarly(StripTerms terms, ToLongFunction<LocalDate> heightAt) {
+    IntToLongFunction start = date -> heightAt.applyAsLong(LocalDate.ofEpochDay(date));
+    List<ForwardTerms> months = terms.months();
+    return months.stream()
+            .anyMatch(month -> month.longStop() >= start.applyAsLong(month.dates().first()))
+        && months.stream()
+            .anyMatch(month -> month.cutOff() < start.applyAsLong(month.dates().all().getLast()));
   }
 
   @Override

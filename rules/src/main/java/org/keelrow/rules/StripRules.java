@@ -1,8 +1,10 @@
 package org.keelrow.rules;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -150,6 +152,11 @@ public final class StripRules implements ContractRules {
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     return doubt(params, fixings).isEmpty()
         && forward.mayOpenUnseen(terms(params).first().toBlob(), fixings, leaseBlocks);
+  }
+
+  @Override
+  public boolean maturesEarly(Blob params, ToLongFunction<LocalDate> heightAt) {
+    return ForwardRules.maturesEarly(terms(params), heightAt);
   }
 
   @Override

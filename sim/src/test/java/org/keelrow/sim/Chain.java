@@ -48,6 +48,9 @@ final class Chain {
   /** The chance in a hundred that a party's submission is lost. A keeper's always arrives. */
   int lossPercent;
 
+  /** The time that each new block is given. With 0 it has none. */
+  long epochMs;
+
   /** The parties whose transactions never get their turn. Answers still do. */
   IntPredicate heldUp = _ -> false;
 
@@ -135,7 +138,7 @@ final class Chain {
   private boolean beat() {
     submissions = 0;
     if (world.clock.now() >= downUntil) {
-      byte[] bytes = ledger.nextBlock(0, world.plan.ration(), true).encode();
+      byte[] bytes = ledger.nextBlock(epochMs, world.plan.ration(), true).encode();
       world.trace.mix(bytes);
       Block block = In.decode(bytes, Block::read);
       world.trace.log("ledger", "block", block.height());

@@ -11,6 +11,7 @@ import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.time.YearMonth;
 import java.util.HexFormat;
 import java.util.List;
@@ -65,6 +66,17 @@ class TrustLimitsTest {
   void trustOpensOnlyOnAListedPublisher() {
     trust(STAKE * 9);
     assertThat(opens(forward(ALICE))).isFalse();
+    assertThat(opens(forward(world.plan.outsider()))).isTrue();
+  }
+
+  @Test
+  void trustOpensNoForwardThatMaturesBeforeItsLastPricingDate() {
+    trust(STAKE * 9);
+    world.chain.epochMs = Instant.parse("1970-01-29T00:00:00Z").toEpochMilli();
+    world.run(2);
+    assertThat(opens(forward(world.plan.outsider()))).isFalse();
+    world.chain.epochMs = Instant.parse("1970-01-30T00:00:00Z").toEpochMilli();
+    world.run(2);
     assertThat(opens(forward(world.plan.outsider()))).isTrue();
   }
 

@@ -168,8 +168,8 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
-  public long silentFrom(int channel, long since) {
-    return channels.silentFrom(channel, since);
+  public long silentFrom(int neighbour, long since) {
+    return channels.silentFrom(neighbour, since);
   }
 
   @Override

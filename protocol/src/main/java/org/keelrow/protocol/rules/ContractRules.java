@@ -1,6 +1,8 @@
 package org.keelrow.protocol.rules;
 
+import java.time.LocalDate;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.doc.Amounts;
@@ -104,6 +106,16 @@ public interface ContractRules {
   /** Whether trust may accept these terms with no person, on a network with such leases. */
   default boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     return doubt(params, fixings).isEmpty();
+  }
+
+  /**
+   * Whether it can mature on only some of the dates that it is priced on. Trust opens no such
+   * contract.
+   *
+   * @param heightAt the first block of a date
+   */
+  default boolean maturesEarly(Blob params, ToLongFunction<LocalDate> heightAt) {
+    return false;
   }
 
   /** The gain at maturity, which needs no signature. */

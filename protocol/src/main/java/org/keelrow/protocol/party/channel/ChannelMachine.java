@@ -175,6 +175,7 @@ public final class ChannelMachine {
       case LeaseToChannel.CountWanted _ -> channel.markReady();
       case LeaseToChannel.ClaimWanted e -> ChannelClaims.claim(c, channel, e.reason());
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
+      case LeaseToChannel.ProbeWanted _ -> probes.want(c, channel);
       case LeaseToChannel.HandOffSent e -> channel.handOffSent(e.until());
       case LeaseToChannel.ProxyEnded _ -> channel.proxyEnded();
       case LeaseToChannel.WrittenOff e -> channel.writeOff(e.cents());
@@ -281,8 +282,8 @@ public final class ChannelMachine {
   }
 
   /** See {@link LeasePort#silentFrom}. */
-  public long silentFrom(int channel, long since) {
-    return probes.silentFrom(c, requireNonNull(c.channels.get(channel)), since);
+  public long silentFrom(int neighbour, long since) {
+    return probes.silentFrom(c, neighbour, since);
   }
 
   private ChannelState admitted(int id) {

@@ -21,16 +21,18 @@ final class Probes {
 
   private final Map<Integer, Probe> byNeighbour = new LinkedHashMap<>();
 
-  long silentFrom(ChannelContext c, ChannelState channel, long since) {
-    if (c.lastHeard.getOrDefault(channel.peer(), Long.MIN_VALUE) >= since) {
+  long silentFrom(ChannelContext c, int neighbour, long since) {
+    if (c.lastHeard.getOrDefault(neighbour, Long.MIN_VALUE) >= since) {
       return Long.MAX_VALUE;
     }
-    Probe probe =
-        byNeighbour.computeIfAbsent(
-            channel.peer(), _ -> new Probe(channel, c.height() + c.margins.pingWait()));
-    probe.wantedAt = c.height();
+    Probe probe = byNeighbour.get(neighbour);
+    return probe == null ? c.height() + c.margins.pingWait() : probe.silentFrom;
+  }
+
+  void want(ChannelContext c, ChannelState channel) {
+    Probe fresh = new Probe(channel, c.height() + c.margins.pingWait());
+    byNeighbour.computeIfAbsent(channel.peer(), _ -> fresh).wantedAt = c.height();
     SilentHubs.ping(c, channel);
-    return probe.silentFrom;
   }
 
   void onHeard(int neighbour) {

@@ -133,7 +133,7 @@ public final class ContractRecord {
     boolean priced = !in.isDone();
     OptionalLong signedAt = priced ? Heights.read(in) : OptionalLong.empty();
     HubPrice price = priced ? in.maybe(HubPrice::read) : null;
-    int partsPassed = priced ? in.id() : 0;
+    int partsPassed = priced ? Waits.readPartsPassed(in) : 0;
     // An older record does not say, so whatever was asked on an earlier version is stale.
     long changedIn = in.isDone() ? held.number() : in.count();
     long trustStake = in.isDone() ? 0 : in.cents();
@@ -199,7 +199,7 @@ public final class ContractRecord {
       out.put(signed.proposal());
     }
     out.count(Heights.stored(waits.signedAt())).maybe(routing.price());
-    out.count(waits.partsPassed()).count(contract.changedIn()).count(funding.trustStake());
+    out.count(waits.storedPartsPassed()).count(contract.changedIn()).count(funding.trustStake());
     out.count(Heights.stored(routing.pricedAt())).count(Heights.stored(waits.settlingSince()));
     for (Ask ask : contract.asks.all()) {
       Long price = contract.asks.priceOf(StepId.of(ask.step()));

@@ -1,11 +1,15 @@
 package org.keelrow.protocol.party.contract;
 
 import java.util.OptionalLong;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.party.core.Stored;
 
 /** The heights from which a contract's waits are timed. */
 final class Waits extends Stored.Part {
+  /** Release 0.5.0 stored 1 once it had told of the last part, so a count is stored one higher. */
+  private static final int ALL_PASSED = Integer.MAX_VALUE;
+
   private long since;
   private OptionalLong signedAt;
   private OptionalLong settlingSince;
@@ -36,6 +40,15 @@ final class Waits extends Stored.Part {
   /** How many parts were found past their earliest maturity. Its owner knows of any that waited. */
   int partsPassed() {
     return partsPassed;
+  }
+
+  static int readPartsPassed(In in) {
+    int stored = in.id();
+    return stored == 1 ? ALL_PASSED : Math.max(0, stored - 1);
+  }
+
+  int storedPartsPassed() {
+    return partsPassed == ALL_PASSED ? 1 : partsPassed == 0 ? 0 : partsPassed + 1;
   }
 
   void progressed(long height) {

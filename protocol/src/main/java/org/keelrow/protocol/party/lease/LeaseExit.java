@@ -267,6 +267,11 @@ final class LeaseExit {
   }
 
   private static long silentFrom(LeaseContext c, LeaseState lease, int hop, long since) {
-    return c.port.silentFrom(lease.terms.channels().get(hop), since);
+    ChannelFacts channel = c.channelOf(lease, hop);
+    long from = c.port.silentFrom(channel.peer(), since);
+    if (from != Long.MAX_VALUE) {
+      c.port.send(new LeaseToChannel.ProbeWanted(channel.id()));
+    }
+    return from;
   }
 }

@@ -11,10 +11,10 @@ public interface LeasePort {
   Collection<? extends ChannelFacts> channels();
 
   /**
-   * The height from which a channel's neighbour counts as silent, which is {@link Long#MAX_VALUE}
-   * if it has been heard from since the given one. If it has not, it is pinged.
+   * The height from which a neighbour that is being probed counts as silent. It is {@link
+   * Long#MAX_VALUE} if the neighbour has been heard from since the given one.
    */
-  long silentFrom(int channel, long since);
+  long silentFrom(int neighbour, long since);
 
   boolean hasContractStatusesWaiting();
 

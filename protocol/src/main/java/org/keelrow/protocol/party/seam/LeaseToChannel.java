@@ -19,6 +19,9 @@ public sealed interface LeaseToChannel {
   /** The lease needs to know whether the neighbour is there. */
   record PingWanted(int channel) implements LeaseToChannel {}
 
+  /** The neighbour is to be pinged until it answers, or for half a window. */
+  record ProbeWanted(int channel) implements LeaseToChannel {}
+
   /** A hand-off has left that can land until this height, and the lease does not save that. */
   record HandOffSent(int channel, long until) implements LeaseToChannel {}
 
