@@ -6,7 +6,7 @@ Found by a model that read the checks of 0.5.0.
 
 **Cause.** `RequestRecord` still assumed that a restarted node could refuse the repeat of a request that it had carried out.
 
-**Fix.** Only `TOO_OLD` leaves a request in doubt, as the API promises.
+**Fix.** Only `TOO_OLD` after an outage leaves a request in doubt, as the API promises.
 
 **Test.** `PlantedErrorsTest.aRequestThatFailedMayNotTakeEffectEvenAfterAnOutage`.
 

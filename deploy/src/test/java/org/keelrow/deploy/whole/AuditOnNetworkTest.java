@@ -1,5 +1,6 @@
 package org.keelrow.deploy.whole;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
@@ -17,6 +18,9 @@ import org.keelrow.api.v1.ObjectQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.Result.Outcome;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Interest;
+import org.keelrow.rules.StandardRules;
 
 /** The trail has the outcome of a command whose client heard "pending" and never asked again. */
 class AuditOnNetworkTest extends ApiOnNetworkTestBase {
@@ -55,13 +59,24 @@ class AuditOnNetworkTest extends ApiOnNetworkTestBase {
     AccessToken token = calls("alice").createToken(wanted);
     KeelrowClient trader = new KeelrowClient(address("alice"), token.getSecret());
     Request open = request("alice", OPEN);
+    long before = network.node("alice").health().height();
     String id = leavePending(trader, open);
-    assertThat(atRisk(trader)).isGreaterThan(100_000_00);
+    assertThat(atRisk(trader))
+        .isBetween(riskAt(id, network.node("alice").health().height() + 1), riskAt(id, before - 1));
     decide(id, false);
     await("the limit to be free", () -> atRisk(trader) == 0);
     AuditEntry end = awaitOutcome(open, Outcome.FAILED);
     assertThat(end.getToken()).isEqualTo(token.getId());
     assertThat(end.getDetail()).startsWith("REJECTED");
+  }
+
+  /** Alice's $100,000, and 150% a year on both ends' $300,000 until the latest maturity. */
+  private static long riskAt(String id, long height) {
+    var node = network.node("alice");
+    var terms = requireNonNull(node.views(OneJvmNetwork.ALICE).contract(Hash.parse(id))).terms();
+    long blocks = StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params()) - height;
+    return 100_000_00
+        + Interest.cents(300_000_00, 1_500_000, blocks, node.network().params().blockMs());
   }
 
   private static long atRisk(KeelrowClient trader) {

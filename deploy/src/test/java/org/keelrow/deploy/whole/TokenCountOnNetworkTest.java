@@ -80,6 +80,10 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     restart("alice", true);
     assertThat(atRisk()).isEqualTo(counted);
     assertThat(run(offer("")).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(limit(counted + 100_00).getAtRisk()).isEqualTo(counted);
+    assertThatThrownBy(() -> upload("OVER", "sell", "100.01", "1"))
+        .hasMessageContaining("FORBIDDEN");
+    upload("EXACT", "sell", "100", "1");
     limit(0);
     assertThat(run(first).getOutcome()).isEqualTo(Outcome.DONE);
   }
@@ -185,9 +189,9 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     return upload.build();
   }
 
-  private void limit(long cents) {
+  private AccessToken limit(long cents) {
     var change = AccessToken.newBuilder().setId(token.getId()).setDailyLimit(cents);
-    calls("alice").updateToken(change.build());
+    return calls("alice").updateToken(change.build());
   }
 
   private long atRisk() {

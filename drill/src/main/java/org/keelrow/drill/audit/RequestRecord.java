@@ -66,7 +66,7 @@ final class RequestRecord implements Observer {
       } else {
         promise.troubled = true;
         // No other failure can follow a try that took effect.
-        if (result.getCode() == ErrorCode.TOO_OLD) {
+        if (result.getCode() == ErrorCode.TOO_OLD && outages.since(call.party(), call.dueNanos())) {
           promise.doubt(request);
         }
       }
