@@ -156,6 +156,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 
 - [admin-1](admin-1.md): A restore brought back a revoked token.
 - [admin-3](admin-3.md): A change of listing was DONE though another took its revision.
+- [admin-5](admin-5.md): A second replacement of a replica stalled on an old invitation.
 - [admin-6](admin-6.md): A repeated `keeper replace` printed no `keeper serve` lines.
 - [again-1](again-1.md): Trust opened a forward whose cut-off left out most of its dates.
 - [again-2](again-2.md): An upgrade told of a strip's waiting month twice.
@@ -187,6 +188,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [desk-9](desk-9.md): Two blotters never matched after the seller corrected a slip.
 - [desk-10](desk-10.md): Cancelled blotter trades opened from ordinary files.
 - [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
+- [disagreements](disagreements.md): Where the documents of 0.5.0 disagreed.
 - [ends-4](ends-4.md): A locale's digits hid a keeper's log.
 - [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
 - [exit-1](exit-1.md): A hub handed off from the wrong hop while its left neighbour was away.
@@ -235,6 +237,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [read-2](read-2.md): A richer party's claims hold up everyone else's (open).
 - [read-5](read-5.md): The names of the ledger's log files were not synced.
 - [read-6](read-6.md): Leases that never arm keep newcomers out, and a restart forgets what a neighbour has cost (open).
+- [read-8](read-8.md): `plan`'s heaps were below what the manual asks for.
 - [read-9](read-9.md): A proxy written off twice, and a settled contract that showed a stale version.
 - [read-9-torn-rate](read-9-torn-rate.md): The rate of a torn renewal was not in the API.
 - [read-10](read-10.md): A large strip opened, and then refused an unwind.
