@@ -24,6 +24,9 @@ public final class KeelrowClient {
   private static final int LONGEST_WAIT_MS = 30_000;
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
 
+  /** Far above the 1 MiB of a stream, so that unread streams do not hold up the other calls. */
+  private static final int CONNECTION_WINDOW = 1 << 30;
+
   private final Channel channel;
 
   /** Made on first use, since the command line has no need of it. */
@@ -60,7 +63,10 @@ public final class KeelrowClient {
    */
   public static ClientFactoryBuilder connections() {
     // Armeria turns pings off unless they are more frequent than the idle limit.
-    return ClientFactory.builder().idleTimeout(IDLE_LIMIT).pingInterval(PING_GAP);
+    return ClientFactory.builder()
+        .idleTimeout(IDLE_LIMIT)
+        .pingInterval(PING_GAP)
+        .http2InitialConnectionWindowSize(CONNECTION_WINDOW);
   }
 
   /** Every call, blocking, for the next 90 seconds. {@link Errors} reads their failures. */
@@ -93,14 +99,16 @@ public final class KeelrowClient {
     Request.Builder attempt = first.toBuilder();
     long started = System.nanoTime();
     long giveUp = started + patience.toNanos();
-    while (true) {
+    for (boolean repeat = false; ; repeat = true) {
       if (first.hasAgeMs()) {
         attempt.setAgeMs(
             first.getAgeMs() + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
       }
       long leftMs = TimeUnit.NANOSECONDS.toMillis(giveUp - System.nanoTime());
-      Result result = attempt(attempt.setWaitMs(Math.clamp(leftMs, 1, LONGEST_WAIT_MS)).build());
+      Result result =
+          attempt(attempt.setWaitMs(Math.clamp(leftMs, 1, LONGEST_WAIT_MS)).build(), repeat);
       if (result.getOutcome() != Result.Outcome.PENDING
+          || result.getCode() == ErrorCode.UNAUTHENTICATED
           || giveUp - System.nanoTime() < PAUSE.toNanos()) {
         return result;
       }
@@ -108,14 +116,15 @@ public final class KeelrowClient {
     }
   }
 
-  private Result attempt(Request request) {
+  /** A repeat that is turned away says nothing of the tries before it, so it is pending. */
+  private Result attempt(Request request, boolean repeat) {
     try {
       return calls()
           .withDeadlineAfter(request.getWaitMs() + 5000L, TimeUnit.MILLISECONDS)
           .execute(request);
     } catch (StatusRuntimeException failure) {
       ErrorCode code = Errors.codeOf(failure);
-      if (!Errors.isTransient(code)) {
+      if (!repeat && !Errors.isTransient(code)) {
         throw failure;
       }
       return Result.newBuilder()

@@ -7,14 +7,19 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.cli.network.Background;
 import org.keelrow.cli.text.Output;
+import org.keelrow.net.PrivateFiles;
 
 /** Exit code 0 means that all that was named happened once, and 1 that nothing did or will. */
 class ExitCodesTest {
@@ -59,6 +64,61 @@ class ExitCodesTest {
   @Test
   void outputThatIsLostIsNotSuccess() throws IOException {
     assertThat(intoAFullDisk("contract list --json")).isEqualTo(1);
+    assertThat(intoAFullDisk("token create")).isEqualTo(5);
+  }
+
+  @Test
+  void aTokenThatEndsDuringTheWaitLeavesTheCommandPending() {
+    Path token = folder.resolve("token");
+    PrivateFiles.write(token, as("miller", "token create --role admin --label short").done());
+    String line = OPEN.replace("shipowner", "tanker-pool") + "cut --wait 2m --token-file " + token;
+    var waiting = CompletableFuture.supplyAsync(() -> as("miller", line));
+    await("tanker-pool", "contract list --waiting", "cut");
+    String row =
+        as("miller", "token list")
+            .done()
+            .lines()
+            .filter(each -> each.contains("short"))
+            .findAny()
+            .orElseThrow();
+    as("miller", "token revoke " + row.split(" ")[0]).done();
+    assertThat(waiting.join().failed(3)).contains("--request-id");
+  }
+
+  @Test
+  void aChangeOfTrustNamesOnlyWhatItChanges() {
+    as("london", "policy --trust miller --request-id one").done();
+    as("london", "policy --trust dubai").done();
+    for (int run = 0; run < 2; run++) {
+      as("london", "policy --distrust miller --request-id two").done();
+    }
+    assertThat(as("london", "policy --trust miller --request-id one").done())
+        .containsPattern("Approves unasked +dubai\\R");
+  }
+
+  @Test
+  @ExpectedToFail("client-6: a request is built from the present state before its id is looked up")
+  void aRejectionThatIsRunAgainUnderItsIdIsDone() {
+    as("charterer", OPEN.replace("shipowner", "athens") + "no --wait 1ms").failed(3);
+    await("athens", "contract list --waiting", "--ask");
+    for (int run = 0; run < 2; run++) {
+      as("athens", "contract reject no --request-id no").done();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("client-8: each part of a long file is checked only when its turn comes")
+  void aLongFileOfFixingsWithALateSlipPostsNothing() throws IOException {
+    StringBuilder rows = new StringBuilder("index,date,value,unit\n");
+    for (int day = 0; day <= 5001; day++) {
+      rows.append(
+          "LONG,"
+              + LocalDate.ofEpochDay(10_000 + day)
+              + (day == 5001 ? ",240,day\n" : ",24,day\n"));
+    }
+    Path file = Files.writeString(folder.resolve("long.csv"), rows);
+    as("dubai", "fixings post --wait 2m " + file).failed(1);
+    assertThat(as("dubai", "fixings list --index LONG").done()).contains("No values");
   }
 
   private static int intoAFullDisk(String line) throws IOException {

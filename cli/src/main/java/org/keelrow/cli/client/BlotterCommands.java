@@ -18,6 +18,7 @@ import org.keelrow.api.v1.BlotterRowId;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
@@ -79,7 +80,11 @@ public final class BlotterCommands {
             .setLifetimeMs(lifetime.map(time -> Math.max(1, time.toMillis())).orElse(0L))
             .setDryRun(dryRun)
             .setSkipBadRows(skipBadRows);
+    Effects effects = session.screen().effects();
     BlotterReceipt receipt = session.calls().importBlotter(upload.build());
+    if (receipt.getSaved()) {
+      effects.allDone();
+    }
     session.print(receipt, screen -> show(receipt, screen));
     if (receipt.getBad() > 0 && !skipBadRows) {
       throw Failure.refused(
@@ -112,7 +117,9 @@ public final class BlotterCommands {
   @Command(description = "Stop matching a trade that has not opened")
   void cancel(@Parameters(paramLabel = "TRADE_ID") String id, @Mixin Session session) {
     var wanted = BlotterRowId.newBuilder().setParty(session.party()).setTradeId(id);
-    BlotterRow row = session.calls().cancelBlotterRow(wanted.build());
+    BlotterRow row =
+        session.change(
+            calls -> calls.cancelBlotterRow(wanted.build()), "See 'keelrow blotter list'.");
     String but = row.getDetail().isEmpty() ? "" : ", but " + row.getDetail();
     session.print(row, screen -> screen.say("Cancelled" + but + "."));
   }

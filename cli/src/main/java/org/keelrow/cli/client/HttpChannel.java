@@ -36,6 +36,13 @@ import org.keelrow.api.v1.ErrorCode;
 final class HttpChannel extends Channel {
   private static final int CONNECT_MS = 10_000;
 
+  private static final int SILENCE_MS = 90_000;
+
+  static {
+    // The JDK would send a call again by itself if its connection closed with no answer.
+    System.setProperty("sun.net.http.retryPost", "false");
+  }
+
   private final URI node;
   private final String token;
   private final @Nullable SSLSocketFactory tls;
@@ -100,6 +107,7 @@ final class HttpChannel extends Channel {
       secure.setSSLSocketFactory(tls);
     }
     http.setConnectTimeout(CONNECT_MS);
+    http.setReadTimeout(SILENCE_MS);
     http.setInstanceFollowRedirects(false);
     http.setRequestProperty("Authorization", "Bearer " + token);
     return http;
@@ -130,7 +138,7 @@ final class HttpChannel extends Channel {
           case SocketException _ -> "it closed the connection; is it " + node.getScheme() + "?";
           default -> String.valueOf(failure.getMessage());
         };
-    return Errors.toStatus(ErrorCode.UNREACHABLE, why).asRuntimeException();
+    return Errors.toStatus(ErrorCode.UNREACHABLE, why).withCause(failure).asRuntimeException();
   }
 
   private final class Call<Q, A> extends ClientCall<Q, A> {

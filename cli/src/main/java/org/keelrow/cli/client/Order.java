@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Failure.Exit;
 import org.keelrow.cli.text.Words;
@@ -45,6 +45,8 @@ public final class Order {
   /** Options that a repeat needs in order to be the same request. */
   private final List<String> pinned = new ArrayList<>();
 
+  private int doneParts;
+
   Session session() {
     return session;
   }
@@ -56,6 +58,7 @@ public final class Order {
 
   void send(Request.Builder request, Function<Result, String> done) {
     Result result = execute(request, "");
+    session.screen().effects().allDone();
     if (!session.json()) {
       session.screen().say(done.apply(result));
     }
@@ -73,6 +76,7 @@ public final class Order {
     List<Request> requests =
         parts.stream().map(part -> identified(part.request, "/" + part.id)).toList();
     var client = session.client();
+    session.screen().effects().sending(advice());
     long giveUp = System.nanoTime() + patience.toNanos();
     List<Result> results =
         requests.stream()
@@ -92,6 +96,11 @@ public final class Order {
                                     Math.max(LEAST_WAIT.toNanos(), giveUp - System.nanoTime())))
                             : first.getValue()))
             .toList();
+    long doneRows = results.stream().filter(row -> row.getOutcome() == Result.Outcome.DONE).count();
+    session.screen().effects().answered();
+    if (doneRows > 0) {
+      session.screen().effects().partlyDone("Done: " + Words.count(doneRows, "row") + ".");
+    }
     List<Failure> failures = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
       Result result = results.get(i);
@@ -119,7 +128,15 @@ public final class Order {
    */
   Result execute(Request.Builder request, String part) {
     Request sent = identified(request, part);
-    return require(session.client().execute(sent, patience));
+    Effects effects = session.screen().effects();
+    effects.sending(advice());
+    Result result = session.client().execute(sent, patience);
+    effects.answered();
+    if (result.getOutcome() == Result.Outcome.DONE) {
+      effects.partlyDone(
+          "Done before that: " + Words.count(++doneParts, "request") + " of this command.");
+    }
+    return require(result);
   }
 
   private Request identified(Request.Builder request, String part) {
@@ -141,14 +158,18 @@ public final class Order {
       case FAILED -> throw Problems.of(result.getCode(), result.getDetail());
       default ->
           throw new Failure(
-              Exit.PENDING,
-              "Pending: %s%nIt may still happen. To hear how it ends, run:%n  %s"
-                  .formatted(Words.plain(result.getDetail()), repeat()));
+              Exit.PENDING, "Pending: %s%n%s".formatted(Words.plain(result.getDetail()), advice()));
     };
   }
 
+  private String advice() {
+    return "It may still happen. To hear how it ends, run:%n  %s".formatted(repeat());
+  }
+
   private String repeat() {
-    return Stream.concat(session.screen().arguments().stream(), pinned.stream())
+    List<String> words = new ArrayList<>(session.screen().arguments());
+    words.addAll(words.contains("--") ? words.indexOf("--") : words.size(), pinned);
+    return words.stream()
         .map(Words::quoted)
         .collect(joining(" ", System.getProperty("keelrow.command", "keelrow") + " ", ""));
   }

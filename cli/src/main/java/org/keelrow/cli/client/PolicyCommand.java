@@ -3,18 +3,15 @@ package org.keelrow.cli.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.Request;
 import org.keelrow.cli.text.Dollars;
-import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Percent;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Times;
@@ -155,7 +152,7 @@ public final class PolicyCommand implements Runnable {
   public void run() {
     Session session = order.session();
     Times times = session.times();
-    PartyPolicy change = change(session.summary().getPolicy(), times);
+    PartyPolicy change = change(times);
     if (!change.equals(PartyPolicy.getDefaultInstance())) {
       order.send(Request.newBuilder().setSetPolicy(change), _ -> "Saved.");
       if (session.json()) {
@@ -167,7 +164,7 @@ public final class PolicyCommand implements Runnable {
         summary.getPolicy(), screen -> screen.show(facts(summary, isForHubs(change), times)));
   }
 
-  private PartyPolicy change(PartyPolicy now, Times times) {
+  private PartyPolicy change(Times times) {
     var change = PartyPolicy.newBuilder();
     trustAnyone.ifPresent(change::setTrustAnyone);
     trustLimit.map(Dollars::cents).ifPresent(change::setTrustLimit);
@@ -188,25 +185,13 @@ public final class PolicyCommand implements Runnable {
     unarmedCap.ifPresent(change::setUnarmedCap);
     silentHub.map(times::blocksIn).ifPresent(change::setSilentHubBlocks);
     if (!trust.isEmpty() || !distrust.isEmpty()) {
-      Set<String> trusted = new LinkedHashSet<>(now.getTrusted().getPartiesList());
-      trusted.addAll(trust);
-      for (String party : distrust) {
-        if (!trusted.remove(party)) {
-          throw Failure.refused(party + " is not among the trusted, so nothing was changed.");
-        }
-      }
-      change.setTrusted(PartyPolicy.Parties.newBuilder().addAllParties(trusted));
+      change.getTrustBuilder().addAllParties(trust);
+      change.getDistrustBuilder().addAllParties(distrust);
     }
     if (!caps.isEmpty() || !uncap.isEmpty()) {
-      var all = now.getCaps().toBuilder();
-      caps.forEach((neighbour, cap) -> all.putByNeighbour(neighbour, cap.cents()));
-      for (String party : uncap) {
-        if (!all.containsByNeighbour(party)) {
-          throw Failure.refused(party + " has no cap of its own, so nothing was changed.");
-        }
-        all.removeByNeighbour(party);
-      }
-      change.setCaps(all);
+      caps.forEach(
+          (neighbour, cap) -> change.getCapBuilder().putByNeighbour(neighbour, cap.cents()));
+      change.getUncapBuilder().addAllParties(uncap);
     }
     if (!rebalance.isEmpty()) {
       change
@@ -220,7 +205,8 @@ public final class PolicyCommand implements Runnable {
     return change.hasRenew()
         || change.hasBudget()
         || change.hasNeighbourCap()
-        || change.hasCaps()
+        || change.hasCap()
+        || change.hasUncap()
         || change.hasUnarmedCap()
         || change.hasSilentHubBlocks();
   }

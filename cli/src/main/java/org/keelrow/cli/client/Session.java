@@ -1,8 +1,10 @@
 package org.keelrow.cli.client;
 
 import com.google.protobuf.MessageOrBuilder;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +16,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.AddressFile;
+import org.keelrow.api.Errors;
 import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.KeelrowGrpc.KeelrowBlockingStub;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
@@ -110,6 +115,28 @@ public final class Session {
 
   KeelrowBlockingStub calls() {
     return client().calls();
+  }
+
+  /**
+   * Makes a call that changes something and has no request id.
+   *
+   * @param check says how to learn what became of it, if its answer is lost
+   */
+  <T> T change(Function<KeelrowBlockingStub, T> call, String check) {
+    KeelrowBlockingStub node = calls();
+    screen.effects().sending("It may have happened. " + check);
+    try {
+      T answer = call.apply(node);
+      screen.effects().allDone();
+      return answer;
+    } catch (StatusRuntimeException failure) {
+      ErrorCode code = Errors.codeOf(failure);
+      boolean unknown = code == ErrorCode.UNREACHABLE || code == ErrorCode.INTERNAL;
+      if (!unknown || failure.getCause() instanceof ConnectException) {
+        screen.effects().answered();
+      }
+      throw failure;
+    }
   }
 
   /** Fails at once if the node cannot be reached, or refuses the token. */

@@ -25,6 +25,8 @@ import picocli.CommandLine.Parameters;
 /** Access to a node's API. These need the operator's token. */
 @Command(name = "token", description = "Make, limit and revoke tokens, and see what they did")
 public final class TokenCommands {
+  private static final String CHECK = "See 'keelrow token list'.";
+
   /** What can be set when a token is made, and changed later. */
   static final class Limits {
     @Option(
@@ -73,15 +75,16 @@ public final class TokenCommands {
     // A monitor's token is for the whole node, so the party only says which node.
     boolean monitor = role == AccessToken.Role.MONITOR;
     AccessToken token =
-        session
-            .calls()
-            .createToken(
-                limits
-                    .toToken()
-                    .setParty(monitor ? "" : session.party())
-                    .setRole(role)
-                    .setLabel(label)
-                    .build());
+        session.change(
+            calls ->
+                calls.createToken(
+                    limits
+                        .toToken()
+                        .setParty(monitor ? "" : session.party())
+                        .setRole(role)
+                        .setLabel(label)
+                        .build()),
+            CHECK);
     session.print(
         token,
         screen -> {
@@ -122,7 +125,8 @@ public final class TokenCommands {
       @Parameters(paramLabel = "ID", description = "From 'keelrow token list'") String id,
       @Mixin Limits limits,
       @Mixin Session session) {
-    AccessToken token = session.calls().updateToken(limits.toToken().setId(id).build());
+    AccessToken token =
+        session.change(calls -> calls.updateToken(limits.toToken().setId(id).build()), CHECK);
     session.print(token, screen -> screen.say("Changed token " + id + ". " + termsOf(token)));
   }
 
@@ -178,7 +182,8 @@ public final class TokenCommands {
   void revoke(
       @Parameters(paramLabel = "ID", description = "From 'keelrow token list'") String id,
       @Mixin Session session) {
-    AccessToken token = session.calls().revokeToken(TokenId.newBuilder().setId(id).build());
+    AccessToken token =
+        session.change(calls -> calls.revokeToken(TokenId.newBuilder().setId(id).build()), CHECK);
     session.print(
         token,
         screen -> screen.say("Revoked token " + token.getId() + " of " + token.getParty() + "."));

@@ -26,8 +26,8 @@ public final class Effects {
     unknown = advice;
   }
 
-  /** What was last sent has not happened, and will not. */
-  public void refused() {
+  /** What was last sent has had its answer. */
+  public void answered() {
     unknown = "";
   }
 
@@ -47,6 +47,9 @@ public final class Effects {
   public Failure judge(Failure failure) {
     if (whole) {
       return new Failure(Exit.DONE, done + " It cannot be shown: " + failure.getMessage());
+    }
+    if (failure.exit() == Exit.PENDING) {
+      return new Failure(Exit.PENDING, (done + "\n" + failure.getMessage()).strip());
     }
     String words = (failure.getMessage() + "\n" + done).strip();
     if (!unknown.isEmpty()) {

@@ -79,7 +79,7 @@ public final class Screen {
   }
 
   public Effects effects() {
-    return Effects.of(command);
+    return Effects.of(command.commandLine().getCommandSpec());
   }
 
   private PrintWriter out() {

@@ -36,6 +36,9 @@ public final class ApiServer implements AutoCloseable {
   /** A client cancels each call whose deadline passes. Armeria allows only 400 a minute. */
   private static final int MAX_CANCELS_A_SECOND = 2 * MAX_CALLS_PER_CONNECTION;
 
+  /** Far above the 1 MiB of a stream, so that streams which are held back leave room for others. */
+  private static final int CONNECTION_WINDOW = 1 << 30;
+
   private static final Duration REQUEST_LIMIT = Duration.ofSeconds(30);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
   private static final String CONSOLE_POLICY =
@@ -108,6 +111,7 @@ public final class ApiServer implements AutoCloseable {
                         : null)
             .pingInterval(limits.pingGap())
             .http2MaxResetFramesPerWindow(MAX_CANCELS_A_SECOND, 1)
+            .http2InitialConnectionWindowSize(CONNECTION_WINDOW)
             .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxRequestLength(Gate.LARGEST_MESSAGE)
             .requestTimeout(REQUEST_LIMIT)

@@ -1,6 +1,8 @@
 package org.keelrow.node.api;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.HubOffer;
 import org.keelrow.api.v1.PartyListing;
@@ -22,7 +24,39 @@ final class PolicyMapping {
 
   private PolicyMapping() {}
 
-  static Policy change(Policy policy, PartyPolicy change, Names names) {
+  /** Turns a change's additions and removals into whole lists. */
+  private static PartyPolicy withWholeLists(Policy policy, PartyPolicy edit, Names names) {
+    PartyPolicy.Builder change = edit.toBuilder();
+    if (edit.hasTrust() || edit.hasDistrust()) {
+      Inputs.require(!edit.hasTrusted(), "give trusted, or trust and distrust, but not both");
+      Set<Integer> trusted = new LinkedHashSet<>(policy.trading().trusted());
+      trusted.addAll(names.accounts("trust", edit.getTrust().getPartiesList()));
+      for (String party : edit.getDistrust().getPartiesList()) {
+        Inputs.require(
+            trusted.remove(names.account("distrust", party)),
+            party + " is not among the trusted, so nothing was changed");
+      }
+      change.getTrustedBuilder().addAllParties(trusted.stream().map(names::nameOf).toList());
+    }
+    if (edit.hasCap() || edit.hasUncap()) {
+      Inputs.require(!edit.hasCaps(), "give caps, or cap and uncap, but not both");
+      PartyPolicy.Caps.Builder caps = show(policy, names).getCaps().toBuilder();
+      caps(edit.getCap(), names)
+          .forEach(cap -> caps.putByNeighbour(names.nameOf(cap.neighbour()), cap.cents()));
+      for (String party : edit.getUncap().getPartiesList()) {
+        String name = names.nameOf(names.account("uncap", party));
+        Inputs.require(
+            caps.containsByNeighbour(name),
+            party + " has no cap of its own, so nothing was changed");
+        caps.removeByNeighbour(name);
+      }
+      change.setCaps(caps);
+    }
+    return change.build();
+  }
+
+  static Policy change(Policy policy, PartyPolicy edit, Names names) {
+    PartyPolicy change = withWholeLists(policy, edit, names);
     PartyPolicy next =
         show(policy, names).toBuilder()
             .clearTrusted()

@@ -1,0 +1,11 @@
+# client-7: one change of trust undid another
+
+**Found by** a model that tested that part of 0.5.0.
+
+**How it showed.** `policy --trust` beside `policy --distrust` trusted the party again.
+
+**Cause.** The command line read the list, edited it and sent it whole.
+
+**Fix.** It sends additions and removals, of caps too, which the node applies. A node of 0.5.0 refuses them. The console still sends a whole list when its field is edited.
+
+**Test.** `ExitCodesTest.aChangeOfTrustNamesOnlyWhatItChanges`.
