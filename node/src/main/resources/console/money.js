@@ -49,7 +49,7 @@ async function totals(party) {
     ['Free on the ledger', dollars(ledger.free), `${dollars(ledger.fees_paid)} paid in fees`],
     ['In leases', dollars(BigInt(summary.lent) + BigInt(summary.installing)), `and ${dollars(summary.reserved)} for interest`],
     ['Being recovered', dollars(summary.recovering), `from ${plural(summary.recovering_leases, 'lease')}`],
-    ['In closing channels', dollars(BigInt(summary.closing) + BigInt(summary.owed)), 'on its way to the ledger account'],
+    ['Leaving channels', dollars(BigInt(summary.closing) + BigInt(summary.owed)), 'on its way to the ledger account'],
     ['In handed-off contracts', dollars(summary.in_pots), 'at their stakes'],
     ['In bonds', dollars(ledger.bonded), `${dollars(ledger.bonds_lost)} lost`])];
 }
@@ -102,10 +102,7 @@ export const eventsPanel = (party) =>
     title: 'Latest events',
     async content() {
       const after = Math.max(0, (await shared('GetSummary', { party })).last_event - EVENTS_SHOWN);
-      const query = { party, page_size: EVENTS_SHOWN };
-      // A quiet party may have fewer events left than are shown, and 0 starts at the oldest kept.
-      const { events } = await call('ListEvents', { ...query, after }).catch((error) =>
-        error.code === 'EXPIRED' ? call('ListEvents', query) : Promise.reject(error));
+      const { events } = await call('ListEvents', { party, page_size: EVENTS_SHOWN, after });
       return table(events.reverse(), {
         When: (event) => clock.ago(event.height),
         What: (event) => words(event.kind),

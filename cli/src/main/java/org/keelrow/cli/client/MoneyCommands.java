@@ -76,7 +76,7 @@ public final class MoneyCommands {
     LedgerAccount ledger = summary.getLedger();
     screen.show(
         Table.of(summary.getParty().getName(), ">", "")
-            .row("Free on the ledger", Dollars.of(ledger.getFree()))
+            .row("Free on the ledger", Dollars.of(ledger.getFree()), "the fee reserve is " + Dollars.of(summary.getFeeReserve()))
             .row(
                 "Free in channels",
                 Dollars.of(summary.getFree() - summary.getClosing()),
@@ -93,7 +93,7 @@ public final class MoneyCommands {
                 "Being recovered",
                 Dollars.of(summary.getRecovering()),
                 Words.count(summary.getRecoveringLeases(), "lease"))
-            .row("In closing channels", Dollars.of(summary.getClosing() + summary.getOwed()))
+            .row("Leaving channels", Dollars.of(summary.getClosing() + summary.getOwed()))
             .row("In handed-off contracts", Dollars.of(summary.getInPots()))
             .row("Interest reserves", Dollars.of(summary.getReserved()))
             .row("Bonds", Dollars.of(ledger.getBonded())));

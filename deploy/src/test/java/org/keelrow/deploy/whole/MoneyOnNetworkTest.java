@@ -32,6 +32,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.ApiServer;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
 
@@ -74,13 +75,14 @@ class MoneyOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(summary("alice").getInPots()).isEqualTo(10_000_000);
     assertThat(summary("near").getInPots()).isZero();
 
+    long patience = new Margins(network.node("alice").network().params()).patience();
     for (Lock lock : calls("alice").listMoney(MoneyQuery.getDefaultInstance()).getLocksList()) {
-      if (!lock.getContract().isEmpty() && lock.getWhy().contains("live lease")) {
+      if (lock.getKind() == Lock.Kind.POT || lock.getWhy().contains("live lease")) {
         var staked =
             calls("alice").getContract(ObjectQuery.newBuilder().setId(lock.getContract()).build());
         assertThat(lock.getBackBy())
-            .as("a stake outlives its lease")
-            .isGreaterThan(staked.getMaturity());
+            .as("the other end may be waited for twice after maturity")
+            .isGreaterThan(staked.getMaturity() + 2 * patience);
       }
     }
 

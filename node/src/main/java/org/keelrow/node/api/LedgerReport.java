@@ -54,9 +54,12 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
     int from = query.getFrom().isEmpty() ? 0 : Inputs.date("from", query.getFrom());
     int to = query.getTo().isEmpty() ? Integer.MAX_VALUE : Inputs.date("to", query.getTo());
     FixingBook book = host.directory().fixings();
+    int size = Page.size(query.getPageSize());
+    FixingPlace start = FixingPlace.parse(query.getPageToken());
     List<Status.Fixing> latest =
         (publisher == null ? book.publishers() : Set.of(publisher))
             .stream()
+                .filter(account -> account >= start.publisher())
                 .flatMap(account -> book.of(account).stream())
                 .filter(
                     one ->
@@ -64,15 +67,12 @@ record LedgerReport(Host host, Names names, ViewMapping mapping) {
                             || IndexNames.match(query.getIndex(), one.index()))
                 .filter(one -> one.date() >= from && one.date() <= to)
                 .filter(book::isLatest)
-                .limit(1L + Page.numberAt(query.getPageToken()) + Page.size(query.getPageSize()))
+                .filter(one -> !start.isAfter(FixingPlace.of(one)))
+                .limit(size + 1L)
                 .toList();
-    // Fixings are never removed, so a new one can repeat an entry on the next page but not hide
-    // one.
-    int start = Math.min(Page.numberAt(query.getPageToken()), latest.size());
-    int end = Math.min(start + Page.size(query.getPageSize()), latest.size());
     return FixingPage.newBuilder()
-        .addAllFixings(latest.subList(start, end).stream().map(this::show).toList())
-        .setNextPageToken(end < latest.size() ? Integer.toString(end) : "")
+        .addAllFixings(latest.stream().limit(size).map(this::show).toList())
+        .setNextPageToken(latest.size() > size ? FixingPlace.of(latest.getLast()).token() : "")
         .build();
   }
 

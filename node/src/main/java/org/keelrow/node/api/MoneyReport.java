@@ -29,7 +29,7 @@ final class MoneyReport {
     this.clock = BlockClock.of(host);
   }
 
-  /** Adds what only the first page has: the totals, the bonds and the channels that are closing. */
+  /** Adds what only the first page has: the totals, the bonds and what is leaving channels. */
   MoneyReport withTotals(PartySummary totals) {
     found.setTotals(totals);
     add(
@@ -59,10 +59,16 @@ final class MoneyReport {
 
   private boolean addChannel(ChannelView view) {
     Status.Channel status = view.status();
+    String id = Integer.toString(status.id());
+    add(
+        lock(Lock.Kind.CHANNEL, view.withdrawing())
+            .setId(id)
+            .setWhy("being withdrawn from the channel with " + names.nameOf(view.peer()))
+            .setWaitingFor("the neighbour's signature and a block, or else its expiry"),
+        Math.max(view.withdrawalExpiry(), status.window() == null ? 0 : status.window().end()));
     if (status.isUsable()) {
       return true;
     }
-    String id = Integer.toString(status.id());
     String why =
         because("the channel with " + names.nameOf(view.peer()) + " was claimed", view.reason());
     if (status.window() != null) {

@@ -2,10 +2,12 @@ package org.keelrow.node.api;
 
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.rules.StandardRules;
 
 /**
@@ -35,9 +37,12 @@ record Release(String waitingFor, long backBy) {
     if (lacksRules(contract)) {
       return UNKNOWN;
     }
+    Margins margins = new Margins(params);
+    // The other end may settle at the last moment, and then neither close nor release.
+    long closeOverdue = settledBy(contract, margins) + 2 * margins.stakeWait() + params.window();
     return new Release(
         lease.stage() == LeaseView.Stage.INSTALLING ? lease.waitingFor() : MATURITY,
-        Math.max(lease.backBy(), aloneFrom(maturity(contract), params)));
+        Math.max(lease.backBy(), aloneFrom(aloneFrom(closeOverdue, params) + margins.patience(), params)));
   }
 
   /** For an end's stake in a lease that has been handed off. */
@@ -46,14 +51,28 @@ record Release(String waitingFor, long backBy) {
     if (contract != null && lacksRules(contract)) {
       return UNKNOWN;
     }
-    return contract != null && contract.version().lease().equals(lease.address())
-        ? new Release(MATURITY, aloneFrom(Math.max(height, maturity(contract)), params))
-        : new Release(
-            (lease.status() != null && lease.status().unjudged() != null
-                    ? "the unjudged pot to be judged, and then "
-                    : "")
+    Margins margins = new Margins(params);
+    Status.Lease status = lease.status();
+    boolean unjudged = status != null && status.unjudged() != null;
+    long since = unjudged ? views.judgedBy(lease.waitsFrom()) : lease.waitsFrom();
+    if (status != null && status.window() != null) {
+      since = Math.max(since, status.window().end());
+    }
+    boolean backs = contract != null && contract.version().lease().equals(lease.address());
+    long claimBy =
+        contract == null
+            ? since + margins.patience()
+            : backs
+                ? Math.max(since, settledBy(contract, margins)) + margins.patience()
+                : since + Math.max(margins.patience(), margins.stakeWait());
+    long due = aloneFrom(claimBy, params);
+    return new Release(
+        backs
+            ? MATURITY
+            : (unjudged ? "the unjudged pot to be judged, and then " : "")
                 + "both ends' release of the pot, or else a claim",
-            aloneFrom(height, params));
+        // It is overdue only if this node was away, or the ledger had no room.
+        height <= due ? due : aloneFrom(height + params.window(), params));
   }
 
   static boolean isHub(LeaseView lease) {
@@ -73,9 +92,10 @@ record Release(String waitingFor, long backBy) {
     return TermsMapping.rulesIfKnown(contract.terms()) == null;
   }
 
-  private static long maturity(ContractView contract) {
+  /** Until then the other end is waited for. If it settles, the wait for its release follows. */
+  private static long settledBy(ContractView contract, Margins margins) {
     ContractTerms terms = contract.terms();
-    return StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params());
+    return StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params()) + margins.patience();
   }
 
   /** Alone, an end needs a hand-off's window and then a claim's. */

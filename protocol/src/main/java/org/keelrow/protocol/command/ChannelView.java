@@ -13,6 +13,7 @@ import org.keelrow.protocol.doc.Side;
  * @param signed the latest complete version; null while that is version 0
  * @param free this party's free balance, less a withdrawal that it has signed; 0 once closed
  * @param owed what the closed channel will pay this party if a pending hand-off comes back
+ * @param withdrawing what that withdrawal takes, until it is in a block or expires
  * @param pendingVersions how many versions it has signed that are not complete
  * @param reason why it is closing or closed; otherwise empty
  */
@@ -25,6 +26,8 @@ public record ChannelView(
     long free,
     long peerFree,
     long owed,
+    long withdrawing,
+    long withdrawalExpiry,
     int proxies,
     int pendingVersions,
     String reason) {}

@@ -23,6 +23,7 @@ import org.keelrow.protocol.doc.Verdict;
  * @param backBy the latest height at which the locked money is free, if the ledger has room and
  *     this party renews no more
  * @param reason why it was declined, handed off or voided; otherwise empty
+ * @param waitsFrom the height from which this party counts its waits for the other end
  */
 public record LeaseView(
     Hash address,
@@ -39,6 +40,7 @@ public record LeaseView(
     long locked,
     String waitingFor,
     long backBy,
+    long waitsFrom,
     String reason) {
 
   /** Where a lease is in its life. */

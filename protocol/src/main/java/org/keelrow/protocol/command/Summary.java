@@ -9,7 +9,7 @@ import org.keelrow.protocol.chain.Status;
  * A party's totals, in cents unless they are counts.
  *
  * @param free the sum of its free balances in channels that have not closed
- * @param installing its money in leases that are not armed yet
+ * @param installing what has left its free balances for leases that are not armed yet
  * @param lent its money in armed leases: a hub's principal or an end's stake
  * @param recovering what ended or handed-off leases still owe it in their proxies
  * @param reserved its interest reserves in leases that have not ended
@@ -20,7 +20,7 @@ import org.keelrow.protocol.chain.Status;
  * @param renewals how many it has completed as a first end since it started
  * @param lastEvent the number of its latest event
  * @param trustUsed how much of its limit on trust is at stake or has been lost
- * @param closing the part of {@code free} that is in channels which are being closed
+ * @param closing the part of {@code free} that is being withdrawn, or is in channels which are being closed
  * @param owed what closed channels have been too short to pay it, and may yet pay
  * @param inPots an end's stakes in handed-off leases whose pots have not paid
  * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet

@@ -78,7 +78,7 @@ public final class Party {
         default -> {}
       }
     }
-    machines.channels.takeStatuses();
+    takeChannelsAndBalance();
     early.takeDue(
         height,
         (from, message) -> {
@@ -201,7 +201,7 @@ public final class Party {
    * @param mostDue how many statuses, and records that are due, it may deal with of each kind
    */
   public Effects flush(boolean fresh, int mostInputs, int mostDue) {
-    if (!machines.channels.takeStatuses()) {
+    if (!takeChannelsAndBalance()) {
       return effects();
     }
     machines.contracts.takeStatuses(mostDue);
@@ -214,6 +214,15 @@ public final class Party {
           c.outbox.holdsFastHandOffs() ? machines.leases.hasDue(c.height()) : hasBacklog());
     }
     return effects();
+  }
+
+  /** Says whether the batch had room for all of their statuses. */
+  private boolean takeChannelsAndBalance() {
+    boolean all = machines.channels.takeStatuses();
+    if (all) {
+      machines.account.takeStatus();
+    }
+    return all;
   }
 
   private void work(int mostInputs, int mostDue) {

@@ -62,8 +62,8 @@ final class Summaries {
     for (ChannelFacts channel : machines.channels.all()) {
       if (!channel.status().closed()) {
         long own = channel.ownFree();
-        free += own;
-        closing += channel.isUsable() ? 0 : own;
+        free += own + channel.withdrawing();
+        closing += channel.withdrawing() + (channel.isUsable() ? 0 : own);
         open++;
       }
       owed += channel.owed();

@@ -2,7 +2,9 @@ package org.keelrow.protocol.party.account;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.keelrow.protocol.chain.Item;
@@ -135,6 +137,22 @@ final class LedgerRequests {
       cents += c.params.fee() + price(c, request.items()) + cost(c, last) + reserveFor(c, last);
     }
     return cents;
+  }
+
+  /** The items under way that will pay money out, and how much. */
+  static Map<Item, Long> unpaid(AccountContext c) {
+    Map<Item, Long> unpaid = new LinkedHashMap<>();
+    for (PartyState.LedgerRequest request : c.self.ledgerRequests()) {
+      Item last = request.items().getLast();
+      if (cost(c, last) > 0 && !hasLanded(c, last)) {
+        unpaid.put(last, cost(c, last));
+      }
+    }
+    return unpaid;
+  }
+
+  static boolean hasLanded(AccountContext c, Item item) {
+    return outcome(c, item) >= 0;
   }
 
   static void atBlock(AccountContext c) {

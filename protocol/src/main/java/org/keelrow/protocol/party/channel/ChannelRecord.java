@@ -45,6 +45,7 @@ public final class ChannelRecord {
     ChannelVersion counted =
         applied.isPresent() ? channel.versions.held() : channel.counted.version();
     Amounts free = channel.status().closed() ? Amounts.NONE : channel.free(counted);
+    Withdrawal own = channel.withdrawals.own();
     return new ChannelView(
         channel.status(),
         channel.side,
@@ -54,6 +55,8 @@ public final class ChannelRecord {
         free.of(channel.side),
         free.of(channel.side.other()),
         channel.owed(),
+        channel.withdrawing(),
+        own == null ? 0 : own.expiry(),
         applied.orElse(channel.proxies()),
         channel.versions.pending().size(),
         channel.reason());

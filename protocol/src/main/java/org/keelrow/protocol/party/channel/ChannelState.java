@@ -205,6 +205,11 @@ final class ChannelState extends Stored implements ChannelFacts {
   }
 
   @Override
+  public long withdrawing() {
+    return status.closed() ? 0 : withdrawn(side, withdrawals.own()) - status.withdrawn().of(side);
+  }
+
+  @Override
   public long totalFree() {
     return counted.version().free(status.deposited(), status.withdrawn()).total();
   }

@@ -9,12 +9,14 @@ import org.keelrow.protocol.doc.Verdict;
 /**
  * The money that a party has in one lease, which is what the lease adds to its totals.
  *
+ * @param placed the part of the principal that proxies hold, while the lease is being installed
  * @param hops a bit for each hop whose channel carries it, or is about to
  * @param coversNoFee whether a hub's interest by the end of the term would not pay for a hand-off
  */
 record Exposure(
     LeaseView.Stage stage,
     long principal,
+    long placed,
     long reserve,
     long deadline,
     boolean atRisk,
@@ -25,7 +27,7 @@ record Exposure(
     int hops,
     boolean coversNoFee) {
   static final Exposure NONE =
-      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, false, 0, 0, 0, 0, false);
+      new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, 0, false, false, 0, 0, 0, 0, false);
 
   private static final int EVERY_HOP = -1;
 
@@ -38,7 +40,7 @@ record Exposure(
       long inPot,
       int hops,
       boolean coversNoFee) {
-    this(stage, principal, reserve, deadline, atRisk, true, inPot, 0, 0, hops, coversNoFee);
+    this(stage, principal, 0, reserve, deadline, atRisk, true, inPot, 0, 0, hops, coversNoFee);
   }
 
   static Exposure of(LeaseState lease, Params params) {
@@ -65,8 +67,12 @@ record Exposure(
             && term instanceof LeaseVersion.Active known
             && !UnpaidWork.earnsAFee(params, lease, known, known.deadline());
     if (active == null) {
+      long placed = 0;
+      for (int hop : lease.hops()) {
+        placed += lease.proxy(hop) == null ? 0 : lease.terms.stakes().of(lease.sideOn(hop));
+      }
       return new Exposure(
-          LeaseView.Stage.INSTALLING, principal, reserve, 0, false, 0, EVERY_HOP, coversNoFee);
+          LeaseView.Stage.INSTALLING, principal, placed, reserve, 0, false, true, 0, 0, 0, EVERY_HOP, coversNoFee);
     }
     boolean atRisk =
         !(lease.ending.exit() instanceof Exit.None) || lease.ending.handOffUntil().isPresent();
@@ -103,6 +109,7 @@ record Exposure(
     return new Exposure(
         stage,
         principal,
+        placed,
         reserve,
         deadline,
         atRisk,

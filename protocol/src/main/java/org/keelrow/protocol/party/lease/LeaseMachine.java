@@ -171,6 +171,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
     }
   }
 
+  /** The lease takes its status in the same batch, so that no restart credits the pot again. */
   public void on(PotCredited event) {
     LeaseState lease = requireNonNull(c.leases.get(event.lease()));
     Bookings.money(
@@ -182,6 +183,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
         0,
         event.free(),
         Event.FROM_POT);
+    catchUp(event.lease());
   }
 
   /** Puts the leases whose rounds have not ended on the agenda. */

@@ -16,6 +16,7 @@ final class LeaseTotals {
   final UnpaidWork unpaid;
 
   private long installing;
+  private long placed;
   private long lent;
   private long recovering;
   private long reserved;
@@ -55,6 +56,7 @@ final class LeaseTotals {
     switch (exposure.stage()) {
       case INSTALLING -> {
         installing += sign * exposure.principal();
+        placed += sign * exposure.placed();
         installingLeases += sign;
       }
       case ACTIVE, LEAVING -> {
@@ -87,7 +89,7 @@ final class LeaseTotals {
 
   LeaseFigures figures() {
     return new LeaseFigures(
-        installing,
+        placed,
         lent,
         recovering,
         reserved,

@@ -117,6 +117,7 @@ public final class LeaseViews implements SavedProxies {
         locked,
         waitingFor(lease),
         stage == LeaseView.Stage.ENDED ? 0 : backBy(lease),
+        Math.max(lease.since(), lease.ending.closingSince().orElse(lease.terms.armBy())),
         lease.reason());
   }
 

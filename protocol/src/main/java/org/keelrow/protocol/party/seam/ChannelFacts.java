@@ -32,6 +32,9 @@ public interface ChannelFacts {
   /** What this party has free in the version that counts. */
   long ownFree();
 
+  /** What it has signed away from that in a withdrawal which is in no block yet. */
+  long withdrawing();
+
   /** What both parties have free in the version that counts, by the ledger's withdrawals. */
   long totalFree();
 
