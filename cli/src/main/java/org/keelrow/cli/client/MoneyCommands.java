@@ -76,7 +76,10 @@ public final class MoneyCommands {
     LedgerAccount ledger = summary.getLedger();
     screen.show(
         Table.of(summary.getParty().getName(), ">", "")
-            .row("Free on the ledger", Dollars.of(ledger.getFree()), "the fee reserve is " + Dollars.of(summary.getFeeReserve()))
+            .row(
+                "Free on the ledger",
+                Dollars.of(ledger.getFree()),
+                "the fee reserve is " + Dollars.of(summary.getFeeReserve()))
             .row(
                 "Free in channels",
                 Dollars.of(summary.getFree() - summary.getClosing()),

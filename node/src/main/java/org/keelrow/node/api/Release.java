@@ -42,7 +42,9 @@ record Release(String waitingFor, long backBy) {
     long closeOverdue = settledBy(contract, margins) + 2 * margins.stakeWait() + params.window();
     return new Release(
         lease.stage() == LeaseView.Stage.INSTALLING ? lease.waitingFor() : MATURITY,
-        Math.max(lease.backBy(), aloneFrom(aloneFrom(closeOverdue, params) + margins.patience(), params)));
+        Math.max(
+            lease.backBy(),
+            aloneFrom(aloneFrom(closeOverdue, params) + margins.patience(), params)));
   }
 
   /** For an end's stake in a lease that has been handed off. */
@@ -95,7 +97,8 @@ record Release(String waitingFor, long backBy) {
   /** Until then the other end is waited for. If it settles, the wait for its release follows. */
   private static long settledBy(ContractView contract, Margins margins) {
     ContractTerms terms = contract.terms();
-    return StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params()) + margins.patience();
+    return StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params())
+        + margins.patience();
   }
 
   /** Alone, an end needs a hand-off's window and then a claim's. */

@@ -20,7 +20,8 @@ import org.keelrow.protocol.chain.Status;
  * @param renewals how many it has completed as a first end since it started
  * @param lastEvent the number of its latest event
  * @param trustUsed how much of its limit on trust is at stake or has been lost
- * @param closing the part of {@code free} that is being withdrawn, or is in channels which are being closed
+ * @param closing the part of {@code free} that is being withdrawn, or is in channels which are
+ *     being closed
  * @param owed what closed channels have been too short to pay it, and may yet pay
  * @param inPots an end's stakes in handed-off leases whose pots have not paid
  * @param unjudgedPots how many of its leases have a fast hand-off's pot that is not judged yet

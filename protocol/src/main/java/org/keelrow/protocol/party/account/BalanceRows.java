@@ -42,7 +42,9 @@ final class BalanceRows {
     }
     unbooked = balance;
     for (Status status : block) {
-      if (status instanceof Status.Lease lease && shareOf(lease) > 0 && c.port.awaitsPot(lease.address())) {
+      if (status instanceof Status.Lease lease
+          && shareOf(lease) > 0
+          && c.port.awaitsPot(lease.address())) {
         shares.put(lease.address(), shareOf(lease));
       }
     }

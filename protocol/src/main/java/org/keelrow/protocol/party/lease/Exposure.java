@@ -72,7 +72,18 @@ record Exposure(
         placed += lease.proxy(hop) == null ? 0 : lease.terms.stakes().of(lease.sideOn(hop));
       }
       return new Exposure(
-          LeaseView.Stage.INSTALLING, principal, placed, reserve, 0, false, true, 0, 0, 0, EVERY_HOP, coversNoFee);
+          LeaseView.Stage.INSTALLING,
+          principal,
+          placed,
+          reserve,
+          0,
+          false,
+          true,
+          0,
+          0,
+          0,
+          EVERY_HOP,
+          coversNoFee);
     }
     boolean atRisk =
         !(lease.ending.exit() instanceof Exit.None) || lease.ending.handOffUntil().isPresent();
