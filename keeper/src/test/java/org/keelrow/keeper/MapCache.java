@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
@@ -22,6 +23,8 @@ final class MapCache implements Cache {
   private final Path spareFile =
       Path.of(System.getProperty("java.io.tmpdir"), "copy-" + UUID.randomUUID());
   int fullCopies;
+  volatile boolean acceptsUnsealed;
+  final AtomicInteger askedAboutUnsealed = new AtomicInteger();
   private boolean damaged;
   final List<Map<Blob, Blob>> setAside = new ArrayList<>();
   private long epoch;
@@ -37,6 +40,12 @@ final class MapCache implements Cache {
   @Override
   public byte @Nullable [] watermark() {
     return watermark;
+  }
+
+  @Override
+  public boolean acceptsUnsealed() {
+    askedAboutUnsealed.incrementAndGet();
+    return acceptsUnsealed;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,12 +69,22 @@ class UnsealedLogTest {
   }
 
   @Test
-  void anEmptyDiskTakesOnlyWhatTwoKeepersSendAlike() throws Exception {
+  void anEmptyDiskTakesNothingWithoutItsOperatorAndThenOnlyWhatTwoKeepersSendAlike()
+      throws Exception {
     hold(0, log(9));
     hold(1, log);
     hold(2, log);
 
-    assertThat(restored().records).isEqualTo(diskAfter(ENTRIES).records);
+    MapCache empty = new MapCache();
+    var start = new FutureTask<>(() -> node(empty));
+    Thread.ofPlatform().daemon().start(start);
+    Keepers.await("it has tried", () -> start.isDone() || empty.askedAboutUnsealed.get() > 6);
+    assertThat(start).isNotDone();
+    assertThat(empty.records).isEmpty();
+
+    empty.acceptsUnsealed = true;
+    start.get().close();
+    assertThat(empty.records).isEqualTo(diskAfter(ENTRIES).records);
   }
 
   @Test

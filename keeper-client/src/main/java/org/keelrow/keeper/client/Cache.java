@@ -34,6 +34,11 @@ public interface Cache extends Store {
   /** Whether records that were set aside as damaged are still there. */
   boolean hasDamagedRecords();
 
+  /** Whether the operator has said that the keepers hold this node's records of release 0.4. */
+  default boolean acceptsUnsealed() {
+    return false;
+  }
+
   /** The last epoch that was noted, or 0. */
   long lastEpoch();
 

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes over a log that release 0.4 or an earlier one wrote. Nothing in it is signed, so only what
- * two keepers send alike is believed. It cannot be used to go back: every sealed position is after
- * every unsealed one.
+ * two keepers send alike is believed, and only if the node's disk or its operator says that there
+ * is such a log. It cannot be used to go back: every sealed position is after every unsealed one.
  */
 record Unsealed(Identity node, Cache cache, Restore restore) {
   private static final Logger LOG = LoggerFactory.getLogger(Unsealed.class);
@@ -32,6 +32,11 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
 
   /** Reads up to where both keepers say that the log ends. */
   void from(Source one, Source other, Position head) throws IOException, InterruptedException {
+    if (!isInCache() && !cache.acceptsUnsealed()) {
+      throw new IOException(
+          "it offers unsigned records of release 0.4, and this disk has none. Only if this node last"
+              + " ran 0.4, create the file data/accept-unsealed");
+    }
     if (head.seq() < restore.reached().seq()) {
       throw new IOException("the keepers' log is shorter than the one on this node's disk");
     }

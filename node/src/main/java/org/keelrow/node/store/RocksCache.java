@@ -227,6 +227,11 @@ public final class RocksCache implements Cache, AutoCloseable {
   }
 
   @Override
+  public boolean acceptsUnsealed() {
+    return Files.exists(folder.resolveSibling("accept-unsealed"));
+  }
+
+  @Override
   public long lastEpoch() {
     byte[] stored = get(EPOCH_KEY);
     return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
