@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.quorum.Entry;
@@ -97,6 +100,41 @@ class UntrustedKeepersTest {
     keepers.stop(LIAR);
     keepers.awaitPledged(1, 2);
     assertRestores(disk);
+  }
+
+  /** Keeper 1 and the liar had the save. The liar then shows the same old log as keeper 2. */
+  @Test
+  @ExpectedToFail(
+      value = "the node cannot tell this from a dead keeper",
+      withExceptions = AssertionError.class)
+  void aLiarCannotHideASaveWhileItsHonestHolderIsAway() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(1);
+    }
+    keepers.stop(0, 1, 2);
+    List<Path> without = List.of(keepers.backUp(LIAR), keepers.backUp(1), keepers.backUp(2));
+    keepers.start(0, 1, 2);
+    try (TestNode node = node(disk)) {
+      node.save(1);
+      Keepers.await("all have it", () -> head(LIAR).equals(head(1)) && head(1).equals(head(2)));
+    }
+    keepers.stop(0, 1, 2);
+    Path holding = Files.move(keepers.data(1), folder.resolve("holding"));
+    Files.createDirectory(keepers.data(1));
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.rollBack(keeper, without.get(keeper));
+    }
+    keepers.start(0, 1, 2);
+    keepers.awaitCounting(0, 1, 2);
+    keepers.stop(1);
+    keepers.rollBack(1, holding);
+
+    var start =
+        CompletableFuture.supplyAsync(
+            () -> catchThrowable(() -> assertRestores(disk)), Thread::startVirtualThread);
+    var _ = catchThrowable(() -> start.get(1, TimeUnit.MINUTES));
+    keepers.start(1);
+    assertThat(start.get()).isNull();
   }
 
   @Test

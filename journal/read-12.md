@@ -1,0 +1,19 @@
+# read-12: one dead replica and one restart stop a ledger of three
+
+**Found by** reading the manual of 0.5.0, and then shown by a model that tested this round's code. **It is open.**
+
+**How it showed.** With one replica down, a second was killed and restarted. No block was made until the third was back. Nothing was lost.
+
+**Cause.** A starting replica treats its disk as old, and so needs both others (`Standing`, `Ballot`).
+
+**Why three replicas allow no fix.** Take two histories in which A is silent and B has just started. In the first, B's disk is current and A is dead.
+In the second, A and B confirmed a block that had not reached C, and B then came back on a copy of its disk from just before. B's disk and all that C
+knows are the same in both. If B and C go on in the first, they also go on in the second, and lose a confirmed block to one bad disk.
+
+C can rule the second out only if it has been the leader throughout, since it then knows every entry. It cannot learn that from B, whose old disk
+may have forgotten a vote for A, but it could from unbroken contact with B or A. I did not try that partial remedy. Five replicas do not have the problem.
+
+**Test.** `ReplicatedLogTest.aRestartBesideADeadReplicaDoesNotStopTheLog` is expected to fail. `aBadDiskAndALaggardCannotOutvoteTheOnlyCopy` is the
+second history.
+
+The other half, a contract that freezes when one end is away for four minutes, is by design, and I did not work on it.
