@@ -90,6 +90,7 @@ class ProceduresTest extends OnAMachineTestBase {
     String id = done("alice", deposit(1_000_000)).getId();
     agree(id, charge(id, 2000));
     String old = alice.endpoint().fingerprint().toString();
+    aLostIdentityIsNotReplacedAfterACrash(alice);
     Files.delete(alice.identityFile());
 
     List<String> steps = commandsIn(keelrow("keys new-identity alice").done());
@@ -107,6 +108,20 @@ class ProceduresTest extends OnAMachineTestBase {
     assertThat(contract("alice", id).getValue()).isEqualTo(-2500);
     aRepeatedChangeOnAnOldDiskLosesNothing(alice, oldDisk, id);
     return id;
+  }
+
+  private void aLostIdentityIsNotReplacedAfterACrash(Home alice) throws Exception {
+    Site site = new Site(folder);
+    ProcessHandle process = RunLock.process(site, alice).orElseThrow();
+    Path backup = Files.move(alice.identityFile(), folder.resolve("backup.pem"));
+    process.destroyForcibly();
+    process.onExit().join();
+    keelrow("down").done();
+
+    assertThat(keelrow("keys new-identity alice").failed(1)).contains("not closed in good order");
+
+    Files.move(backup, alice.identityFile());
+    keelrow("up").done();
   }
 
   private void aRepeatedChangeOnAnOldDiskLosesNothing(Home alice, Path oldDisk, String id)

@@ -19,6 +19,7 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
+import org.keelrow.node.CleanStop;
 import org.keelrow.node.IdentityFiles;
 import org.keelrow.node.NodeFiles;
 import org.keelrow.protocol.chain.Block;
@@ -48,6 +49,10 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     Map<Blob, Signer> keys = NodeFiles.signers(config.nodeSettings().keys());
     IdentityFiles files = new IdentityFiles(config.identity());
     boolean repeated = Files.exists(files.next());
+    boolean lost = !Files.exists(files.current()) && !Files.exists(files.previous());
+    if (lost && !repeated && RunLock.process(site, node).isEmpty()) {
+      new CleanStop(config).requireOrWaived();
+    }
     Identity identity = repeated ? Identity.read(files.next()) : Identity.generate();
     Network network = site.genesis().network();
     try (var transport = new Transport(identity, config.proxy(), 1);

@@ -2,6 +2,7 @@ package org.keelrow.keeper;
 
 import java.util.Collections;
 import java.util.List;
+import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.ReplicaState;
 import org.keelrow.ledger.wire.BlockPart;
 import org.keelrow.ledger.wire.Frames;
@@ -23,9 +24,12 @@ record ExitFeed(Hash network, int handOffs) implements FrameHandler {
   public void onFrame(Connection from, byte[] frame) {
     In in = new In(frame);
     long id = Frames.readId(in);
-    if (Frames.readRequest(in, network) instanceof Request.Follow) {
+    if (Frames.readRequest(in, network) instanceof Request.CheckedFollow) {
+      from.send(Frames.reply(id, _ -> {}));
+      var bookmark = new Bookmark(HEIGHT, Hash.ZERO, false);
       for (int first = 0; first < handOffs; first += A_PART) {
-        from.send(Frames.reply(id, part(first, Math.min(first + A_PART, handOffs))));
+        BlockPart part = part(first, Math.min(first + A_PART, handOffs));
+        from.send(Frames.reply(id, out -> out.put(part).put(bookmark)));
       }
     } else {
       from.send(Frames.reply(id, new ReplicaState(ReplicaState.Role.FOLLOWER, HEIGHT)));

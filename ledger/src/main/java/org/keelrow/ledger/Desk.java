@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.BlockSizes;
+import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Held;
 import org.keelrow.ledger.client.Holdings;
 import org.keelrow.ledger.client.Overview;
@@ -22,6 +23,7 @@ import org.keelrow.ledger.feed.Snapshots;
 import org.keelrow.ledger.feed.Subscription;
 import org.keelrow.ledger.raft.ReplicatedLog;
 import org.keelrow.ledger.share.Client;
+import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 import org.keelrow.protocol.chain.Answer;
@@ -31,6 +33,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.rules.Refusal;
 
 /** Works out the reply to each kind of request. */
 final class Desk implements AutoCloseable {
@@ -93,7 +96,12 @@ final class Desk implements AutoCloseable {
                 Held held = find(ledger, subject);
                 return out -> out.maybe(held);
               });
-      case Request.Follow _, Request.Collect _, Request.Return _ ->
+      case Request.AskFollowers(int edition) -> {
+        List<String> names = followers().lacking(edition);
+        yield CompletableFuture.<Writable>completedFuture(
+            out -> names.forEach(out.count(names.size())::text));
+      }
+      case Request.Follow _, Request.CheckedFollow _, Request.Collect _, Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };
   }
@@ -108,7 +116,33 @@ final class Desk implements AutoCloseable {
   }
 
   Subscription subscribe(Connection connection, long requestId, Request.Follow request) {
-    return new Subscription(feed, snapshots, connection, requestId, request);
+    requireHeight(request);
+    return new Subscription(
+        feed, snapshots, connection, part -> Frames.reply(requestId, part), request);
+  }
+
+  Subscription subscribe(Connection connection, long requestId, Request.CheckedFollow request) {
+    requireHeight(request.follow());
+    Bookmark seen = request.seen();
+    Refusal.WRONG_STATE.unless(
+        seen == null || log.mayHold(seen), "the ledger lacks blocks that this follower has seen");
+    connection.send(Frames.reply(requestId, _ -> {}));
+    return new Subscription(
+        feed,
+        snapshots,
+        connection,
+        part -> Frames.reply(requestId, out -> out.put(part).put(log.bookmark())),
+        request.follow());
+  }
+
+  private void requireHeight(Request.Follow request) {
+    Long after = request.after();
+    Refusal.WRONG_STATE.unless(
+        after == null || after <= feed.height(), "the ledger has gone back to an earlier block");
+  }
+
+  Followers followers() {
+    return upgrades.followers();
   }
 
   private CompletableFuture<Writable> read(Function<Ledger, Writable> query) {

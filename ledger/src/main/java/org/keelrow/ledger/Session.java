@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.feed.Subscription;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -65,7 +67,21 @@ final class Session {
           "only the operator may upgrade the ledger, with this replica's own identity");
       Refusal.OVERLOADED.unless(openRequests.get() < MAX_OPEN_REQUESTS, "too many open requests");
       if (request instanceof Request.Follow follow) {
-        follow(id, follow, frame.length);
+        long stream = id;
+        follow(
+            id,
+            follow,
+            Edition.FIRST.number(),
+            frame.length,
+            () -> desk.subscribe(connection, stream, follow));
+      } else if (request instanceof Request.CheckedFollow checked) {
+        long stream = id;
+        follow(
+            id,
+            checked.follow(),
+            checked.edition(),
+            frame.length,
+            () -> desk.subscribe(connection, stream, checked));
       } else {
         answer(id, request, frame.length);
       }
@@ -99,16 +115,22 @@ final class Session {
     };
   }
 
-  private void follow(long id, Request.Follow request, int frameBytes) {
+  private void follow(
+      long id,
+      Request.Follow request,
+      int edition,
+      int frameBytes,
+      Supplier<Subscription> subscribe) {
     Refusal.WRONG_STATE.unless(endStream == null, "this connection already follows");
     Runnable done = allowances.admit(connection.host(), request, frameBytes);
+    desk.followers().add(connection, edition);
     CompletableFuture<Void> synced = desk.sync();
     endStream = () -> synced.whenComplete((_, _) -> done.run());
     synced
         .thenRunAsync(
             () -> {
               if (connection.isOpen()) {
-                subscription = desk.subscribe(connection, id, request);
+                subscription = subscribe.get();
               }
             },
             connection::execute)
@@ -148,6 +170,7 @@ final class Session {
 
   void close() {
     relay.close();
+    desk.followers().remove(connection);
     if (subscription != null) {
       subscription.close();
     }

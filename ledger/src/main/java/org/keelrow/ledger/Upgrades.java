@@ -1,6 +1,8 @@
 package org.keelrow.ledger;
 
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Editions;
@@ -9,8 +11,8 @@ import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.rules.Refusal;
 
-/** Puts the edition of this replica's program in force, once every replica's program has it. */
-record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
+/** Puts the edition of this replica's program in force, once every replica and follower has it. */
+record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain, Followers followers) {
   /** Gives the rules in force afterwards. A repeat changes nothing. */
   CompletableFuture<Status.Rules> upgrade() {
     Edition wanted = chain.editions().supported();
@@ -21,7 +23,28 @@ record Upgrades(ReplicaLinks links, ReplicatedLog<?> log, Chain chain) {
                     seat ->
                         links.editionsAt(seat).handle((theirs, _) -> require(seat, theirs, wanted)))
                 .toArray(CompletableFuture[]::new))
+        .thenRunAsync(() -> requireFollowers(wanted.number()), Thread::startVirtualThread)
         .thenApplyAsync(_ -> adopt(wanted), Thread::startVirtualThread);
+  }
+
+  /** A follower that cannot read an edition's blocks would stop at its first. */
+  private void requireFollowers(int edition) {
+    if (edition <= chain.rules().edition().number()) {
+      return;
+    }
+    var behind = new TreeSet<>(followers.lacking(edition));
+    for (int seat : links.others()) {
+      try {
+        behind.addAll(links.followersLacking(seat, edition).join());
+      } catch (CompletionException silentOrOlder) {
+        throw Refusal.WRONG_STATE.because(
+            "replica " + seat + " does not say who follows it; start it with this release");
+      }
+    }
+    Refusal.WRONG_STATE.unless(
+        behind.isEmpty(),
+        "nodes or keepers of an earlier release still follow the ledger: "
+            + String.join(", ", behind));
   }
 
   private static Editions require(int seat, @Nullable Editions theirs, Edition wanted) {

@@ -18,9 +18,13 @@ public final class Disks {
   }
 
   public static void backUp(Path data) throws IOException {
+    copy(data, backup(data));
+  }
+
+  public static void copy(Path data, Path to) throws IOException {
     try (Stream<Path> files = Files.walk(data)) {
       for (Path file : files.toList()) {
-        Files.copy(file, backup(data).resolve(data.relativize(file)));
+        Files.copy(file, to.resolve(data.relativize(file)));
       }
     }
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +19,14 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.wire.BlockPart;
+import org.keelrow.ledger.wire.Caller;
+import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
@@ -94,6 +100,27 @@ class UpgradeTest {
         Await.until(
             "the transfer",
             () -> TestNetwork.balance(mended, 1).free() == TestNetwork.BALANCE + 110);
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "it follows replica {0}")
+  @ValueSource(ints = {0, 2})
+  void theRulesStayWhileAFollowerOfAnEarlierReleaseIsConnected(int followed) throws Exception {
+    try (TestNetwork net = stored()) {
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+      try (var old = new Caller(net.transport, net.seats.get(followed), net.network.id())) {
+        var follow = new Request.Follow(List.of(), null);
+        Await.until("it connects", old::isConnected);
+        old.call(follow, BlockPart::read, Duration.ofMinutes(1)).get();
+
+        assertThatThrownBy(() -> upgrade(net))
+            .hasMessageContaining("earlier release still follow")
+            .hasMessageContaining(net.transport.identity().fingerprint().brief());
+        assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
       }
     }
   }

@@ -27,6 +27,11 @@ public record IdentityFiles(Path current) {
     return current.resolveSibling("previous-identity.pem");
   }
 
+  /** By making this file, the operator lets one change go on from a disk that may lack records. */
+  Path acceptLoss() {
+    return current.resolveSibling("accept-loss");
+  }
+
   /** Every identity that was replaced, oldest first. */
   public Set<Fingerprint> earlier() {
     Set<Fingerprint> all = new LinkedHashSet<>();
@@ -64,6 +69,7 @@ public record IdentityFiles(Path current) {
       retire(previous());
     }
     try {
+      Files.deleteIfExists(acceptLoss());
       Files.delete(next());
       PlainFiles.syncFolder(current.resolveSibling("."));
     } catch (IOException e) {

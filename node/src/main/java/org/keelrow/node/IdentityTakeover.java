@@ -32,11 +32,14 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
           "has no records, and only the old identity can read those at the keepers. Restore this"
               + " folder, or the old identity as "
               + files().previous());
+    } else {
+      new CleanStop(config).requireOrWaived();
     }
   }
 
   /** The log is open. */
   void finish() {
+    new CleanStop(config).forget();
     if (files().isChangingTo(transport.identity())) {
       files().endChange();
     }

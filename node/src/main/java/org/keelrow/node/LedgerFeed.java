@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.ledger.client.Following;
 import org.keelrow.ledger.client.LedgerClient;
@@ -42,6 +44,7 @@ final class LedgerFeed implements Follower {
   private final Directory directory;
   private final List<Shard> shards;
   private final Sentry sentry;
+  private final BookmarkFile bookmarks;
   private final BiFunction<Integer, Signer, Setup> setups;
   private final Map<Integer, Shard> hosted;
 
@@ -71,6 +74,7 @@ final class LedgerFeed implements Follower {
       Set<Integer> followed,
       Store store,
       Sentry sentry,
+      BookmarkFile bookmarks,
       Map<Blob, Signer> signers,
       BiFunction<Integer, Signer, Setup> setups) {
     this.self = self;
@@ -81,6 +85,7 @@ final class LedgerFeed implements Follower {
     this.followed = followed;
     this.first = new StartingSnapshot(store, directory, followed::contains);
     this.sentry = sentry;
+    this.bookmarks = bookmarks;
     this.unhosted = new HashMap<>(signers);
     this.setups = setups;
   }
@@ -107,6 +112,16 @@ final class LedgerFeed implements Follower {
 
   Duration lag() {
     return Duration.ofNanos(ViewClock.now() - currentAsOfNanos);
+  }
+
+  @Override
+  public @Nullable Bookmark earlierBookmark() {
+    return bookmarks.latest();
+  }
+
+  @Override
+  public void onBookmark(Bookmark bookmark) {
+    bookmarks.keep(bookmark);
   }
 
   @Override

@@ -120,7 +120,8 @@ public final class Node implements Host, AutoCloseable {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));
     }
     this.checkup = new Checkup(this, this::submitOwn, saver, peers, signers.size());
-    problems.watch(cache.damage()::problem);
+    var bookmarks = new BookmarkFile(config.data());
+    problems.watch(cache.damage()::problem).watch(bookmarks::problem);
 
     this.feed =
         new LedgerFeed(
@@ -131,6 +132,7 @@ public final class Node implements Host, AutoCloseable {
             followed,
             store,
             new Sentry(store, this::toLedger),
+            bookmarks,
             signers,
             (account, signer) ->
                 new Setup(
@@ -296,7 +298,7 @@ public final class Node implements Host, AutoCloseable {
 
   @Override
   public void close() throws InterruptedException {
-    state.set(State.STOPPED);
+    State was = state.getAndSet(State.STOPPED);
     archiver.stop();
     checkup.close();
     ledger.close();
@@ -304,6 +306,10 @@ public final class Node implements Host, AutoCloseable {
     saver.close();
     transport.close();
     store.close();
+    if (was == State.LOADING || was == State.SERVING) {
+      cache.sync();
+      new CleanStop(config).note();
+    }
     cache.close();
   }
 

@@ -1,6 +1,7 @@
 package org.keelrow.ledger.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 
@@ -30,4 +31,15 @@ public interface Follower {
    * Comes several times in each third of a window while a quorum can be reached.
    */
   default void onCurrent(long asOfNanos) {}
+
+  /** The last bookmark that it was given in an earlier run, if it keeps them. */
+  default @Nullable Bookmark earlierBookmark() {
+    return null;
+  }
+
+  /**
+   * Comes before the statuses that it covers. While the latest is {@linkplain Bookmark#denied
+   * denied}, the follower gets no block and is not told that it is current.
+   */
+  default void onBookmark(Bookmark bookmark) {}
 }

@@ -15,6 +15,7 @@ import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -29,6 +30,7 @@ public final class Following implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
   private static final long STREAM_ID = 0;
   private static final long PROBE_ID = 1;
+  private static final long CHECKED_STREAM_ID = 2;
   private static final long WAKE_MS = 25;
   private static final long RETRY_MS = 50;
   private static final int PROBES_PER_THIRD = 8;
@@ -54,6 +56,7 @@ public final class Following implements AutoCloseable {
   // Used by the thread only.
   private long height;
   private int failures;
+  private @Nullable Bookmark bookmark;
 
   Following(
       Transport transport,
@@ -65,6 +68,7 @@ public final class Following implements AutoCloseable {
     this.replicas = replicas;
     this.network = network;
     this.follower = follower;
+    this.bookmark = follower.earlierBookmark();
     this.all = accounts == null;
     if (accounts != null) {
       this.accounts.addAll(accounts);
@@ -129,6 +133,13 @@ public final class Following implements AutoCloseable {
     }
   }
 
+  private void keep(Bookmark next) {
+    if (!next.equals(bookmark)) {
+      bookmark = next;
+      follower.onBookmark(next);
+    }
+  }
+
   /** The stream from one replica, over a connection of its own. */
   private final class Session {
     private final int replica;
@@ -136,7 +147,9 @@ public final class Following implements AutoCloseable {
     private final Inbox inbox;
     private final Freshness freshness;
     private final CompletableFuture<Void> covering;
+    private final Request.Follow request;
     private List<Status> statuses = new ArrayList<>();
+    private boolean accepted;
     private boolean midBlock;
     private boolean streaming;
     private long lastPartNanos = ViewClock.now();
@@ -152,8 +165,10 @@ public final class Following implements AutoCloseable {
         this.covering = covered;
         List<Integer> wanted = followsAll() ? null : List.copyOf(accounts);
         Long after = covering.isDone() ? height : null;
-        link.send(Frames.request(STREAM_ID, network.id(), new Request.Follow(wanted, after)));
+        this.request = new Request.Follow(wanted, after);
       }
+      var checked = new Request.CheckedFollow(request, Edition.LATEST, bookmark);
+      link.send(Frames.request(CHECKED_STREAM_ID, network.id(), checked));
     }
 
     void run() throws IOException, InterruptedException {
@@ -169,7 +184,7 @@ public final class Following implements AutoCloseable {
         } else if (withholdsBlocks()) {
           throw new IOException("it does not send the blocks that it confirms");
         }
-        if (covering.isDone() && covering.equals(covered)) {
+        if (accepted && covering.isDone() && covering.equals(covered)) {
           freshness.delivered(height).ifPresent(follower::onCurrent);
         }
       }
@@ -190,11 +205,16 @@ public final class Following implements AutoCloseable {
       BlockPart part;
       List<Status> arrived = new ArrayList<>();
       try {
-        if (Frames.readId(in) == PROBE_ID) {
+        long id = Frames.readId(in);
+        if (id == PROBE_ID) {
           onProbeAnswered(Frames.readResult(in, ReplicaState::read));
           return;
         }
-        part = Frames.readResult(in, BlockPart::read);
+        if (id == CHECKED_STREAM_ID && !accepted) {
+          onVerdict(in);
+          return;
+        }
+        part = Frames.readResult(in, id == STREAM_ID ? BlockPart::read : this::readBookmarked);
         for (In encoded = new In(part.statuses()); !encoded.isDone(); ) {
           arrived.add(Status.read(encoded));
         }
@@ -221,6 +241,34 @@ public final class Following implements AutoCloseable {
         follower.onBlock(block);
         covering.complete(null);
       }
+    }
+
+    private BlockPart readBookmarked(In in) {
+      BlockPart part = BlockPart.read(in);
+      keep(Bookmark.read(in));
+      return part;
+    }
+
+    private void onVerdict(In in) throws IOException {
+      Bookmark seen = bookmark;
+      try {
+        var _ = Frames.readResult(in, In::isDone);
+        if (seen != null) {
+          keep(seen.withDenied(false));
+        }
+      } catch (Refused why) {
+        if (seen != null && seen.denied()) {
+          throw new IOException(why.getMessage(), why);
+        } else if (seen != null && why.code() == Refusal.WRONG_STATE) {
+          LOG.error("No longer following the ledger, since {}", why.detail());
+          keep(seen.withDenied(true));
+          throw new IOException(why.getMessage(), why);
+        } else if (why.code() != Refusal.INVALID) {
+          throw why;
+        }
+        link.send(Frames.request(STREAM_ID, network.id(), request));
+      }
+      accepted = true;
     }
 
     private void onProbeAnswered(ReplicaState state) {

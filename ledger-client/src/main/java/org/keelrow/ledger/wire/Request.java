@@ -2,6 +2,7 @@ package org.keelrow.ledger.wire;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Subject;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -17,7 +18,7 @@ public sealed interface Request extends Writable {
           new Submit(
               in.choice(Traffic.values()),
               in.list(Submit.MAX_COUNT, i -> Blob.read(i, Frames.MAX_CLIENT_BYTES)));
-      case 2 -> new Follow(in.maybe(i -> i.list(Follow.MAX_ACCOUNTS, In::id)), in.maybe(In::count));
+      case 2 -> Follow.read(in);
       case 3 -> new Probe();
       case 4 -> new LookUp(Subject.read(in));
       case 5 -> new Survey();
@@ -31,6 +32,8 @@ public sealed interface Request extends Writable {
       case 13 -> new Collect();
       case 14 -> new Return(in.count(), in.maybe(i -> Blob.read(i, Frames.MAX_BYTES)));
       case 15 -> new AskSeats();
+      case 16 -> new CheckedFollow(Follow.read(in), in.id(), in.maybe(Bookmark::read));
+      case 17 -> new AskFollowers(in.id());
       default -> throw new Malformed("unknown request");
     };
   }
@@ -60,9 +63,17 @@ public sealed interface Request extends Writable {
      */
     public static final int WITHOUT_DIRECTORY = Integer.MAX_VALUE;
 
+    private static Follow read(In in) {
+      return new Follow(in.maybe(i -> i.list(MAX_ACCOUNTS, In::id)), in.maybe(In::count));
+    }
+
     @Override
     public void write(Out out) {
-      out.u8(2).flag(accounts != null);
+      writeFields(out.u8(2));
+    }
+
+    private void writeFields(Out out) {
+      out.flag(accounts != null);
       if (accounts != null) {
         out.counts(accounts);
       }
@@ -70,6 +81,21 @@ public sealed interface Request extends Writable {
       if (after != null) {
         out.count(after);
       }
+    }
+  }
+
+  /**
+   * The same as {@link Follow}, if the ledger has the history that the follower has seen. The first
+   * reply is empty, and says that it has. Each later one is a {@link BlockPart} and a bookmark. The
+   * refusal is {@code WRONG_STATE} if it has not, and {@code INVALID} from 0.5.0 or earlier.
+   *
+   * @param edition the latest that the follower's program can read
+   */
+  record CheckedFollow(Follow follow, int edition, @Nullable Bookmark seen) implements Request {
+    @Override
+    public void write(Out out) {
+      follow.writeFields(out.u8(16));
+      out.count(edition).maybe(seen);
     }
   }
 
@@ -155,6 +181,14 @@ public sealed interface Request extends Writable {
 
   /** Only replicas may send these. */
   sealed interface AmongReplicas extends Request {}
+
+  /** The names of some of the replica's followers that cannot read this edition. */
+  record AskFollowers(int edition) implements AmongReplicas {
+    @Override
+    public void write(Out out) {
+      out.u8(17).count(edition);
+    }
+  }
 
   /** A call of the replicated log that could not be sent by dialling, if there is one. */
   record Collect() implements AmongReplicas {

@@ -3,10 +3,10 @@ package org.keelrow.ledger.feed;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.share.Client;
 import org.keelrow.ledger.wire.BlockPart;
-import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Connection;
 
@@ -17,7 +17,7 @@ public final class Subscription implements AutoCloseable {
   private final Feed feed;
   private final Snapshots snapshots;
   private final Connection connection;
-  private final long requestId;
+  private final Function<BlockPart, byte[]> framing;
   private final @Nullable IntSet accounts;
 
   /** The last block sent in full. */
@@ -31,12 +31,12 @@ public final class Subscription implements AutoCloseable {
       Feed feed,
       Snapshots snapshots,
       Connection connection,
-      long requestId,
+      Function<BlockPart, byte[]> framing,
       Request.Follow request) {
     this.feed = feed;
     this.snapshots = snapshots;
     this.connection = connection;
-    this.requestId = requestId;
+    this.framing = framing;
     this.accounts = request.accounts() == null ? null : new IntOpenHashSet(request.accounts());
     this.sent = request.after() == null ? NOTHING_YET : request.after();
     feed.add(this);
@@ -65,7 +65,7 @@ public final class Subscription implements AutoCloseable {
         return; // A snapshot is taken from a state that may not be agreed yet.
       }
       BlockPart part = sending.next();
-      connection.send(Frames.reply(requestId, part));
+      connection.send(framing.apply(part));
       if (part.last()) {
         sent = part.height();
         sending = null;

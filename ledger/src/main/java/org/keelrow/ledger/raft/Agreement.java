@@ -36,6 +36,7 @@ final class Agreement<R> {
   private final Checkpoints checkpoints;
   private final Path storage;
   private final LastAgreed beforeStart;
+  private volatile LastAgreed last;
 
   // Guarded by this.
   private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
@@ -60,6 +61,7 @@ final class Agreement<R> {
     this.checkpoints = checkpoints;
     this.storage = storage;
     this.beforeStart = LastAgreed.read(storage);
+    this.last = beforeStart;
   }
 
   void applied(long index, Hash running, R result) {
@@ -91,6 +93,11 @@ final class Agreement<R> {
         .whenComplete((_, _) -> forget(index))
         .exceptionallyCompose(
             _ -> CompletableFuture.failedFuture(new IOException("no majority confirms its state")));
+  }
+
+  /** It covers all that has been released to clients. */
+  LastAgreed last() {
+    return last;
   }
 
   private synchronized void forget(long index) {
@@ -142,8 +149,9 @@ final class Agreement<R> {
       if (entry.index <= agreed || closed || standing.halted() != null) {
         return;
       }
+      last = new LastAgreed(entry.index, entry.running);
       try {
-        new LastAgreed(entry.index, entry.running).write(storage);
+        last.write(storage);
       } catch (IOException e) {
         standing.diskFailed(e);
         return;

@@ -198,6 +198,7 @@ final class Applier<R> extends BaseStateMachine {
 
   private void restoreLatest() throws IOException {
     requireNonNull(received).syncName();
+    digests.jump();
     // No snapshot of its own is put in place meanwhile.
     synchronized (checkpoints) {
       SingleFileSnapshotInfo latest = checkpoints.snapshots.loadLatestSnapshot();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.keelrow.protocol.codec.In;
@@ -63,6 +64,18 @@ final class Digests {
     if (asked != null) {
       asked.complete(digest);
     }
+  }
+
+  /** A snapshot has replaced the state, so the next entry will not follow the last. */
+  synchronized void jump() {
+    running.clear();
+  }
+
+  /** Whether that entry gave that digest, unless it is too old to tell. */
+  synchronized Optional<Boolean> gave(long index, Hash digest) {
+    return running.floorKey(index) == null
+        ? Optional.empty()
+        : Optional.of(digest.equals(running.get(index)));
   }
 
   synchronized void add(StateDigest state) {

@@ -19,6 +19,7 @@ final class LogFolder {
 
   private final Path storage;
   private final Path damaged;
+  private final Path blank;
 
   /**
    * @param alone whether there is no other replica to mend a damaged log from
@@ -26,7 +27,11 @@ final class LogFolder {
   LogFolder(Path folder, UUID network, boolean alone) throws IOException {
     this.storage = folder.resolve(network.toString());
     this.damaged = folder.resolve("damaged");
+    this.blank = folder.resolve("blank");
     refuseOtherLogs(folder);
+    if (!Files.exists(storage.resolve("current"))) {
+      PlainFiles.write(blank, new byte[0]);
+    }
     prepare(folder, alone);
   }
 
@@ -96,6 +101,21 @@ final class LogFolder {
 
   boolean isMending() {
     return Files.exists(damaged);
+  }
+
+  /** Whether it began empty, and has neither caught up since nor found the whole ledger new. */
+  boolean isBlank() {
+    return Files.exists(blank);
+  }
+
+  void noLongerBlank() {
+    try {
+      if (Files.deleteIfExists(blank)) {
+        SnapshotFile.sync(blank.resolveSibling("."));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}", blank, e);
+    }
   }
 
   /** The replica again holds everything that it can have acknowledged. */

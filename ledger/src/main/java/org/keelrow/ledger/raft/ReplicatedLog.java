@@ -26,6 +26,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.net.Problem;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Writable;
@@ -78,6 +79,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     if (data.isMending()) {
       standing.damaged();
     }
+    if (data.isBlank()) {
+      standing.blank();
+    }
     var rpc = new PeerRpc(peers, standing, delays);
     var checkpoints = new Checkpoints(data.storage(), entriesPerSnapshot, digests, standing);
     this.agreement =
@@ -124,6 +128,9 @@ public final class ReplicatedLog<R> implements AutoCloseable {
           .filter(peer -> peer != peers.self())
           .forEach(peer -> askTerm(peer, early ? standing::heardEarly : standing::heard));
       Thread.sleep(RETRY_MS);
+    }
+    if (!standing.isDamaged()) {
+      data.noLongerBlank();
     }
     return true;
   }
@@ -190,6 +197,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private synchronized void noteCaughtUp() {
     if (standing.inDoubt()) {
       data.mended();
+      data.noLongerBlank();
       standing.caughtUp();
       LOG.info("Replica {} has caught up", peers.self());
     }
@@ -198,6 +206,17 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   /** Completes when a majority shares all that can have been read from the machine so far. */
   public CompletableFuture<Void> agreedSoFar() {
     return agreement.on(applier.begun());
+  }
+
+  /** Stands for all that clients can have been shown. An {@link #append} must have succeeded. */
+  public Bookmark bookmark() {
+    LastAgreed last = agreement.last();
+    return new Bookmark(last.index(), last.running(), false);
+  }
+
+  /** Whether this log can be the one that gave a bookmark before the last {@link #append} began. */
+  public boolean mayHold(Bookmark seen) {
+    return digests.gave(seen.entry(), seen.digest()).orElse(!seen.denied());
   }
 
   private record Proposal(long term, CompletableFuture<byte[]> reply) {}
@@ -275,7 +294,8 @@ public final class ReplicatedLog<R> implements AutoCloseable {
       return Problem.fault("disk_stalled", "has waited too long for its disk to sync the log");
     }
     if (standing.isDamaged()) {
-      return Problem.waitingFor("mending", "a quorum to copy from, since its files were damaged");
+      return Problem.waitingFor(
+          "mending", "a quorum to copy from, since its files were damaged or lost");
     }
     if (standing.inDoubt()) {
       return Problem.waitingFor("replicas", "a quorum, to catch up from");

@@ -33,6 +33,7 @@ final class Standing {
   private final BitSet heard = new BitSet();
   private final BitSet heardEarly = new BitSet();
   private long highestTerm;
+  private boolean blank;
   private volatile long abstainsUntilNanos = System.nanoTime();
   private volatile boolean caughtUp;
   private volatile boolean damaged;
@@ -49,7 +50,7 @@ final class Standing {
   synchronized void heard(int peer, long term) {
     if (!knowsTerms()) {
       heard.set(peer);
-      highestTerm = Math.max(highestTerm, term);
+      note(term);
     }
   }
 
@@ -60,8 +61,20 @@ final class Standing {
   synchronized void heardEarly(int peer, long term) {
     if (!knowsTerms()) {
       heardEarly.set(peer);
-      highestTerm = Math.max(highestTerm, term);
+      note(term);
     }
+  }
+
+  private void note(long term) {
+    highestTerm = Math.max(highestTerm, term);
+    if (blank && term > 0) {
+      damaged();
+    }
+  }
+
+  /** Its disk was empty. Unless the whole ledger is new, that is as bad as a damaged one. */
+  synchronized void blank() {
+    blank = true;
   }
 
   synchronized boolean knowsTerms() {

@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.share.Client;
+import org.keelrow.ledger.wire.Frames;
 import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.Address;
 import org.keelrow.net.Connection;
@@ -38,7 +39,13 @@ class StalledFollowerTest {
               Address.loopback(0),
               _ -> true,
               (from, _) -> {
-                var _ = new Subscription(feed, snapshots, from, 1, new Request.Follow(null, 0L));
+                var _ =
+                    new Subscription(
+                        feed,
+                        snapshots,
+                        from,
+                        part -> Frames.reply(1, part),
+                        new Request.Follow(null, 0L));
                 served.complete(from);
               });
       transport

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.Await;
 import org.keelrow.ledger.Disks;
 
@@ -216,6 +217,49 @@ class ReplicatedLogTest {
   private static List<String> filesOf(Path data) throws Exception {
     try (Stream<Path> files = Files.walk(data)) {
       return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  @Test
+  void twoEmptyReplicasJoinAnOldThirdOnlyOnceTheyAreGivenItsFiles() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      group.write(0, "early");
+      group.settle();
+      group.read(2);
+      group.stop(2);
+      group.write(0, "acknowledged");
+      group.stop(0, 1);
+      Disks.wipe(group.data(0));
+      Disks.wipe(group.data(1));
+      group.start(0, 1, 2);
+      assertThat(group.answers(2) || group.answers(0)).isFalse();
+
+      group.stop(0, 1);
+      group.start(0, 1);
+      Await.until("both say why", () -> (group.cause(0) + group.cause(1)).equals("mendingmending"));
+      assertThat(group.answers(2)).isFalse();
+
+      group.stop(0, 1, 2);
+      for (int empty = 0; empty < 2; empty++) {
+        Disks.wipe(group.data(empty));
+        Disks.copy(group.data(2), group.data(empty));
+      }
+      group.start(0, 1, 2);
+      assertThat(group.read(0)).containsExactly("early");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a current disk cannot be told from an old one",
+      withExceptions = AssertionError.class)
+  void aRestartBesideADeadReplicaDoesNotStopTheLog() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      group.settle();
+      group.stop(0, 1);
+      group.start(1);
+
+      assertThat(group.answers(2) || group.answers(1)).isTrue();
     }
   }
 }

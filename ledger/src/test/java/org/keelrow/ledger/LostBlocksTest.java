@@ -1,0 +1,79 @@
+package org.keelrow.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.ledger.client.Bookmark;
+import org.keelrow.ledger.client.ViewClock;
+import org.keelrow.protocol.chain.Item;
+
+/** A ledger goes on from an old disk, which lacks a transfer that a follower has seen. */
+class LostBlocksTest {
+  @TempDir Path folder;
+
+  private static final class Remembering extends Recorder {
+    volatile @Nullable Bookmark bookmark;
+
+    @Override
+    public @Nullable Bookmark earlierBookmark() {
+      return bookmark;
+    }
+
+    @Override
+    public void onBookmark(Bookmark next) {
+      bookmark = next;
+    }
+
+    boolean isDenied() {
+      return requireNonNull(bookmark).denied();
+    }
+  }
+
+  @Test
+  void itIsNotFollowedEvenOnceItIsHigherAndTheRightDiskIsFollowedAgain() throws Exception {
+    try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(100, 60))) {
+      try (var _ = new LedgerServer(net.config(0))) {
+        net.settle();
+      }
+      Disks.backUp(net.data(0));
+      var running = new Remembering();
+      try (var _ = new LedgerServer(net.config(0))) {
+        net.client.followAll(running);
+        net.client.submit(net.tx(0, new Item.Transfer(0, 1, 10))).get();
+        Await.until(
+            "the transfer", () -> TestNetwork.balance(net.client, 1).free() > TestNetwork.BALANCE);
+        running.awaitCurrent();
+      }
+      var restarted = new Remembering();
+      restarted.bookmark = running.bookmark;
+      Disks.copy(net.data(0), folder.resolve("right"));
+      Disks.rollBack(net.data(0));
+
+      long wentBack = ViewClock.now();
+      try (var _ = new LedgerServer(net.config(0))) {
+        Await.until("the running follower notices", running::isDenied);
+        long seen = running.height();
+        Await.until("the ledger is higher", () -> net.client.height().get() > seen + 10);
+        net.client.followAll(restarted);
+        Await.until("the restarted follower notices", restarted::isDenied);
+
+        assertThat(running.height()).isEqualTo(seen);
+        assertThat(running.claims).noneMatch(claim -> claim.asOfNanos() - wentBack > 0);
+        assertThat(restarted.seen).isEmpty();
+        assertThat(restarted.claims).isEmpty();
+      }
+
+      Disks.wipe(net.data(0));
+      Disks.copy(folder.resolve("right"), net.data(0));
+      try (var _ = new LedgerServer(net.config(0))) {
+        running.awaitCurrent();
+        restarted.awaitCurrent();
+        assertThat(running.isDenied() || restarted.isDenied()).isFalse();
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.keelrow.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.keelrow.net.ConfigException;
+import org.keelrow.net.PlainFiles;
+import org.keelrow.net.ProcessConfig;
+
+/**
+ * Whether a node's disk held all that the node had confirmed when it last stopped. After a crash it
+ * may not, and only the identity that saved the rest can read that at the keepers.
+ */
+public record CleanStop(ProcessConfig config) {
+  /** Throws unless the disk may begin a new log without a look at the keepers' copy. */
+  public void requireOrWaived() {
+    Path waiver = new IdentityFiles(config.identity()).acceptLoss();
+    if (!Files.exists(file()) && !Files.exists(waiver)) {
+      throw new ConfigException(
+          config.data(),
+          "was not closed in good order, so it may lack confirmed records that only the old"
+              + " identity can read at the keepers. Restore that identity. To go on without those"
+              + " records, and risk signing from old versions, create the file "
+              + waiver);
+    }
+  }
+
+  /** The disk must be synced. */
+  void note() {
+    PlainFiles.write(file(), new byte[0]);
+  }
+
+  /** Comes before the node confirms anything. */
+  void forget() {
+    try {
+      Files.deleteIfExists(file());
+      PlainFiles.syncFolder(config.data());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete " + file(), e);
+    }
+  }
+
+  private Path file() {
+    return config.data().resolve("stopped-cleanly");
+  }
+}
