@@ -1,5 +1,8 @@
 package org.keelrow.keeper.damage;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
+import java.nio.channels.ClosedChannelException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -24,6 +27,8 @@ import org.slf4j.LoggerFactory;
 public record Damage(Path data) {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
   private static final String NOTE = "damage.txt";
+  private static final int READS = 6;
+  private static final long FIRST_PAUSE_MS = 50;
   private static final Pattern UNREADABLE =
       Pattern.compile("No such file or directory|Input/output error");
   private static final Pattern WRITING =
@@ -37,6 +42,31 @@ public record Damage(Path data) {
 
     public Found(String message) {
       super(message);
+    }
+  }
+
+  /** A read from a file. */
+  public interface Read<T extends @Nullable Object> {
+    T get() throws IOException;
+  }
+
+  /**
+   * Shared storage can fail a read at every keeper at once, so only one that goes on failing is
+   * damage.
+   */
+  public static <T extends @Nullable Object> T read(Path file, Read<T> read) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return read.get();
+      } catch (ClosedChannelException stopping) {
+        throw stopping;
+      } catch (IOException e) {
+        if (tries == READS) {
+          throw new Found(file + " cannot be read: " + e.getMessage());
+        }
+        LOG.warn("Cannot read {}, and will try again: {}", file, e.getMessage());
+        LockSupport.parkNanos(Duration.ofMillis(FIRST_PAUSE_MS << tries).toNanos());
+      }
     }
   }
 

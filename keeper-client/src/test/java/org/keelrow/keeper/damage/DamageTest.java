@@ -1,5 +1,7 @@
 package org.keelrow.keeper.damage;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +15,21 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 class DamageTest {
+  @Test
+  void aReadThatFailsOnlyAtFirstIsNoDamage() throws IOException {
+    AtomicInteger tries = new AtomicInteger();
+    Damage.Read<Integer> twiceBad =
+        () -> {
+          if (tries.incrementAndGet() <= 2) {
+            throw new IOException("Input/output error");
+          }
+          return 7;
+        };
+    assertThat(Damage.read(Path.of("log"), twiceBad)).isEqualTo(7);
+    tries.set(Integer.MIN_VALUE);
+    assertThatThrownBy(() -> Damage.read(Path.of("log"), twiceBad)).isInstanceOf(Damage.Found.class);
+  }
+
   @Test
   void onlyTheLatestSetAndTheLargestEarlierOneAreKept(@TempDir Path data) throws IOException {
     Damage damage = new Damage(data);

@@ -243,13 +243,7 @@ final class AppendLog implements AutoCloseable {
    * @throws Damage.Found if the disk cannot read it
    */
   private byte @Nullable [] read(FileChannel from, long address) throws IOException {
-    try {
-      return readWhole(from, address);
-    } catch (ClosedChannelException stopping) {
-      throw stopping;
-    } catch (IOException e) {
-      throw new Damage.Found(path(segment(address)) + " cannot be read: " + e.getMessage());
-    }
+    return Damage.<byte @Nullable []>read(path(segment(address)), () -> readWhole(from, address));
   }
 
   private static byte @Nullable [] readWhole(FileChannel from, long address) throws IOException {

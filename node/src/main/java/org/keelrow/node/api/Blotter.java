@@ -33,7 +33,6 @@ import org.keelrow.rules.StripTerms;
  */
 final class Blotter {
   private static final String NOT_OFFERED = "not offered, since ";
-  private static final String REPLACED = "another row has this trade id, spelt another way";
   private static final int NOTES_PER_SAVE = 2000;
   private static final int COMMANDS_PER_PASS = 5000;
 
@@ -191,7 +190,12 @@ final class Blotter {
         break;
       }
       if (rows.isReplaced(note)) {
-        changed.add(note.with(State.CANCELLED, Hash.ZERO, REPLACED));
+        TradeMatching.Move end = matching.replaced(note, contracts.of(note));
+        end.decisions().forEach(decision -> decide(decision, height));
+        commands += end.decisions().size();
+        if (!end.note().equals(note)) {
+          changed.add(end.note());
+        }
         continue;
       }
       List<ContractView> related = contracts.of(note);

@@ -7,6 +7,9 @@ import org.keelrow.api.v1.ErrorCode;
 
 /** Whoever holds one token. Open streams keep it, so that a revocation reaches them too. */
 final class Caller {
+  /** The expiry of a token whose revocation is not at the keepers yet, so that a restart knows. */
+  static final String STOPPED = Instant.EPOCH.toString();
+
   private final EarlierUse earlierUse = new EarlierUse();
   private final Runnable catchUp;
   private volatile AccessToken token;
@@ -22,6 +25,7 @@ final class Caller {
     this.catchUp = catchUp;
     this.token = token;
     this.expiresAtMs = expiryOf(token);
+    this.revoked = token.getExpiresAt().equals(STOPPED);
   }
 
   void change(AccessToken next) {

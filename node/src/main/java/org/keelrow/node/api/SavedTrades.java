@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import org.keelrow.api.v1.BlotterRow.State;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ final class SavedTrades {
   /** Releases up to 0.5.0 saved a row for each spelling. The greatest of them is the trade's. */
   private static final Comparator<TradeNote> STANDING =
       Comparator.comparing(TradeNote::isOpened)
+          .thenComparing(note -> note.state() != State.CANCELLED)
           .thenComparingLong(TradeNote::pricedAt)
           .thenComparing(TradeNote::id);
 

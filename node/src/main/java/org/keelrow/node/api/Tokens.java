@@ -183,12 +183,12 @@ final class Tokens {
     return caller;
   }
 
-  /** Revokes a token, but keeps it in the file as one that has expired. Returns it as it was. */
+  /** Revokes a token, but keeps it in the file, marked as stopped. Returns it as it was. */
   synchronized AccessToken stop(String id) {
     Caller caller = find(id);
     AccessToken before = caller.token();
     caller.revoke();
-    replace(before.toBuilder().setExpiresAt(after(Duration.ZERO)).build());
+    replace(before.toBuilder().setExpiresAt(Caller.STOPPED).build());
     return before;
   }
 

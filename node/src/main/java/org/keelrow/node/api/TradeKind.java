@@ -23,6 +23,12 @@ final class TradeKind {
   /** A symbol, such as a tick or a currency's sign, can change what a cell says, so it is kept. */
   private static final Pattern SIGNS = Pattern.compile("[^\\p{L}\\p{N}\\p{Sc}\\p{So}]+");
 
+  /** No symbol takes back a word that cancels. */
+  private static final Pattern SYMBOLS = Pattern.compile("[ \\p{So}]+");
+
+  /** These take back no word at all. */
+  private static final Pattern HARMLESS = Pattern.compile("[ ®™" + TICK + "]+");
+
   private static final Predicate<String> BLANK = like("\\p{Pd}?");
   private static final Predicate<String> STATUS =
       like(
@@ -114,7 +120,10 @@ final class TradeKind {
   /** Cut short, since a pattern's repeats use the stack. */
   private static String words(String cell) {
     String start = cell.substring(0, Math.min(cell.length(), 200)).toLowerCase(Locale.ROOT);
-    return SIGNS.matcher(Labels.key(start)).replaceAll(" ").strip();
+    String kept = SIGNS.matcher(Labels.key(start)).replaceAll(" ").strip();
+    String bare = SYMBOLS.matcher(kept).replaceAll(" ").strip();
+    String plain = SAYS_DEAD.test(bare) ? bare : HARMLESS.matcher(kept).replaceAll(" ").strip();
+    return plain.isEmpty() ? kept : plain;
   }
 
   private static Predicate<String> like(String pattern) {

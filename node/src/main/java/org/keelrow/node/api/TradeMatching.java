@@ -85,6 +85,18 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     return answer(idle(note, contracts), contracts, true);
   }
 
+  /** Cancels a row whose trade another row stands for. Only its own contract is its business. */
+  Move replaced(TradeNote note, List<ContractView> contracts) {
+    Move move =
+        next(
+            note.with(State.CANCELLED, note.contract(), ""),
+            contracts.stream().filter(one -> one.address().equals(note.contract())).toList());
+    String why = "another row has this trade id, spelt another way";
+    return move.note().isOpened()
+        ? move
+        : new Move(note.with(State.CANCELLED, move.note().contract(), why), move.decisions(), false);
+  }
+
   /** A sale that nothing is under way for, once the counterparty is known to have a sale too. */
   TradeNote bothSell(TradeNote note, Trade theirs) {
     return differs(note, Hash.ZERO, String.join("; ", note.trade().differences(theirs, nameOf)));

@@ -197,6 +197,8 @@ class BlotterImportTest extends ScriptedApiTestBase {
     "status,❌,live",
     "status,live ❌,live",
     "live,✗,✓",
+    "status,❌ Live,✅ Live",
+    "type,Option®,FFA®",
     "option,✓,",
     "status,Pending,Confirmed",
     "Deal State,Novated,LIVE"
@@ -211,7 +213,7 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"status,CANCELLED", "Trade Status,void", "Action,Cancel", "Cancelled,Y", "void,✔️"})
+  @CsvSource({"status,CANCELLED", "Trade Status,void", "Action,Cancel", "Cancelled,Y", "void,✔️", "status,❌ Cancelled"})
   void aRowThatSaysItIsCancelledIsEnteredSo(String column, String cell) {
     assertThat(send(withColumn(column, cell).setDryRun(true)).getRows(0).getState())
         .isEqualTo(BlotterRow.State.CANCELLED);

@@ -75,6 +75,15 @@ class BlotterPassTest {
     assertThat(blotter.cancel("\u00e9\u00e9").getTradeId()).isEqualTo(mixed);
   }
 
+  @Test
+  void aDuplicateThatWasCancelledDoesNotCancelTheRowThatWasKept() throws Exception {
+    save("\u00e9", 1);
+    save("e\u0301", 2, State.CANCELLED);
+    save("another", 1);
+    pass();
+    assertThat(offered).containsExactlyInAnyOrder("\u00e9", "another");
+  }
+
   private void pass() throws InterruptedException {
     scripted.height = 100L * ++passes;
     for (int before = offers; offers == before; Thread.sleep(1)) {
@@ -83,8 +92,12 @@ class BlotterPassTest {
   }
 
   private void save(String id, long enteredAt) {
+    save(id, enteredAt, State.ENTERED);
+  }
+
+  private void save(String id, long enteredAt, State state) {
     var trade = new Trade(BOB, true, "C5", 2, Period.read("2099-03"), 5, LotUnit.DAY, 100, 30, 40);
-    var note = new TradeNote(id, "", "", trade, State.ENTERED, Hash.ZERO, "", 9000, enteredAt);
+    var note = new TradeNote(id, "", "", trade, state, Hash.ZERO, "", 9000, enteredAt);
     put(TradeNote.keyOf(id), new Blob(note.encode()));
   }
 

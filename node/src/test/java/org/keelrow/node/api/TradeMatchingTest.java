@@ -57,6 +57,17 @@ class TradeMatchingTest {
   }
 
   @Test
+  void aReplacedRowWithdrawsOnlyItsOwnOffer() {
+    ContractView others = contract(Side.FIRST, Phase.OPENING, agreed);
+    ContractView own = contract(Side.FIRST, Phase.OPENING, agreed);
+    TradeNote row = buy.with(State.WAITING, own.address(), "");
+    TradeMatching.Move move = matching.replaced(row, List.of(others, own));
+    assertThat(move.decisions()).containsExactly(new Command.WithdrawAsk(own.address(), ASK));
+    assertThat(matching.isFinished(move.note())).isFalse();
+    assertThat(matching.isFinished(matching.replaced(move.note(), List.of(others)).note())).isTrue();
+  }
+
+  @Test
   void anOfferThatItsOwnNodeRefusedIsRepeatedSoonAndIsNoRejection() {
     OfferPace pace = new OfferPace(Params.DEFAULT);
     pace.offered(buy, Hash.ZERO, 100);
