@@ -7,4 +7,11 @@
 
 **Cause.** A drain declines every lease in its first block, and nothing takes a decline back.
 
-**Open.** The command should say how many leases will still leave. `DrainHelpTest` shows the wrong help, and is expected to fail.
+**Fix.** The command says how many leases will still leave, and that the hub renews none until it is listed again. Its help says the same. I did not make a
+decline revocable. Every party on the path has by then noted it and planned a move or a hand-off, so taking it back needs a new message that nodes of 0.5.0
+would not follow. The report allows this. Its script counts kept leases, so it still shows, and an adapted copy compares the number that the command gives with
+the number that leave.
+
+**Test.** `HubCommandsTest` checks the words.
+
+**Cost.** None.

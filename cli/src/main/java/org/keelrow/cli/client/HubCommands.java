@@ -141,7 +141,7 @@ public final class HubCommands {
   @Command(
       description = "Leave in good order: withdraw the offer, and move or hand off every lease")
   void drain(
-      @Option(names = "--stop", description = "Keep the leases that are left") boolean stop,
+      @Option(names = "--stop", description = "End the drain, so as to lend again. Leases that it has declined still leave") boolean stop,
       @Mixin Order order) {
     Session session = order.session();
     PartySummary before = session.summary();
@@ -155,14 +155,25 @@ public final class HubCommands {
         Request.newBuilder().setSetPolicy(PartyPolicy.newBuilder().setDraining(!stop)),
         _ -> {
           if (stop) {
-            return before.hasOffer()
-                ? "Taking leases again."
-                : "Stopped. To take new leases, list the hub again with 'keelrow hub offer'.";
+            return stopped(before);
           }
           return "Draining %s. 'keelrow hub capital' shows what is left.%s"
               .formatted(
                   Words.count(before.getLeases(), "lease"),
                   unlist ? " The offer of " + describe(before.getOffer()) + " is withdrawn." : "");
         });
+  }
+
+  /** A drain declines every lease at once, and the others on each path have acted on that. */
+  static String stopped(PartySummary before) {
+    String leaving =
+        before.getPolicy().getDraining() && before.getLeases() > 0
+            ? " %s will still leave, since a decline cannot be taken back.".formatted(Words.count(before.getLeases(), "lease"))
+            : "";
+    return "Stopped."
+        + leaving
+        + (before.hasOffer()
+            ? " It takes new leases again."
+            : " It takes and renews no lease until 'keelrow hub offer' lists it again.");
   }
 }
