@@ -156,6 +156,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 
 - [admin-1](admin-1.md): A restore brought back a revoked token.
 - [admin-3](admin-3.md): A change of listing was DONE though another took its revision.
+- [admin-4](admin-4.md): `hub drain --stop` said that it kept leases, and kept none.
 - [admin-5](admin-5.md): A second replacement of a replica stalled on an old invitation.
 - [admin-6](admin-6.md): A repeated `keeper replace` printed no `keeper serve` lines.
 - [again-1](again-1.md): Trust opened a forward whose cut-off left out most of its dates.
@@ -169,10 +170,19 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
 - [client-1](client-1.md): A repeat by reference turned DONE or PENDING into FAILED.
 - [client-2](client-2.md): A token's FAILED was not final.
+- [client-3](client-3.md): A token that ended during the wait gave "refused".
 - [client-4](client-4.md): A trade number named another contract.
+- [client-5](client-5.md): A stream that was held back hung its connection.
+- [client-6](client-6.md): A command run again under its id is refused (open).
+- [client-7](client-7.md): One change of trust undid another.
+- [client-8](client-8.md): A refused file of fixings is posted in part (open).
 - [client-9](client-9.md): A repeat after OVERLOADED was never weighed.
 - [client-10](client-10.md): A request id depended on the locale.
+- [client-11](client-11.md): `statement` never ended.
+- [client-12](client-12.md): A busy client never notices a dead connection (open).
+- [client-13](client-13.md): Unread events hung every other call.
 - [client-14](client-14.md): A blotter row escaped the count for interest.
+- [client-15](client-15.md): One `token create` made two tokens.
 - [console-1](console-1.md): Faults in the console.
 - [core-1](core-1.md): Failed syncs made a node and its keepers discard their records.
 - [core-2](core-2.md): A node that waited for its keepers answered no dispute.
@@ -243,6 +253,9 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [read-10](read-10.md): A large strip opened, and then refused an unwind.
 - [read-11](read-11.md): An account that lists another node's identity holds up that node's ends (open).
 - [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (open).
+- [recheck-1](recheck-1.md): A token whose revocation was not saved worked again after a restart.
+- [recheck-2](recheck-2.md): A row that was cancelled as a duplicate kept its offer.
+- [recheck-3](recheck-3.md): A status such as "❌ Cancelled" no longer cancelled a row.
 - [record-1](record-1.md): An unfinished renewal cost more than the accepted price.
 - [record-2](record-2.md): A re-route that kept its price took any.
 - [record-3](record-3.md): A replaced node answered from its old state.

@@ -141,7 +141,11 @@ public final class HubCommands {
   @Command(
       description = "Leave in good order: withdraw the offer, and move or hand off every lease")
   void drain(
-      @Option(names = "--stop", description = "End the drain, so as to lend again. Leases that it has declined still leave") boolean stop,
+      @Option(
+              names = "--stop",
+              description =
+                  "End the drain, so as to lend again. Leases that it has declined still leave")
+          boolean stop,
       @Mixin Order order) {
     Session session = order.session();
     PartySummary before = session.summary();
@@ -168,7 +172,8 @@ public final class HubCommands {
   static String stopped(PartySummary before) {
     String leaving =
         before.getPolicy().getDraining() && before.getLeases() > 0
-            ? " %s will still leave, since a decline cannot be taken back.".formatted(Words.count(before.getLeases(), "lease"))
+            ? " %s will still leave, since a decline cannot be taken back."
+                .formatted(Words.count(before.getLeases(), "lease"))
             : "";
     return "Stopped."
         + leaving

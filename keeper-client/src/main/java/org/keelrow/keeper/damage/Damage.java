@@ -1,15 +1,15 @@
 package org.keelrow.keeper.damage;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
-import java.nio.channels.ClosedChannelException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package org.keelrow.keeper.damage;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +27,8 @@ class DamageTest {
         };
     assertThat(Damage.read(Path.of("log"), twiceBad)).isEqualTo(7);
     tries.set(Integer.MIN_VALUE);
-    assertThatThrownBy(() -> Damage.read(Path.of("log"), twiceBad)).isInstanceOf(Damage.Found.class);
+    assertThatThrownBy(() -> Damage.read(Path.of("log"), twiceBad))
+        .isInstanceOf(Damage.Found.class);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.keelrow.node.api;
 
-import org.keelrow.api.v1.BlotterRow.State;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.rules.Labels;
 

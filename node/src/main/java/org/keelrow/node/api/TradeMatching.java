@@ -94,7 +94,8 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     String why = "another row has this trade id, spelt another way";
     return move.note().isOpened()
         ? move
-        : new Move(note.with(State.CANCELLED, move.note().contract(), why), move.decisions(), false);
+        : new Move(
+            note.with(State.CANCELLED, move.note().contract(), why), move.decisions(), false);
   }
 
   /** A sale that nothing is under way for, once the counterparty is known to have a sale too. */

@@ -213,7 +213,14 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"status,CANCELLED", "Trade Status,void", "Action,Cancel", "Cancelled,Y", "void,✔️", "status,❌ Cancelled"})
+  @CsvSource({
+    "status,CANCELLED",
+    "Trade Status,void",
+    "Action,Cancel",
+    "Cancelled,Y",
+    "void,✔️",
+    "status,❌ Cancelled"
+  })
   void aRowThatSaysItIsCancelledIsEnteredSo(String column, String cell) {
     assertThat(send(withColumn(column, cell).setDryRun(true)).getRows(0).getState())
         .isEqualTo(BlotterRow.State.CANCELLED);

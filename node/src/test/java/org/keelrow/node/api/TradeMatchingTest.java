@@ -64,7 +64,8 @@ class TradeMatchingTest {
     TradeMatching.Move move = matching.replaced(row, List.of(others, own));
     assertThat(move.decisions()).containsExactly(new Command.WithdrawAsk(own.address(), ASK));
     assertThat(matching.isFinished(move.note())).isFalse();
-    assertThat(matching.isFinished(matching.replaced(move.note(), List.of(others)).note())).isTrue();
+    assertThat(matching.isFinished(matching.replaced(move.note(), List.of(others)).note()))
+        .isTrue();
   }
 
   @Test
