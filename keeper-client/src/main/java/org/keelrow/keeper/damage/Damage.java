@@ -46,15 +46,15 @@ public record Damage(Path data) {
   }
 
   /** A read from a file. */
-  public interface Read<T extends @Nullable Object> {
-    T get() throws IOException;
+  public interface Read<T> {
+    @Nullable T get() throws IOException;
   }
 
   /**
    * Shared storage can fail a read at every keeper at once, so only one that goes on failing is
    * damage.
    */
-  public static <T extends @Nullable Object> T read(Path file, Read<T> read) throws IOException {
+  public static <T> @Nullable T read(Path file, Read<T> read) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
         return read.get();

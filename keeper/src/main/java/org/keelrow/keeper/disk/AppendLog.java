@@ -242,7 +242,7 @@ final class AppendLog implements AutoCloseable {
    * @throws Damage.Found if the disk cannot read it
    */
   private byte @Nullable [] read(FileChannel from, long address) throws IOException {
-    return Damage.<byte @Nullable []>read(path(segment(address)), () -> readWhole(from, address));
+    return Damage.read(path(segment(address)), () -> readWhole(from, address));
   }
 
   private static byte @Nullable [] readWhole(FileChannel from, long address) throws IOException {
