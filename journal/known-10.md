@@ -23,3 +23,10 @@ That has no test of its own. Before the publisher has posted, two forms still di
 **Cost.** A blotter's rows are read once more after a start. No format changes.
 
 **Wrong guesses.** Letting the seller accept either form of an index looked harmless. By reading, a buyer could then choose the form that has no fixings.
+
+**Still open.** A forward that names its index in one form never gets values that are posted in the other. An open by hand is refused if the publisher has
+posted anything, but not if it is confirmed or comes first. The party cannot know which form the publisher will take, so a fix needs new rules on the ledger.
+`MaturityTest.itPaysByThemHoweverThePublisherWritesAnAccent` is marked as expected to fail: the contract has not paid, where its twin with one form has.
+
+**Found beside it.** A publisher could change to the other form with no question asked, and its contracts then got no more values. `FixingPosts` now takes that
+for a new spelling, which must be confirmed. `MaturityTest.aPostThatWritesAnAccentAnotherWayMustBeConfirmed` failed without it.

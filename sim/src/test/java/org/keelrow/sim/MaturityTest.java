@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -41,6 +42,8 @@ import org.keelrow.rules.Waits;
 class MaturityTest {
   private static final int PUBLISHER = Scene.SPARE_HUB;
   private static final int TODAY = 103;
+  private static final String COMPOSED = "G\u00e9nova";
+  private static final String DECOMPOSED = "Ge\u0301nova";
   private static final long CUT_OFF = 30;
   private static final Waits WAITS = Waits.usual(CUT_OFF, LEASE);
 
@@ -183,6 +186,32 @@ class MaturityTest {
     assertRefused(
         ask(terms("c7", LotUnit.TONNE).with(WAITS), false), "by the day, not by the tonne");
     scene.done(ask(terms("C5", LotUnit.DAY).with(WAITS), true));
+  }
+
+  @Test
+  void aForwardThatOpenedBeforeThePublishersFirstPostPaysByItsValues() {
+    assertPaysByValuesPostedAs(COMPOSED);
+  }
+
+  @Test
+  @ExpectedToFail("known-10: the ledger tells apart the two ways to write an accent in an index")
+  void itPaysByThemHoweverThePublisherWritesAnAccent() {
+    assertPaysByValuesPostedAs(DECOMPOSED);
+  }
+
+  private void assertPaysByValuesPostedAs(String index) {
+    Hash contract = open(terms(COMPOSED, LotUnit.DAY).with(WAITS));
+    for (int date : Workload.DATES.all()) {
+      scene.done(post(false, new Value(index, date, PRICE + 100_00, "day", false)));
+    }
+    runTo(CUT_OFF + 2 * WINDOW);
+    assertAliceGained(contract, 1_000_00);
+  }
+
+  @Test
+  void aPostThatWritesAnAccentAnotherWayMustBeConfirmed() {
+    scene.done(post(false, new Value(COMPOSED, 100, PRICE, "day", false)));
+    assertRefused(post(false, new Value(DECOMPOSED, 101, PRICE, "day", false)), "a new spelling");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.account;
 
+import org.keelrow.protocol.rules.Labels;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -152,6 +153,6 @@ final class FixingPosts {
 
   private List<Series> alike(String index) {
     return known.computeIfAbsent(
-        IndexNames.key(index).replaceAll("\\p{Punct}", ""), _ -> new ArrayList<>());
+        IndexNames.key(Labels.key(index)).replaceAll("\\p{Punct}", ""), _ -> new ArrayList<>());
   }
 }
