@@ -12,3 +12,6 @@ that is killed cannot do that. It may have saved with the absent one and lost it
 **Test.** `KeeperServerTest.aKeeperThatStoppedInGoodOrderCountsAgainThoughItsNodeAndTheThirdAreDown`.
 
 **Cost.** While a peer is away, a stop takes up to 2 s longer.
+
+**Still open.** `KeeperServerTest.aKeeperThatWasKilledCountsAgainThoughItsNodeAndTheThirdAreDown` is marked as expected to fail. It stops the second keeper
+without its last pledge, and that keeper does not count 3 s after its restart.

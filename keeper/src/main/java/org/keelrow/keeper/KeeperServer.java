@@ -79,6 +79,11 @@ public final class KeeperServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     leave();
+    halt();
+  }
+
+  /** Stops without a last pledge. */
+  void halt() throws IOException {
     sealCheck.close();
     listener.close();
     quotas.close();

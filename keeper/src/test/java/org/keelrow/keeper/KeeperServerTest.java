@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -173,6 +174,21 @@ class KeeperServerTest {
     keepers.awaitCounting(0);
     node(latest).close();
     assertRestores(latest);
+  }
+
+  @Test
+  @ExpectedToFail("known-9: a killed keeper counts again only on its node's word or both peers'")
+  void aKeeperThatWasKilledCountsAgainThoughItsNodeAndTheThirdAreDown() throws Exception {
+    try (TestNode node = node(new MapCache())) {
+      keepers.stop(2);
+      node.save(10);
+      keepers.awaitPledged(0, 1);
+      keepers.kill(0);
+      node.write(1);
+    }
+    keepers.start(0);
+    Thread.sleep(3000); // Time for many probes, and for an idle pledge.
+    assertThat(keepers.counts(0)).isTrue();
   }
 
   @Test

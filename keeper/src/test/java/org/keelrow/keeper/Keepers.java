@@ -103,6 +103,12 @@ public final class Keepers implements AutoCloseable {
     }
   }
 
+  /** Stops a keeper with no word to its peers. */
+  void kill(int keeper) throws IOException {
+    get(keeper).halt();
+    running.remove(keeper);
+  }
+
   boolean counts(int keeper) {
     return get(keeper).counts(node.fingerprint());
   }
