@@ -27,6 +27,7 @@ class BurstsTest {
   private static final int CONTRACTS = 600;
 
   private Scene scene = Scene.withNoFees(1, Scene.LEASE);
+  private long stake = 1_00;
   private final List<Hash> contracts = new ArrayList<>();
 
   @Test
@@ -75,6 +76,22 @@ class BurstsTest {
     assertThat(offered[0]).isBetween(CONTRACTS, CONTRACTS * 5 / 4);
     assertThat(renewed()).isEqualTo(CONTRACTS);
     assertThat(scene.transactions()).isEqualTo(before);
+  }
+
+  @Test
+  void withFeesABookRenewsAndSettlesAtASlowHubsPaceAndNoneGoesToTheLedger() {
+    int lease = 400;
+    scene = new Scene(1, 40, false, lease);
+    stake = 250_00;
+    long due = scene.world.height() + 20;
+    open(CONTRACTS, 60, new Route(PATH, 0, due, true));
+    int before = scene.transactions();
+    scene.world.host(PATH.getLast()).workTicks = 3;
+    scene.world.runUntil(lease, () -> count(ContractView.Phase.ENDED) == CONTRACTS);
+    assertThat(count(ContractView.Phase.ENDED)).isEqualTo(CONTRACTS);
+    assertThat(renewed()).isEqualTo(CONTRACTS);
+    assertThat(scene.transactions()).isEqualTo(before);
+    scene.audit();
   }
 
   @Test
@@ -153,7 +170,7 @@ class BurstsTest {
   private void open(int count, long blocks, Route route) {
     List<Clients.Request> opens = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      opens.add(scene.askToOpen(ALICE, route, new Amounts(100, 100), blocks));
+      opens.add(scene.askToOpen(ALICE, route, new Amounts(stake, stake), blocks));
     }
     opens.forEach(open -> contracts.add(scene.done(open).contract()));
   }
