@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.keelrow.ledger.wire.Request;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.TomlFiles;
@@ -73,9 +74,13 @@ public final class NodeFiles {
             .lines()
             .map(String::strip)
             .toList();
+    if (lines.stream().filter(NodeFiles::isKeyLine).count() > Request.Follow.MAX_ACCOUNTS) {
+      throw new ConfigException(
+          file, "a node has at most 200,000 keys, since its keepers defend no more accounts");
+    }
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i);
-      if (line.isEmpty() || line.startsWith("#")) {
+      if (!isKeyLine(line)) {
         continue;
       }
       if (line.length() != 64 || !line.chars().allMatch(HexFormat::isHexDigit)) {
@@ -85,5 +90,9 @@ public final class NodeFiles {
       signers.put(signer.publicKey(), signer);
     }
     return signers;
+  }
+
+  private static boolean isKeyLine(String line) {
+    return !line.isEmpty() && !line.startsWith("#");
   }
 }

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +22,20 @@ import org.keelrow.net.TomlFiles;
 import org.keelrow.protocol.command.Policy;
 
 class NodeFilesTest {
+  @Test
+  void moreKeysThanKeepersDefendAreRefused(@TempDir Path own) {
+    Path file = own.resolve("keys");
+    HexFormat hex = HexFormat.of();
+    PrivateFiles.write(
+        file,
+        IntStream.rangeClosed(0, 200_000)
+            .mapToObj(key -> hex.toHexDigits(key).repeat(8))
+            .collect(Collectors.joining("\n")));
+    assertThatThrownBy(() -> NodeFiles.signers(file))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("at most 200,000 keys");
+  }
+
   @Test
   void aPolicyTableChangesOnlyWhatItNames() {
     assertThat(NodeFiles.policy(Map.of())).isEqualTo(Policy.DEFAULT);

@@ -236,6 +236,31 @@ class VaultTest {
     }
   }
 
+  @Test
+  void aNodeThatNamesTooManyAccountsLeavesItsEarlierOnesDefended() throws IOException {
+    int most = 200_000;
+    List<Write> crowd =
+        IntStream.range(100, 100 + most)
+            .mapToObj(account -> new Write(Records.key(account, Records.Kind.NOTE, 1), new byte[1]))
+            .toList();
+    byte[] last = crowd.get(most - 2).key();
+    try (Vault vault = new Vault(folder, TINY)) {
+      append(vault, 1, 1, "first");
+      Replica replica = vault.replica(NODE);
+      List<Entry> entries = List.of(new Entry(replica.head(), 1, Writes.encode(crowd)));
+      replica.onAppend(new Message.Append(1, 1, Position.START, 1, 2, entries));
+      append(vault, 1, 3, "later");
+      assertThat(vault.accounts().size()).isEqualTo(most);
+      assertThat(vault.values(KEY)).containsExactly("later".getBytes(UTF_8));
+      assertThat(vault.values(last)).hasSize(1);
+    }
+    try (Vault vault = new Vault(folder, TINY)) {
+      assertThat(vault.accounts().size()).isEqualTo(most);
+      assertThat(vault.values(KEY)).containsExactly("later".getBytes(UTF_8));
+      assertThat(vault.values(last)).hasSize(1);
+    }
+  }
+
   static void append(Vault vault, long epoch, long saved, String value) {
     Replica replica = merged(vault);
     List<Entry> entries = List.of(new Entry(replica.head(), epoch, writes(value)));

@@ -57,6 +57,7 @@ final class Audit implements AutoCloseable {
   private final LateOutcomes late;
   private final Names names;
   private final Problems problems;
+  private final long startedMs = System.currentTimeMillis();
   private final Map<Actor, Counts> counts = new ConcurrentHashMap<>();
   private final Map<String, AtomicLong> bytesToday = new ConcurrentHashMap<>();
 
@@ -262,6 +263,7 @@ final class Audit implements AutoCloseable {
       if (host.health().state() == Host.State.SERVING) {
         if (!resumed) {
           resumed = true;
+          countEarlierBytes();
           // An ask stands for half a lease length at most.
           Params params = host.network().params();
           replay(log.lastBegunMs() - (long) params.lease() * params.blockMs(), late::note);
@@ -273,6 +275,18 @@ final class Audit implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.warn("The audit trail may lack the outcomes of some pending commands: {}", e.toString());
     }
+  }
+
+  /** A restart gives no token a new day. */
+  private void countEarlierBytes() {
+    long today = System.currentTimeMillis() / DAY_MS * DAY_MS;
+    replay(
+        today,
+        entry -> {
+          if (entry.getTimeMs() >= today && entry.getTimeMs() < startedMs) {
+            bytesOf(entry.getToken()).addAndGet(entry.getSerializedSize());
+          }
+        });
   }
 
   private void keepWriting() {

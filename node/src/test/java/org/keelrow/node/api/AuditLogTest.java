@@ -45,6 +45,20 @@ class AuditLogTest {
     assertThat(entries()).containsExactly(FIRST, LAST);
   }
 
+  @Test
+  void whatIsAddedBeyondEightUnwrittenMegabytesIsCountedAsLost() throws IOException {
+    AuditLog log = new AuditLog(folder);
+    AuditEntry large = FIRST.toBuilder().setDetail("x".repeat(1 << 20)).build();
+    for (int i = 0; i < 11; i++) {
+      assertThat(log.isBehind()).isEqualTo(i >= 2);
+      log.add(large);
+    }
+    log.sync();
+    assertThat(log.isBehind()).isFalse();
+    assertThat(log.takeDropped()).isEqualTo(3);
+    assertThat(entries().size()).isEqualTo(2 + 8);
+  }
+
   private List<AuditEntry> entries() {
     List<AuditEntry> found = new ArrayList<>();
     new AuditLog(folder).scan("", 0, each -> found.add(each.entry()));

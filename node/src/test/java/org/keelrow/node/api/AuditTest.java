@@ -2,10 +2,14 @@ package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +23,7 @@ import org.keelrow.api.v1.AuditPage;
 import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.Result.Outcome;
 
 /** What tokens did, and when they end. */
@@ -77,6 +82,52 @@ class AuditTest extends ScriptedApiTestBase {
     assertRefused(ErrorCode.UNAUTHENTICATED, () -> trader.calls().execute(mark("").build()));
     operator.calls().updateToken(change.setLifetimeMs(0).build());
     assertThat(trader.calls().execute(mark("").build()).getOutcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  @Timeout(170)
+  void aTokenThatHasFilledItsDaysTrailIsRefusedAlsoAfterARestartAndOthersGoOn() {
+    Duration intoTheDay = Duration.ofSeconds(LocalTime.now(ZoneOffset.UTC).toSecondOfDay());
+    assumeThat(intoTheDay.plusMinutes(3)).isLessThan(Duration.ofDays(1));
+    String secret = token("alice", Role.ADMIN).getSecret();
+    var calls = client(secret).calls();
+    int fitting = 0;
+    for (long bytes = 0; bytes <= 63 << 20; bytes += largePost(0).getSerializedSize()) {
+      assertThat(calls.execute(largePost(fitting++)).getOutcome()).isEqualTo(Outcome.DONE);
+      writeTheTrail();
+    }
+    Result result;
+    do {
+      result = calls.execute(largePost(fitting++));
+      writeTheTrail();
+    } while (result.getOutcome() == Outcome.DONE && fitting < 300);
+    assertThat(result.toString()).contains("OVERLOADED", "has filled its 64 MiB");
+
+    stop();
+    start();
+    writeTheTrail();
+    assertThat(client(secret).calls().execute(largePost(1000)).toString())
+        .contains("has filled its 64 MiB");
+    var other = client(token("alice", Role.ADMIN).getSecret()).calls();
+    assertThat(other.execute(largePost(1001)).getOutcome()).isEqualTo(Outcome.DONE);
+  }
+
+  /** A look at the trail first writes it. */
+  private void writeTheTrail() {
+    operator.calls().listAudit(AuditQuery.newBuilder().setPageSize(1).build());
+  }
+
+  private static Request largePost(int number) {
+    Request.Builder request = Request.newBuilder().setRequestId("post" + number);
+    for (int i = 0; i < 5000; i++) {
+      request
+          .getPostFixingsBuilder()
+          .addValuesBuilder()
+          .setIndex("x".repeat(27) + i)
+          .setDate("2020-01-02")
+          .setValue(100);
+    }
+    return request.build();
   }
 
   private static List<AuditEntry> trail(KeelrowClient client) {

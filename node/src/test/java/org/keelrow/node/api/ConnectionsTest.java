@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,6 +87,26 @@ class ConnectionsTest extends ScriptedApiTestBase {
     try (Socket socket = connect(head)) {
       assertThat(socket.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("401");
     }
+  }
+
+  @Test
+  void aConnectionThatLeavesTooManyPublicPagesUnreadIsClosed() throws Exception {
+    stop();
+    pingGap = Duration.ofSeconds(32);
+    start();
+    String noWindow = "\0\0\6\4\0\0\0\0\0" + "\0\4\0\0\0\0";
+    // :method GET, :scheme http, :path /health and :authority node.
+    byte[] get = "\202\206\4\7/health\1\4node".getBytes(ISO_8859_1);
+    int requests = limits().unpaidCalls() + 1;
+    ByteBuffer frames = ByteBuffer.allocate(requests * (9 + get.length));
+    for (int stream = 1; frames.hasRemaining(); stream += 2) {
+      frames.putInt(get.length << 8 | 1).put((byte) 5).putInt(stream).put(get);
+    }
+    try (Socket unread = connect(PREFACE + noWindow)) {
+      unread.getOutputStream().write(frames.array());
+      assertThat(unread.getInputStream().readAllBytes()).isNotEmpty();
+    }
+    assertThat(http("/health", "", null).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Result;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PrivateFiles;
@@ -49,6 +51,28 @@ class TokensTest {
     use.read(done.clone().setKey(4).setRequestId("c").setAtRisk(1000).build());
     assertThat(use.total(86_399_999)).isEqualTo(65);
     assertThat(use.total(86_400_000)).isZero();
+  }
+
+  @Test
+  void theHundredThousandthTokenIsTheLastUntilOneIsRemoved(@TempDir Path folder) {
+    Path file = folder.resolve("tokens");
+    StringBuilder lines = new StringBuilder("keelrow-tokens 2\n");
+    for (int i = 1; i < 100_000; i++) {
+      Hash hash = Hash.of(("secret" + i).getBytes(StandardCharsets.UTF_8));
+      lines.append(hash).append("\tADMIN\tdesk\t\t0\tfalse\t\n");
+    }
+    PrivateFiles.write(file, lines.toString());
+    Tokens tokens = new Tokens(file);
+    AccessToken wanted = AccessToken.newBuilder().setParty("desk").setRole(Role.ADMIN).build();
+    AccessToken last = tokens.create(wanted);
+
+    assertThatThrownBy(() -> tokens.create(wanted))
+        .isInstanceOfSatisfying(
+            ApiError.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.INVALID));
+    assertThat(tokens.authenticate("Bearer " + last.getSecret()).token().getId())
+        .isEqualTo(last.getId());
+    tokens.remove(last.getId());
+    assertThat(tokens.create(wanted).getSecret()).isNotEmpty();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.account;
 
-import org.keelrow.protocol.rules.Labels;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import org.keelrow.protocol.command.Command.PostFixings.Value;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Fixings.Series;
 import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Looks for a publisher's slips, in values that it is about to post. */
