@@ -92,7 +92,7 @@ class KeeperServerTest {
       node.save(10);
       keepers.awaitPledged(1);
 
-      keepers.stop(1);
+      keepers.kill(1);
       node.write(1);
       Keepers.await("one keeper is left", () -> node.log.keepersInStep() == 1);
       assertThat(node.unsaved()).isEqualTo(1);
@@ -133,7 +133,7 @@ class KeeperServerTest {
       node.save(500);
       keepers.stop(2);
       keepers.awaitPledged(0);
-      keepers.stop(0);
+      keepers.kill(0);
       keepers.wipe(0);
       node.write(50);
       keepers.start(0);
