@@ -1,5 +1,6 @@
 package org.keelrow.deploy.whole;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
@@ -92,6 +93,19 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(send("settle { contract: 'T-7' gain: 5 }").getDetail()).contains("give its id");
     assertThat(send(settle).getId()).isEqualTo(id);
     assertThat(contract(next).getPhase()).isEqualTo(Contract.Phase.LIVE);
+  }
+
+  /** A first try by the contract's id saves no meaning of its reference, as 0.5.0 saved none. */
+  @Test
+  @ExpectedToFail("recheck-6: a mark has no request record by which to find its contract")
+  void aMarkWhoseReferenceWasNotSavedGivesItsFirstOutcome() throws Exception {
+    String id = openAsQuoted("T-9");
+    Request mark = request("alice", "update { contract: '" + id + "' operation { mark: 1500100 } }");
+    assertThat(send(mark).getOutcome()).isEqualTo(Result.Outcome.DONE);
+    done("alice", "settle { contract: 'T-9' gain: 5 }");
+    openAsQuoted("T-9");
+    Request repeat = mark.toBuilder().setUpdate(mark.getUpdate().toBuilder().setContract("T-9")).build();
+    assertThat(send(repeat).getOutcome()).isEqualTo(Result.Outcome.DONE);
   }
 
   /** At the hubs' present price. */

@@ -1,5 +1,6 @@
 package org.keelrow.deploy.whole;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
@@ -125,6 +126,15 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
       assertThat(run(request("alice", command.formatted(id))).getCode())
           .isEqualTo(ErrorCode.FORBIDDEN);
     }
+  }
+
+  /** The operator's first try stands for one that a trading token could make on 0.5.0. */
+  @Test
+  @ExpectedToFail("recheck-4: the role is checked before the request's id")
+  void aRepeatOfAHandOffThatWasDoneIsDone() throws Exception {
+    Request handOff = request("alice", "hand_off { id: '%s' }".formatted(opened("")));
+    await("it", () -> calls("alice").execute(handOff).getOutcome() == Outcome.DONE);
+    assertThat(run(handOff).getOutcome()).isEqualTo(Outcome.DONE);
   }
 
   @Test

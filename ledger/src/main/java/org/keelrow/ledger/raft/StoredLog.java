@@ -178,7 +178,9 @@ record StoredLog(Path storage) {
     List<Segment> written = segments().stream().filter(file -> file.start <= enough).toList();
     long reach = follow(base, written, new HashMap<>(), new ArrayList<>(), new ArrayList<>());
     if (reach < had) {
-      throw new DamageInUse(endsEarly(reach, had));
+      // Ratis stops if a new term finds no open file to close.
+      boolean closable = segments().stream().anyMatch(file -> file.end == OPEN);
+      throw closable ? new DamageInUse(endsEarly(reach, had)) : new Damage(endsEarly(reach, had));
     }
     checkTermAndVote();
   }

@@ -56,6 +56,32 @@ class RunningDiskTest {
   }
 
   @Test
+  void anOpenFileThatIsDeletedIsCoveredByASnapshotAndTheReplicaRunsOn() throws Exception {
+    try (var group = new LogGroup(folder, 3, NO_SNAPSHOTS)) {
+      int leader = group.settle();
+      int replica = (leader + 1) % 3;
+      group.write(replica, "word");
+      Path file = Disks.files(group.data(replica), "log_inprogress.*").getLast();
+      Await.until("a sync", () -> Files.readString(file, ISO_8859_1).contains("word"));
+      List<Path> before = snapshots(group, replica);
+      Files.delete(file);
+      // A replica asks for a snapshot in an entry of its own.
+      Await.until(
+          "a new snapshot",
+          () -> {
+            group.write(replica, "more");
+            return !before.containsAll(snapshots(group, replica));
+          });
+      assertThat(group.alive(replica)).isTrue();
+      assertThat(group.read(replica)).startsWith("word", "more");
+    }
+  }
+
+  private static List<Path> snapshots(LogGroup group, int replica) throws IOException {
+    return Disks.files(group.data(replica), "snapshot.*\\d");
+  }
+
+  @Test
   void aSnapshotThatCannotBeWrittenStopsTheReplica() throws Exception {
     try (var group = new LogGroup(folder, 1, 5)) {
       group.settle();

@@ -155,6 +155,7 @@ final class TradeImport {
         : matching.amend(known, entered.with(State.ENTERED, known.contract(), ""), lifetimeMs);
   }
 
+  /** The row keeps the terms that stood, so that an earlier file is no amendment of it. */
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
     if (known != null && known.isOpened()) {
       throw TradeFile.problem(
@@ -163,6 +164,6 @@ final class TradeImport {
     }
     return known == null
         ? entered
-        : entered.with(State.CANCELLED, known.contract(), "").standingAs(known);
+        : entered.with(State.CANCELLED, known.contract(), "").standingAs(known).on(known.trade());
   }
 }

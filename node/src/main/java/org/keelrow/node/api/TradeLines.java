@@ -34,7 +34,7 @@ final class TradeLines {
     }
 
     void add(Line line) {
-      readable = line.note == null ? readable : line.note;
+      readable = line.note == null || (line.cancels && readable != null) ? readable : line.note;
       if (cancellation == null && line.cancels) {
         cancellation = line;
       }
@@ -86,11 +86,11 @@ final class TradeLines {
     return line.note;
   }
 
-  /** It needs only its id, if the trade's terms are known from elsewhere. */
+  /**
+   * It needs only its id, if the trade's terms are known from elsewhere. Those of a live line come
+   * first, since a cancellation may be written as a reversal.
+   */
   private TradeNote cancellation(Line line, Group group) {
-    if (line.note != null) {
-      return line.note;
-    }
     TradeNote terms = group.readable != null ? group.readable : saved.apply(keyOf(line.row));
     if (terms == null) {
       throw new SheetException(line.problem);
