@@ -1,5 +1,6 @@
 package org.keelrow.formats;
 
+import org.keelrow.net.Address;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +89,8 @@ final class RandomValues {
       return mergedHandOff();
     } else if (plain == Fingerprint.class) {
       return Fingerprint.of(bytes(Fingerprint.BYTES));
+    } else if (plain == Address.class) {
+      return new Address(random.nextBoolean() ? "10.0.0.7" : "ledger-1", random.nextInt(65_536));
     } else if (plain == byte[].class) {
       // Most byte arrays are opaque, but a keeper's must be a run of writes.
       Write write = new Write(bytes(5 + random.nextInt(9)), random.nextBoolean() ? bytes(3) : null);
