@@ -303,6 +303,22 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aCancellationThatIsWrittenAsAReversalStillStopsTheLiveLine() {
+    String header = HEADER.strip() + ",status\n";
+    String live = GOOD.strip() + ",live\n";
+    String reversal = GOOD.strip().replace("buy", "sell") + ",cancelled\n";
+    TradeNote known = imported(upload(header + live), null, 0);
+    for (TradeNote cancelled :
+        List.of(
+            imported(upload(header + reversal), known, 0),
+            imported(upload(header + live + reversal).setSkipBadRows(true), null, 0),
+            imported(upload(header + reversal + live).setSkipBadRows(true), null, 0))) {
+      assertThat(imported(upload(header + live), cancelled, 0).state())
+          .isEqualTo(BlotterRow.State.CANCELLED);
+    }
+  }
+
+  @Test
   void noLineOfAnIdIsEnteredIfAnotherContradictsIt() {
     for (String price : List.of("24.60", "n/a")) {
       var file = upload(HEADER + GOOD + GOOD.replace("24.55", price)).setSkipBadRows(true);

@@ -322,6 +322,10 @@ final class ContractAsks {
     new ContractSteps(c, contract).tryOut(step);
     Refusal.INVALID.unless(
         contract.isOpened()
+            || c.rulesOf(contract).longestState(contract.terms.params()) <= ContractVersion.MAX_STATE,
+        "its state could grow too long to take an unwind; open it as several smaller contracts");
+    Refusal.INVALID.unless(
+        contract.isOpened()
             || c.rulesOf(contract).longestState(contract.terms.params())
                 <= ContractVersion.MAX_STATE,
         "its state could grow too long to take an unwind; open it as several smaller contracts");
