@@ -199,8 +199,12 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [desk-10](desk-10.md): Cancelled blotter trades opened from ordinary files.
 - [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
 - [disagreements](disagreements.md): Where the documents of 0.5.0 disagreed.
+- [ends-1](ends-1.md): With the archive lost, past days looked empty.
+- [ends-2](ends-2.md): A transfer was netted with a pot's payout in the same block.
+- [ends-3](ends-3.md): Money that arrives while a node is off is booked at its next start (open).
 - [ends-4](ends-4.md): A locale's digits hid a keeper's log.
 - [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
+- [ends-6](ends-6.md): One flipped bit in the archive stopped every statement.
 - [exit-1](exit-1.md): A hub handed off from the wrong hop while its left neighbour was away.
 - [exit-2](exit-2.md): A first deposit spent its own channel's fee reserve.
 - [exit-3](exit-3.md): A hub lent 14 times its cap when opens arrived together.
@@ -243,23 +247,35 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [promise-3](promise-3.md): A blotter cell that held only a symbol was read as empty.
 - [promise-4](promise-4.md): A row could not be cancelled while its open was under way.
 - [promise-5](promise-5.md): One party had three live contracts under one reference.
+- [promise-6a](promise-6a.md): Events came from before a `from_height` that was still ahead.
 - [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
 - [read-2](read-2.md): A richer party's claims hold up everyone else's (open).
+- [read-3](read-3.md): A node that never ran 0.4 took made-up records.
+- [read-4](read-4.md): One lying keeper hides a save while its honest holder is away.
 - [read-5](read-5.md): The names of the ledger's log files were not synced.
 - [read-6](read-6.md): Leases that never arm keep newcomers out, and a restart forgets what a neighbour has cost (open).
+- [read-7](read-7.md): The ledger was upgraded under an old node.
 - [read-8](read-8.md): `plan`'s heaps were below what the manual asks for.
 - [read-9](read-9.md): A proxy written off twice, and a settled contract that showed a stale version.
 - [read-9-torn-rate](read-9-torn-rate.md): The rate of a torn renewal was not in the API.
 - [read-10](read-10.md): A large strip opened, and then refused an unwind.
 - [read-11](read-11.md): An account that lists another node's identity holds up that node's ends (open).
+- [read-12](read-12.md): One dead replica and one restart stop a ledger of three.
 - [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (open).
+- [read-13](read-13.md): Two ways out of a double fault dropped confirmed data with no word.
 - [recheck-1](recheck-1.md): A token whose revocation was not saved worked again after a restart.
 - [recheck-2](recheck-2.md): A row that was cancelled as a duplicate kept its offer.
 - [recheck-3](recheck-3.md): A status such as "❌ Cancelled" no longer cancelled a row.
+- [recheck-4](recheck-4.md): A trading token's freeze or hand-off is refused when it is repeated after the upgrade (open).
+- [recheck-5](recheck-5.md): A cancellation written as a reversal let the live line open again.
+- [recheck-6](recheck-6.md): A mark that 0.5.0 took by reference fails when it is repeated under a reused reference (open).
 - [record-1](record-1.md): An unfinished renewal cost more than the accepted price.
 - [record-2](record-2.md): A re-route that kept its price took any.
 - [record-3](record-3.md): A replaced node answered from its old state.
+- [record-4](record-4.md): `back_by` slid, and was missed when the other end was away.
 - [record-5](record-5.md): A re-route's `stay` was ignored.
+- [record-6](record-6.md): `money` lost a pending withdrawal, and counted an installing stake twice.
+- [retry-4](retry-4.md): A replica whose open log file was deleted exited.
 - [store-1](store-1.md): A node served records that had lost a table.
 - [store-2](store-2.md): A leader's slow disk shut out every client while blocks went on.
 - [store-3](store-3.md): A bad sector in a keeper's log was never mended.
@@ -268,6 +284,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [store-6](store-6.md): A moved node took its old copy for itself.
 - [store-7](store-7.md): An older copy that had been waiting fenced the newer one.
 - [store-8](store-8.md): A keeper that had lost tables said that it had caught up.
+- [store-9](store-9.md): With archive files missing, sums and lists of events looked whole.
 - [store-10](store-10.md): A waiting node never learnt of replaced keepers.
 - [store-11](store-11.md): A node refused its own disk from before a change of identity.
 - [stress-4](stress-4.md): A post of fixings was FAILED with most values on the ledger.

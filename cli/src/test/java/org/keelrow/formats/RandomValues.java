@@ -1,6 +1,5 @@
 package org.keelrow.formats;
 
-import org.keelrow.net.Address;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Address;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.codec.Blob;

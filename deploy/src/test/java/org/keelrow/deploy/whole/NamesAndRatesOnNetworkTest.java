@@ -1,6 +1,5 @@
 package org.keelrow.deploy.whole;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
@@ -10,6 +9,7 @@ import com.google.protobuf.TextFormat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterUpload;
@@ -100,11 +100,13 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
   @ExpectedToFail("recheck-6: a mark has no request record by which to find its contract")
   void aMarkWhoseReferenceWasNotSavedGivesItsFirstOutcome() throws Exception {
     String id = openAsQuoted("T-9");
-    Request mark = request("alice", "update { contract: '" + id + "' operation { mark: 1500100 } }");
+    Request mark =
+        request("alice", "update { contract: '" + id + "' operation { mark: 1500100 } }");
     assertThat(send(mark).getOutcome()).isEqualTo(Result.Outcome.DONE);
     done("alice", "settle { contract: 'T-9' gain: 5 }");
     openAsQuoted("T-9");
-    Request repeat = mark.toBuilder().setUpdate(mark.getUpdate().toBuilder().setContract("T-9")).build();
+    Request repeat =
+        mark.toBuilder().setUpdate(mark.getUpdate().toBuilder().setContract("T-9")).build();
     assertThat(send(repeat).getOutcome()).isEqualTo(Result.Outcome.DONE);
   }
 

@@ -1,6 +1,5 @@
 package org.keelrow.deploy.whole;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterQuery;

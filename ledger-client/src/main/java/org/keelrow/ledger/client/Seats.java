@@ -22,9 +22,10 @@ public record Seats(List<Endpoint> replicas) implements Writable {
 
   private static Endpoint endpoint(In in) {
     try {
-      return new Endpoint(
-          Address.parse(new String(in.bytes(LONGEST_ADDRESS), UTF_8)),
-          Fingerprint.of(in.bytes(Fingerprint.BYTES)));
+      String text = in.text(LONGEST_ADDRESS);
+      Address address = Address.parse(text);
+      Malformed.unless(address.toString().equals(text), "a port with leading zeros");
+      return new Endpoint(address, Fingerprint.of(in.bytes(Fingerprint.BYTES)));
     } catch (IllegalArgumentException e) {
       throw new Malformed("not a replica's card");
     }

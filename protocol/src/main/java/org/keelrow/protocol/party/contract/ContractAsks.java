@@ -322,7 +322,8 @@ final class ContractAsks {
     new ContractSteps(c, contract).tryOut(step);
     Refusal.INVALID.unless(
         contract.isOpened()
-            || c.rulesOf(contract).longestState(contract.terms.params()) <= ContractVersion.MAX_STATE,
+            || c.rulesOf(contract).longestState(contract.terms.params())
+                <= ContractVersion.MAX_STATE,
         "its state could grow too long to take an unwind; open it as several smaller contracts");
     Refusal.INVALID.unless(
         contract.isOpened()
