@@ -442,16 +442,32 @@ try {
     await see(hub, 'Cap for miller');
     // A form that has stood open does not undo a limit that was set meanwhile.
     await press(hub, 'Limits');
-    await api(nodeOf.london, 'Execute', { party: 'london', request_id: `budget-${run}`, set_policy: { budget: 55_000_000_00 } });
-    await fill(hub, { silence: '4h' });
+    await api(nodeOf.london, 'Execute', { party: 'london', request_id: `budget-${run}`, set_policy: { budget: 55_000_000_00, cap: { by_neighbour: { dubai: 40_000_000_00 } } } });
+    await fill(hub, { silence: '4h', caps: 'miller=16,000,000' });
     await submit(hub, 'Save');
     await see(hub, 'after 4h');
-    assert.equal((await api(nodeOf.london, 'GetSummary', { party: 'london' })).policy.budget, '5500000000');
+    const { policy } = await api(nodeOf.london, 'GetSummary', { party: 'london' });
+    assert.equal(policy.budget, '5500000000');
+    assert.deepEqual(policy.caps.by_neighbour, { miller: '1600000000', dubai: '4000000000' });
     await act(hub, 'Deposit', { amount: '1,000' });
     await look(hub, 'hub');
     await card(hub, 'Leases').getByRole('link').first().click();
     await see(hub.locator('svg.path'), 'you');
     await look(hub, 'lease');
+  });
+
+  await step('a form that has stood open does not trust a party again', async () => {
+    const change = (id, edit) => api(nodeOf.miller, 'Execute', { party: 'miller', request_id: `${id}-${run}`, set_policy: edit });
+    await change('trust', { trusted: { parties: ['athens', 'dubai'] } });
+    const page = await signIn('miller');
+    await press(page, 'Policy');
+    await page.locator('dialog[open]').waitFor();
+    await change('distrust', { distrust: { parties: ['dubai'] } });
+    await fill(page, { trusted: 'dubai, london' });
+    await submit(page, 'Save');
+    await see(page, 'Trading policy: done');
+    assert.deepEqual((await api(nodeOf.miller, 'GetSummary', { party: 'miller' })).policy.trusted.parties, ['london']);
+    await page.close();
   });
 
   await step('drain, and stop', async () => {

@@ -5,7 +5,7 @@ import { readFile } from 'node:fs/promises';
 import { test } from 'node:test';
 
 const source = await readFile(new URL('../../main/resources/console/format.js', import.meta.url));
-const { readCount, readDollars, readPercent, readPeriod, readRate } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
+const { readCapEdits, readCount, readDollars, readPercent, readPeriod, readRate, readTrustEdits } = await import(`data:text/javascript;base64,${source.toString('base64')}`);
 
 test('a percentage needs its sign, and is at most 100%', () => {
   assert.equal(readPercent('8.25%'), 82_500n);
@@ -22,6 +22,12 @@ test('an amount is not a percentage, and a count is not an amount', () => {
   assert.equal(readDollars('$1,250.50'), 125_050n);
   assert.throws(() => readDollars('8%'));
   assert.throws(() => readCount('$30'));
+});
+
+test('an edited list of the trusted or of caps names only what was edited', () => {
+  assert.deepEqual(readTrustEdits(['kept', 'gone'])('kept, new'), { trust: { parties: ['new'] }, distrust: { parties: ['gone'] } });
+  assert.deepEqual(readCapEdits({ kept: '100', raised: '100', gone: '100' })('kept=$1.00; raised=2; new=0'),
+    { cap: { by_neighbour: { raised: 200n, new: 0n } }, uncap: { parties: ['gone'] } });
 });
 
 test('a quarter or a year may be written as desks write it', () => {

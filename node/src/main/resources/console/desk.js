@@ -4,7 +4,7 @@ import { call, shared } from './api.js';
 import { blotterPanel } from './blotter.js';
 import { asksTable } from './contract.js';
 import { html } from './dom.js';
-import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, size, unitOf } from './format.js';
+import { clock, count, dollars, percent, plural, price, readCount, readDollars, readNames, readPercent, readTrustEdits, size, unitOf } from './format.js';
 import { action, ask } from './forms.js';
 import { capUsed, describe, hasOpened, isOver, isRunning, nameOf, peerOf, positionOf } from './forward.js';
 import { eventsPanel, feeWarning, usable } from './money.js';
@@ -127,7 +127,7 @@ async function policy(party) {
     ],
     command: ({ changed }) => ({
       set_policy: {
-        trusted: changed('trusted', readParties),
+        ...changed('trusted', readTrustEdits(now.trusted.parties)),
         trust_limit: changed('limit', readDollars),
         trust_publishers: changed('publishers', readParties),
         trust_days: changed('days', readCount),

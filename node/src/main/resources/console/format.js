@@ -72,6 +72,27 @@ export const readRate = (unusual) => (text) => {
 export const readLimit = (text) => (text ? readDollars(text) : NO_LIMIT);
 export const readNames = (text) => text.split(/[\s,]+/).filter(Boolean);
 
+/** The names that are in one list and not in the other, as the API takes them. */
+const missing = (names, from) => ({ parties: names.filter((name) => !from.includes(name)) });
+
+/** Only what was added to the trusted or taken from them, so that nobody else's change is undone. */
+export const readTrustEdits = (shown) => (text) => {
+  const typed = readNames(text);
+  return { trust: missing(typed, shown), distrust: missing(shown, typed) };
+};
+
+/** Likewise for a hub's caps, which are shown as a map from names to cents. */
+export const readCapEdits = (shown) => (text) => {
+  const typed = Object.fromEntries(text.split(';').filter((each) => each.trim()).map((each) => {
+    const [name, amount = ''] = each.split('=');
+    return [name.trim(), readDollars(amount.trim())];
+  }));
+  return {
+    cap: { by_neighbour: Object.fromEntries(Object.entries(typed).filter(([name, cents]) => `${cents}` !== shown[name])) },
+    uncap: missing(Object.keys(shown), Object.keys(typed)),
+  };
+};
+
 /** The first month of a month, a quarter or a year. */
 export function readPeriod(text) {
   const forms = [/^(?<year>\d{4})-(?<month>0[1-9]|1[0-2])$/, /^(?<year>\d{4})[- ]?Q(?<quarter>[1-4])$/i,

@@ -3,7 +3,7 @@
 import { call, shared } from './api.js';
 import { bars } from './charts.js';
 import { html } from './dom.js';
-import { clock, count, dollars, limit, percent, plural, readDollars, readLimit, readRate, readSpan, spanText } from './format.js';
+import { clock, count, dollars, limit, percent, plural, readCapEdits, readDollars, readLimit, readRate, readSpan, spanText } from './format.js';
 import { action, ask } from './forms.js';
 import { foundLeases, leasesPanel } from './leases.js';
 import { channelsPanel, feeWarning, usable } from './money.js';
@@ -147,13 +147,6 @@ const lendAgainForm = (offering) => ({
   command: (read) => [offering.command(read), { set_policy: { draining: false } }],
 });
 
-function readCaps(text) {
-  return Object.fromEntries(text.split(';').filter((each) => each.trim()).map((each) => {
-    const [name, amount = ''] = each.split('=');
-    return [name.trim(), readDollars(amount.trim())];
-  }));
-}
-
 const limitsForm = (policy, caps) => ({
   title: 'Limits',
   verb: 'Save',
@@ -178,7 +171,7 @@ const limitsForm = (policy, caps) => ({
       neighbour_cap: changed('cap', readLimit),
       rebalance_low: changed('low', readDollars),
       rebalance_high: changed('high', readDollars),
-      caps: changed('caps', (text) => ({ by_neighbour: readCaps(text) })),
+      ...changed('caps', readCapEdits(policy.caps.by_neighbour)),
       silent_hub_blocks: changed('silence', (text) => (text ? Math.ceil(readSpan(text) / clock.blockMs) : 0)),
       renew: changed('renew'),
     },

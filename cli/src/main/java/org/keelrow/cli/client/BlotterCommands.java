@@ -18,7 +18,6 @@ import org.keelrow.api.v1.BlotterRowId;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.cli.text.Dollars;
-import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
@@ -34,6 +33,7 @@ public final class BlotterCommands {
   /** What fits one message of the API. */
   private static final int MAX_BYTES = 8_000_000;
 
+  private static final String CHECK = "See 'keelrow blotter list'.";
   private static final Duration POLL = Duration.ofMillis(500);
 
   /** An offer looks unmatched until it is answered, so the counts must rest for this long. */
@@ -80,11 +80,11 @@ public final class BlotterCommands {
             .setLifetimeMs(lifetime.map(time -> Math.max(1, time.toMillis())).orElse(0L))
             .setDryRun(dryRun)
             .setSkipBadRows(skipBadRows);
-    Effects effects = session.screen().effects();
-    BlotterReceipt receipt = session.calls().importBlotter(upload.build());
-    if (receipt.getSaved()) {
-      effects.allDone();
-    }
+    BlotterReceipt receipt =
+        dryRun
+            ? session.calls().importBlotter(upload.build())
+            : session.change(
+                calls -> calls.importBlotter(upload.build()), BlotterReceipt::getSaved, CHECK);
     session.print(receipt, screen -> show(receipt, screen));
     if (receipt.getBad() > 0 && !skipBadRows) {
       throw Failure.refused(
@@ -119,7 +119,7 @@ public final class BlotterCommands {
     var wanted = BlotterRowId.newBuilder().setParty(session.party()).setTradeId(id);
     BlotterRow row =
         session.change(
-            calls -> calls.cancelBlotterRow(wanted.build()), "See 'keelrow blotter list'.");
+            calls -> calls.cancelBlotterRow(wanted.build()), CHECK);
     String but = row.getDetail().isEmpty() ? "" : ", but " + row.getDetail();
     session.print(row, screen -> screen.say("Cancelled" + but + "."));
   }

@@ -35,7 +35,6 @@ import org.keelrow.api.v1.ErrorCode;
  */
 final class HttpChannel extends Channel {
   private static final int CONNECT_MS = 10_000;
-
   private static final int SILENCE_MS = 90_000;
 
   static {
@@ -46,9 +45,16 @@ final class HttpChannel extends Channel {
   private final URI node;
   private final String token;
   private final @Nullable SSLSocketFactory tls;
+  private final int silenceMs;
 
   /** With no sockets of its own, it trusts what the JVM does. */
   HttpChannel(URI node, String token, @Nullable SSLSocketFactory tls) {
+    this(node, token, tls, SILENCE_MS);
+  }
+
+  /** A {@link #get} fails once the node has sent nothing for {@code silenceMs}. */
+  HttpChannel(URI node, String token, @Nullable SSLSocketFactory tls, int silenceMs) {
+    this.silenceMs = silenceMs;
     this.node = node;
     this.token = token;
     this.tls = tls;
@@ -107,7 +113,7 @@ final class HttpChannel extends Channel {
       secure.setSSLSocketFactory(tls);
     }
     http.setConnectTimeout(CONNECT_MS);
-    http.setReadTimeout(SILENCE_MS);
+    http.setReadTimeout(silenceMs);
     http.setInstanceFollowRedirects(false);
     http.setRequestProperty("Authorization", "Bearer " + token);
     return http;

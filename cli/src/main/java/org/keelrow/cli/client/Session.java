@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -123,11 +124,19 @@ public final class Session {
    * @param check says how to learn what became of it, if its answer is lost
    */
   <T> T change(Function<KeelrowBlockingStub, T> call, String check) {
+    return change(call, _ -> true, check);
+  }
+
+  /** For a call whose answer says whether it changed anything. */
+  <T> T change(Function<KeelrowBlockingStub, T> call, Predicate<T> changed, String check) {
     KeelrowBlockingStub node = calls();
     screen.effects().sending("It may have happened. " + check);
     try {
       T answer = call.apply(node);
-      screen.effects().allDone();
+      screen.effects().answered();
+      if (changed.test(answer)) {
+        screen.effects().allDone();
+      }
       return answer;
     } catch (StatusRuntimeException failure) {
       ErrorCode code = Errors.codeOf(failure);
