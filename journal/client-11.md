@@ -8,4 +8,4 @@
 
 **Fix.** It gives up after 90 s of silence, with exit code 4.
 
-**Test.** The project has no test of it yet.
+**Test.** `HttpChannelTest.aStatementFromASilentNodeEnds`, which shortens the limit to 200 ms.

@@ -8,4 +8,4 @@
 
 **Fix.** It is raised likewise.
 
-**Test.** The project has no test of it yet.
+**Test.** `SharedConnectionTest.eventsThatTheClientLeavesUnreadStopNoOtherCall`.

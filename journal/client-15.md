@@ -6,6 +6,6 @@
 
 **Cause.** The JDK sent the call again by itself.
 
-**Fix.** That retry is off. A token call whose answer is lost exits with 3, and says where to look.
+**Fix.** That retry is off. A token call whose answer is lost exits with 3, and says where to look. So does `blotter import`, which the first fix left exiting with 4.
 
-**Test.** The project has no test of it yet.
+**Test.** `LostAnswersTest.aTokenIsAskedForOnceAndIsPending`, and `anImportIsPendingUnlessItWasADryRun`.

@@ -6,6 +6,6 @@
 
 **Cause.** `KeelrowClient` threw the refusal of a repeat as if it were final.
 
-**Fix.** A repeat that is turned away is pending. Any failure of the command line while a request is out exits with 3 and prints the repeat.
+**Fix.** A repeat that is turned away is pending. Any failure of the command line while a request is out exits with 3 and prints the repeat. The repeat has its request id before any `--`, where it is still an option.
 
-**Test.** `ExitCodesTest.aTokenThatEndsDuringTheWaitLeavesTheCommandPending`.
+**Test.** `ExitCodesTest.aTokenThatEndsDuringTheWaitLeavesTheCommandPending`, and `LostAnswersTest.thePrintedRepeatIsTheSameRequestAfterTwoDashes`.

@@ -56,14 +56,14 @@ class SharedConnectionTest extends ScriptedApiTestBase {
 
   @Test
   void eventsThatTheClientLeavesUnreadStopNoOtherCall() throws Exception {
-    host.events = LongStream.rangeClosed(1, 2000).mapToObj(SharedConnectionTest::event).toList();
+    host.events = LongStream.rangeClosed(1, 10_000).mapToObj(SharedConnectionTest::event).toList();
     try (ClientFactory shared = KeelrowClient.connections().build()) {
       var client = new KeelrowClient(address(), host.operatorToken(), shared);
       assertAnswers(client, 1);
       var watcher = new ReadsOnePage(new CompletableFuture<>());
       client
           .async()
-          .watchEvents(EventQuery.newBuilder().setParty("alice").setPageSize(200).build(), watcher);
+          .watchEvents(EventQuery.newBuilder().setParty("alice").setPageSize(1000).build(), watcher);
       assertThat(watcher.first().get().getEventsCount()).isPositive();
       assertAnswers(client, 20);
     }
@@ -82,7 +82,7 @@ class SharedConnectionTest extends ScriptedApiTestBase {
 
   private static Event event(long number) {
     return new Event(
-        number, 1, Event.Kind.CONTRACT_FAILED, Hash.ZERO, -1, 0, 0, 0, "x".repeat(1500));
+        number, 1, Event.Kind.CONTRACT_FAILED, Hash.ZERO, -1, 0, 0, 0, "x".repeat(150));
   }
 
   private record ReadsOnePage(CompletableFuture<EventPage> first)
