@@ -98,6 +98,16 @@ async function hold(page, name) {
   return release;
 }
 
+/** Waits for a party's first event of this kind after a cursor. */
+async function eventAfter(party, after, kind) {
+  for (const end = Date.now() + 30_000; Date.now() < end; await new Promise((resolve) => setTimeout(resolve, 100))) {
+    const { events = [] } = await api(nodeOf[party], 'ListEvents', { party, after, page_size: 1000 });
+    const found = events.find((event) => event.kind === kind);
+    if (found) return found;
+  }
+  return assert.fail(`${party} has no ${kind} after event ${after}`);
+}
+
 async function step(name, work) {
   await work();
   console.log(`ok  ${name}`);
@@ -243,12 +253,21 @@ try {
   });
 
   await step('a rejected settlement leaves a trace at both ends', async () => {
+    const ends = await Promise.all([[desk, 'charterer'], [miller, 'miller']].map(async ([page, party]) =>
+      [page, party, (await api(nodeOf[party], 'GetSummary', { party })).last_event]));
     await act(desk, 'Settle', { price: '26' });
     await act(miller, 'Reject', { reason: `too high ${run}` });
     await see(desk.locator('.notice.bad'), `too high ${run}`);
     await press(desk.locator('.notice.bad'), 'Close');
     await follow(desk, 'Desk');
-    for (const page of [desk, miller]) await see(card(page, 'Latest events'), 'ask rejected');
+    for (const [page, party, after] of ends) {
+      // Renewals push an event out of the latest ten within seconds, so the panel is held at this one.
+      const { number } = await eventAfter(party, after, 'ASK_REJECTED');
+      const held = (route) => route.continue({ postData: JSON.stringify({ ...route.request().postDataJSON(), after: number - 1 }) }).catch(() => {});
+      await page.route('**/keelrow.v1.Keelrow/ListEvents', held);
+      await see(card(page, 'Latest events'), 'ask rejected');
+      await page.unroute('**/keelrow.v1.Keelrow/ListEvents', held);
+    }
   });
 
   await step('settling alone pays by the index at maturity, and not by the mark', async () => {
