@@ -117,9 +117,7 @@ public final class BlotterCommands {
   @Command(description = "Stop matching a trade that has not opened")
   void cancel(@Parameters(paramLabel = "TRADE_ID") String id, @Mixin Session session) {
     var wanted = BlotterRowId.newBuilder().setParty(session.party()).setTradeId(id);
-    BlotterRow row =
-        session.change(
-            calls -> calls.cancelBlotterRow(wanted.build()), CHECK);
+    BlotterRow row = session.change(calls -> calls.cancelBlotterRow(wanted.build()), CHECK);
     String but = row.getDetail().isEmpty() ? "" : ", but " + row.getDetail();
     session.print(row, screen -> screen.say("Cancelled" + but + "."));
   }

@@ -63,7 +63,8 @@ class SharedConnectionTest extends ScriptedApiTestBase {
       var watcher = new ReadsOnePage(new CompletableFuture<>());
       client
           .async()
-          .watchEvents(EventQuery.newBuilder().setParty("alice").setPageSize(1000).build(), watcher);
+          .watchEvents(
+              EventQuery.newBuilder().setParty("alice").setPageSize(1000).build(), watcher);
       assertThat(watcher.first().get().getEventsCount()).isPositive();
       assertAnswers(client, 20);
     }
