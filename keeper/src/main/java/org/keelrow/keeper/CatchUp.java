@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.client.Lineage;
 import org.keelrow.keeper.disk.IncomingCopy;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
@@ -55,7 +56,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
       return false;
     }
     if (first.position().isSealed()) {
-      requireSameLog(proofs().sealOf(first));
+      requireSameLog(proofs().sealOf(first), List.of(first.position()));
     }
     return download(first, List.of());
   }
@@ -79,7 +80,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
     if (!loop.call(() -> replica().isPassedBy(offered.position(), after))) {
       return false;
     }
-    requireSameLog(proofs.sealOf(after.getLast()));
+    requireSameLog(proofs.sealOf(after.getLast()), after.stream().map(Entry::position).toList());
     return peer.fetch(List.of()) instanceof Message.Copy first
         && first.position().equals(offered.position())
         && download(first, after);
@@ -124,8 +125,8 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
         });
   }
 
-  /** A node that once ran on empty disks has two logs, and only its operator can choose. */
-  private void requireSameLog(@Nullable Seal theirs) throws IOException {
+  /** A node that once ran on empty or old disks has two logs, and only its operator can choose. */
+  private void requireSameLog(@Nullable Seal theirs, List<Position> proven) throws IOException {
     Seal ours = loop.call(() -> Optional.ofNullable(vault.seal(node))).orElse(null);
     Position committed = loop.call(() -> replica().committed());
     boolean holdsRecords =
@@ -136,6 +137,12 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
       throw new IOException(
           "that log was begun without the records that this keeper holds, so they are kept. To"
               + " give them up, move this keeper's data away");
+    }
+    if (holdsRecords && Lineage.of(loop.call(() -> vault.saved(node)), proven) == Lineage.FORKED) {
+      throw new IOException(
+          "that log lacks saves that this keeper holds, as when the node has run on keepers with"
+              + " old disks, so they are kept. To go on from them, move away the data that holds"
+              + " that log. To give them up, move this keeper's data away");
     }
   }
 

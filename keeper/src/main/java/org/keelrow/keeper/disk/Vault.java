@@ -208,6 +208,22 @@ public final class Vault implements AutoCloseable {
     return value == null ? null : Seal.decode(value);
   }
 
+  /**
+   * The last of a node's committed positions that is known to be saved. A copy may be of a state
+   * that never was, so without the entry itself only the node's word in the seal counts.
+   */
+  public Position saved(Fingerprint node) {
+    Shelf shelf = shelf(node);
+    Seal seal = seal(node);
+    if (seal == null) {
+      return Position.START;
+    }
+    Position committed = shelf.replica.committed();
+    return shelf.index.holds(committed) && shelf.index.addressAfter(seal.previous()) >= 0
+        ? committed
+        : new Position(seal.epoch(), seal.saved());
+  }
+
   /** About how much disk a node's records take. Any thread may call it. */
   public long bytes(Fingerprint node) {
     Shelf shelf = shelves.get(node);

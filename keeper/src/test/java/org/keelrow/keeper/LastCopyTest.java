@@ -1,0 +1,219 @@
+package org.keelrow.keeper;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.keeper.client.Restore;
+import org.keelrow.keeper.client.Succession;
+import org.keelrow.keeper.damage.Damage;
+import org.keelrow.keeper.disk.IncomingCopy;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.Notary;
+import org.keelrow.keeper.seal.RecordCipher;
+import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Identity;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.store.Write;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** A disk that holds the only copy of some saves is neither overwritten nor passed over. */
+@Timeout(120)
+class LastCopyTest {
+  @TempDir Path folder;
+  private Keepers keepers;
+  private final MapCache disk = new MapCache();
+  private final MapCache forked = new MapCache();
+
+  @BeforeEach
+  void start() throws Exception {
+    keepers = new Keepers(folder);
+    keepers.awaitCounting(0, 1, 2);
+    run(keepers.node, disk, 1);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    keepers.close();
+  }
+
+  @Test
+  void aNodeThatRanOnOldKeepersDoesNotRefillTheirGoodDisks() throws Exception {
+    restartOn(fork(0));
+    tryToStart(forked, 2);
+    assertKeepersHaveTheGoodLog();
+  }
+
+  @Test
+  @ExpectedToFail("retry-2: a copy does not show where a log that has grown longer forked")
+  void norDoesOneWhoseLogHasGrownLongerThanTheirs() throws Exception {
+    restartOn(fork(12));
+    tryToStart(forked, 4);
+    assertKeepersHaveTheGoodLog();
+  }
+
+  @Test
+  void aGoodDiskDoesNotCopyFromKeepersThatHaveForked() throws Exception {
+    keepers.rollBack(0, fork(0).getFirst());
+    keepers.start(0, 1, 2);
+
+    KeeperServer kept = keepers.get(0);
+    try (Transport transport = new Transport(keepers.node, null, 1);
+        Download peer =
+            new Download(transport, keepers.endpoints().get(1), keepers.node.fingerprint())) {
+      CatchUp catchUp = new CatchUp(kept.vault(), kept.loop(), keepers.node.fingerprint(), peer);
+      Keepers.await(
+          "it refuses the fork",
+          () -> String.valueOf(catchThrowable(catchUp::run)).contains("lacks saves"));
+    }
+    assertThat(keepers.committed(0).epoch()).isEqualTo(endOf(disk).epoch());
+  }
+
+  @Test
+  @ExpectedToFail("retry-1: one failed read by RocksDB counts as damage")
+  void wholeRecordsAreKeptAfterOneFailedRead() throws Exception {
+    String message = "While pread offset 0 len 99: 000009.sst: Input/output error";
+    keepers.stop(0, 1, 2);
+    crash(
+        0,
+        new RocksDBException(
+            message, new Status(Status.Code.IOError, Status.SubCode.None, message)));
+    keepers.start(0);
+    assertThat(keepers.committed(0)).isNotEqualTo(Position.START);
+  }
+
+  @Test
+  @ExpectedToFail("retry-1: keepers that have set their files aside count as empty")
+  void anOldDiskDoesNotRefillKeepersThatAllSetTheirFilesAside() throws Exception {
+    MapCache old = disk.copy();
+    run(keepers.node, disk, 1);
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      crash(keeper, new Damage.Found("a file cannot be read"));
+    }
+    keepers.start(0, 1, 2);
+
+    FutureTask<Void> start = startOf(old);
+    Thread.ofPlatform().daemon().start(start);
+    boolean started = catchThrowable(() -> start.get(60, SECONDS)) == null;
+    start.cancel(true);
+    assertThat(started && !old.records.equals(disk.records)).as("started with less").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("retry-3: a second catch-up makes the node's own disk look like another node's")
+  void aChangeOfIdentityGoesOnAfterAStartThatOnlyRefilledTheKeepers() throws Exception {
+    Identity next = keepers.otherNode;
+    Restore first = new Restore(next, disk.copy());
+    RecordCipher cipher = new RecordCipher(next);
+    List<Write> sealed = new ArrayList<>();
+    sealed.add(new Notary(next).copy(first.reached(), first.originOr(0), first.digest()));
+    disk.scan(
+        new byte[0], new byte[0], (key, value) -> sealed.add(cipher.seal(new Write(key, value))));
+    for (int keeper = 0; keeper < 3; keeper++) {
+      KeeperServer server = keepers.get(keeper);
+      try (IncomingCopy copy = server.vault().beginCopy()) {
+        copy.add(Writes.encode(sealed));
+        copy.finish();
+        server.loop().call(() -> server.vault().install(next.fingerprint(), copy, first.reached()));
+      }
+    }
+    run(keepers.node, disk, 1);
+    try (Transport previous = new Transport(keepers.node, null, 1)) {
+      new Succession(keepers::endpoints, disk).catchUp(previous);
+    }
+
+    assertThatCode(() -> run(next, disk, 1)).doesNotThrowAnyException();
+  }
+
+  /** Runs the node on an empty disk and old keepers, stops those, and returns their good disks. */
+  private List<Path> fork(int saves) throws Exception {
+    List<Path> old = stopAndBackUp();
+    keepers.start(0, 1, 2);
+    run(keepers.node, disk, 5);
+    List<Path> good = stopAndBackUp();
+    restartOn(old);
+    run(keepers.node, forked, saves);
+    keepers.stop(0, 1, 2);
+    return good;
+  }
+
+  private List<Path> stopAndBackUp() throws IOException {
+    keepers.stop(0, 1, 2);
+    return List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
+  }
+
+  private void restartOn(List<Path> disks) throws IOException {
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.rollBack(keeper, disks.get(keeper));
+    }
+    keepers.start(0, 1, 2);
+  }
+
+  /** What a keeper's process does to its files when it dies of this failure and starts again. */
+  private void crash(int keeper, Throwable failure) {
+    Damage damage = new Damage(keepers.data(keeper));
+    damage.note(failure);
+    damage.setAside("log", "records");
+  }
+
+  /** Lets a start run until it ends, or has tried so many epochs. */
+  private void tryToStart(MapCache cache, int epochs) throws InterruptedException {
+    Set<Long> seen = new HashSet<>(Set.of(cache.lastEpoch()));
+    FutureTask<Void> start = startOf(cache);
+    Thread thread = Thread.ofPlatform().daemon().start(start);
+    Keepers.await(
+        "the start ends or begins again",
+        () -> start.isDone() || (seen.add(cache.lastEpoch()) && seen.size() > epochs));
+    thread.interrupt();
+    thread.join();
+  }
+
+  private void assertKeepersHaveTheGoodLog() throws InterruptedException {
+    MapCache empty = new MapCache();
+    run(keepers.node, empty, 0);
+    assertThat(empty.records).isEqualTo(disk.records);
+  }
+
+  private Position endOf(MapCache cache) {
+    return new Restore(keepers.node, cache).reached();
+  }
+
+  private FutureTask<Void> startOf(MapCache cache) {
+    return new FutureTask<>(
+        () -> {
+          run(keepers.node, cache, 0);
+          return null;
+        });
+  }
+
+  private void run(Identity identity, MapCache cache, int saves) throws InterruptedException {
+    try (TestNode node = new TestNode(identity, keepers.endpoints(), cache)) {
+      for (int save = 0; save < saves; save++) {
+        node.save(1);
+      }
+      if (saves > 0 && identity.equals(keepers.node)) {
+        Position end = endOf(cache);
+        for (int keeper : List.of(0, 1, 2)) {
+          Keepers.await("it is committed", () -> !end.isAfter(keepers.committed(keeper)));
+        }
+      }
+    }
+  }
+}
