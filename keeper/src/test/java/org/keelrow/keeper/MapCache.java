@@ -27,7 +27,7 @@ final class MapCache implements Cache {
   final AtomicInteger askedAboutUnsealed = new AtomicInteger();
   private boolean damaged;
   final List<Map<Blob, Blob>> setAside = new ArrayList<>();
-  private long epoch;
+  private volatile long epoch;
   private byte @Nullable [] watermark;
 
   MapCache copy() {
