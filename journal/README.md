@@ -166,6 +166,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
 - [check-4](check-4.md): The party's invariants were off in real processes.
 - [check-5](check-5.md): A fix that only a pinned seed held.
+- [check-6](check-6.md): Thirteen bounds had never been tried past their limit.
+- [check-7](check-7.md): Changes to tests that nobody else had reviewed (partly open).
 - [ci-1](ci-1.md): Merged files that were never deleted.
 - [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
 - [client-1](client-1.md): A repeat by reference turned DONE or PENDING into FAILED.
@@ -276,6 +278,12 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [record-5](record-5.md): A re-route's `stay` was ignored.
 - [record-6](record-6.md): `money` lost a pending withdrawal, and counted an installing stake twice.
 - [retry-4](retry-4.md): A replica whose open log file was deleted exited.
+- [review-1](review-1.md): A printed repeat exited with 1, and its command then happened.
+- [review-2](review-2.md): A printed repeat exited with 1 once its reference was shared.
+- [review-3](review-3.md): An operator's command that lost its output exited with 1.
+- [review-4](review-4.md): A request that the node turned away was called pending.
+- [review-5](review-5.md): A change to a token that timed out took effect at the next restart.
+- [review-6](review-6.md): A disk that 0.5.0 closed in good order was said not to have been.
 - [store-1](store-1.md): A node served records that had lost a table.
 - [store-2](store-2.md): A leader's slow disk shut out every client while blocks went on.
 - [store-3](store-3.md): A bad sector in a keeper's log was never mended.

@@ -1,5 +1,8 @@
 package org.keelrow.cli;
 
+import org.keelrow.cli.network.KeyCommands;
+import org.keelrow.api.RequestIds;
+import java.lang.reflect.Method;
 import com.google.common.base.Throwables;
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
@@ -39,15 +42,32 @@ final class Errors {
     if (parsed.originalArgs().stream().anyMatch(word -> word.contains("\uFFFD"))) {
       return print(Failure.usage("The command line must be text in UTF-8."), root);
     }
+    Effects effects = Effects.of(root.getCommandSpec());
+    ParseResult last = parsed.asCommandLineList().getLast().getParseResult();
+    // Only the command line makes such ids, and it shows one only in the repeat that it prints.
+    if (RequestIds.ageMs(last.matchedOptionValue("--request-id", "")).isPresent()) {
+      effects.repeats();
+    }
     int exit;
     try {
       exit = new CommandLine.RunLast().execute(parsed);
     } catch (Error broken) {
       return explain(broken, root);
     }
-    return exit == 0 && root.getOut().checkError()
-        ? print(Effects.of(root.getCommandSpec()).outputLost(), root)
-        : exit;
+    if (exit != 0 || !root.getOut().checkError()) {
+      return exit;
+    }
+    if (isOperators(last)) {
+      effects.allDone();
+    }
+    return print(effects.outputLost(), root);
+  }
+
+  /** These change files and processes, and say what they did only at their end. */
+  private static boolean isOperators(ParseResult command) {
+    Object object = command.commandSpec().userObject();
+    Class<?> type = object instanceof Method method ? method.getDeclaringClass() : object.getClass();
+    return type.getPackage().equals(KeyCommands.class.getPackage());
   }
 
   static int explain(Throwable error, CommandLine command) {

@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import org.keelrow.api.RequestIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -63,8 +64,17 @@ class ExitCodesTest {
 
   @Test
   void outputThatIsLostIsNotSuccess() throws IOException {
-    assertThat(intoAFullDisk("contract list --json")).isEqualTo(1);
-    assertThat(intoAFullDisk("token create")).isEqualTo(5);
+    assertThat(intoAFullDisk("contract list --json --as miller")).isEqualTo(1);
+    assertThat(intoAFullDisk("token create --as miller")).isEqualTo(5);
+    assertThat(intoAFullDisk("restart keeper-0")).isEqualTo(5);
+  }
+
+  @Test
+  void aPrintedRepeatThatCannotReachItsRequestIsNoRefusal() {
+    String mark = "contract mark unheard-of 15,000";
+    as("charterer", mark).failed(1);
+    assertThat(as("charterer", mark + " --request-id " + RequestIds.next()).failed(3))
+        .contains("The first try may still happen");
   }
 
   @Test
@@ -124,7 +134,7 @@ class ExitCodesTest {
   private static int intoAFullDisk(String line) throws IOException {
     OutputStream full = OutputStream.nullOutputStream();
     full.close();
-    String[] words = (line + " --as miller --dir " + folder.resolve("network")).split(" ");
+    String[] words = (line + " --dir " + folder.resolve("network")).split(" ");
     return Keelrow.commandLine(words)
         .setOut(new Output(new PrintStream(full)))
         .setErr(new PrintWriter(Writer.nullWriter()))

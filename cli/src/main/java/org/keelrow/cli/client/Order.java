@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import io.grpc.StatusRuntimeException;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
@@ -130,7 +131,16 @@ public final class Order {
     Request sent = identified(request, part);
     Effects effects = session.screen().effects();
     effects.sending(advice());
-    Result result = session.client().execute(sent, patience);
+    Result result;
+    try {
+      result = session.client().execute(sent, patience);
+    } catch (StatusRuntimeException turnedAway) {
+      // Only a first attempt throws, so under a new id nothing has reached the party.
+      if (pinned.contains("--request-id")) {
+        effects.answered();
+      }
+      throw turnedAway;
+    }
     effects.answered();
     if (result.getOutcome() == Result.Outcome.DONE) {
       effects.partlyDone(

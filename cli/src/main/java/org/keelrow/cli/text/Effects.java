@@ -16,9 +16,15 @@ public final class Effects {
   private String done = "";
   private String unknown = "";
   private boolean whole;
+  private boolean earlierTry;
 
   public static Effects of(CommandSpec command) {
     return ((Owner) command.root().userObject()).effects();
+  }
+
+  /** This run repeats one that was pending, so only the node's word on it is a refusal. */
+  public void repeats() {
+    earlierTry = true;
   }
 
   /** A change is about to be sent. The advice says how to learn what became of it. */
@@ -29,6 +35,7 @@ public final class Effects {
   /** What was last sent has had its answer. */
   public void answered() {
     unknown = "";
+    earlierTry = false;
   }
 
   /** Some of the command has happened. The words say all that has, so far. */
@@ -54,6 +61,11 @@ public final class Effects {
     String words = (failure.getMessage() + "\n" + done).strip();
     if (!unknown.isEmpty()) {
       return new Failure(Exit.PENDING, words + "\n" + unknown);
+    }
+    if (earlierTry && failure.exit() == Exit.REFUSED) {
+      return new Failure(
+          Exit.PENDING,
+          words + "\nThe first try may still happen. Put that right, and ask under the same id.");
     }
     return done.isEmpty() ? failure : new Failure(Exit.PARTLY, words);
   }

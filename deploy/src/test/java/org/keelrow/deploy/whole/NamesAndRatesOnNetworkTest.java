@@ -92,6 +92,7 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
     String next = openAsQuoted("T-7");
     assertThat(send("settle { contract: 'T-7' gain: 5 }").getDetail()).contains("give its id");
     assertThat(send(settle).getId()).isEqualTo(id);
+    assertThat(send(settle).getOutcome()).isEqualTo(Result.Outcome.DONE);
     assertThat(contract(next).getPhase()).isEqualTo(Contract.Phase.LIVE);
   }
 

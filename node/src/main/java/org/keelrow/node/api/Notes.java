@@ -59,9 +59,20 @@ record Notes(Host host, int account) {
             });
   }
 
-  /** Blocks until it is saved. */
-  void putToken(String id, Blob note) {
-    save(TOKEN_REQUEST, new Command.PutNotes(Map.of(tokenKey(id), note)));
+  /**
+   * Blocks until it is saved. If that takes too long it throws, but the note may still be saved.
+   *
+   * @param whenSaved is run on a thread of its own in either case
+   */
+  void putToken(String id, Blob note, Runnable whenSaved) {
+    var sent = submit(TOKEN_REQUEST, new Command.PutNotes(Map.of(tokenKey(id), note)));
+    sent.thenAccept(
+        reply -> {
+          if (reply instanceof Reply.Done) {
+            Thread.startVirtualThread(whenSaved);
+          }
+        });
+    done(await(sent.copy()));
   }
 
   /** Blocks until they are saved, and so is every earlier command. An empty value deletes. */

@@ -54,6 +54,9 @@ final class TokenRecords implements AutoCloseable {
   private final Tokens tokens;
   private final Map<String, Change> latest = new ConcurrentHashMap<>();
 
+  /** The last change of each token that was sent, whether or not it is saved yet. */
+  private final Map<String, Change> sent = new ConcurrentHashMap<>();
+
   /** Held while a change is saved, which must not hold up the check of a token. */
   private final Object changing = new Object();
 
@@ -177,10 +180,23 @@ final class TokenRecords implements AutoCloseable {
   /** A node with no party has no records. */
   private void save(String id, AccessToken token) {
     if (!host.accounts().isEmpty()) {
-      Change before = latest.get(id);
+      Change before = sent.getOrDefault(id, latest.get(id));
       Change next = new Change(before == null ? 0 : before.number + 1, token);
-      new Notes(host, Collections.min(host.accounts())).putToken(id, next.toBlob());
+      sent.put(id, next);
+      new Notes(host, Collections.min(host.accounts()))
+          .putToken(id, next.toBlob(), () -> applyIfLate(id, next));
       latest.put(id, next);
+    }
+  }
+
+  /** A change whose caller gave up waiting must not lie unseen until the next start. */
+  private void applyIfLate(String id, Change saved) {
+    synchronized (changing) {
+      Change known = latest.get(id);
+      if (!closed && (known == null || known.number < saved.number)) {
+        latest.put(id, saved);
+        apply(id, saved.token);
+      }
     }
   }
 }

@@ -1,5 +1,12 @@
 package org.keelrow.node.api;
 
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.node.Host;
+import org.junit.jupiter.api.Timeout;
+import java.util.function.Consumer;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +16,41 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
 
 class StoppedTokensTest {
+  @Test
+  @Timeout(120)
+  void aChangeThatIsSavedAfterItsCallerGaveUpTakesEffectThen(@TempDir Path folder)
+      throws InterruptedException {
+    ScriptedHost scripted = new ScriptedHost(folder);
+    CompletableFuture<Reply> saved = new CompletableFuture<>();
+    Host slow =
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, args) -> {
+                  if (!method.getName().equals("submit")) {
+                    return method.invoke(scripted, args);
+                  }
+                  @SuppressWarnings("unchecked")
+                  Consumer<Reply> callback = (Consumer<Reply>) args[3];
+                  var _ = saved.thenAccept(callback);
+                  return null;
+                });
+    Tokens tokens = new Tokens(folder.resolve("tokens"));
+    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
+    String id = tokens.create(wanted.build()).getId();
+    try (TokenRecords records = new TokenRecords(slow, tokens)) {
+      var change = AccessToken.newBuilder().setId(id).setDailyLimit(7).build();
+      assertThatThrownBy(() -> records.update(change)).hasCauseInstanceOf(TimeoutException.class);
+      assertThat(tokens.all().getFirst().getDailyLimit()).isNotEqualTo(7);
+      saved.complete(Reply.Done.with(1));
+      while (new Tokens(folder.resolve("tokens")).all().getFirst().getDailyLimit() != 7) {
+        Thread.sleep(10);
+      }
+      assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
+    }
+  }
+
   @Test
   void aRevocationThatNoKeeperHasOutlastsARestart(@TempDir Path folder) {
     Path file = folder.resolve("tokens");
