@@ -1,12 +1,12 @@
 package org.keelrow.cli;
 
-import org.keelrow.cli.network.KeyCommands;
-import org.keelrow.api.RequestIds;
-import java.lang.reflect.Method;
 import com.google.common.base.Throwables;
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
+import org.keelrow.api.RequestIds;
 import org.keelrow.cli.client.Problems;
+import org.keelrow.cli.network.KeyCommands;
 import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.deploy.DeployException;
@@ -66,7 +66,8 @@ final class Errors {
   /** These change files and processes, and say what they did only at their end. */
   private static boolean isOperators(ParseResult command) {
     Object object = command.commandSpec().userObject();
-    Class<?> type = object instanceof Method method ? method.getDeclaringClass() : object.getClass();
+    Class<?> type =
+        object instanceof Method method ? method.getDeclaringClass() : object.getClass();
     return type.getPackage().equals(KeyCommands.class.getPackage());
   }
 

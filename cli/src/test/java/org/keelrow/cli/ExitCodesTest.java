@@ -1,6 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.api.RequestIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.api.RequestIds;
 import org.keelrow.cli.network.Background;
 import org.keelrow.cli.text.Output;
 import org.keelrow.net.PrivateFiles;

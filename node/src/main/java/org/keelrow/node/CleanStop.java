@@ -20,7 +20,7 @@ public record CleanStop(ProcessConfig config) {
       throw new ConfigException(
           config.data(),
           "was not closed in good order, or last by a release that leaves no mark of that."
- + " It may lack confirmed records that only the old"
+              + " It may lack confirmed records that only the old"
               + " identity can read at the keepers. Restore that identity. To go on without those"
               + " records, and risk signing from old versions, create the file "
               + waiver);

@@ -1,8 +1,8 @@
 package org.keelrow.cli.client;
 
-import io.grpc.StatusRuntimeException;
 import static java.util.stream.Collectors.joining;
 
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,19 +1,19 @@
 package org.keelrow.node.api;
 
-import org.keelrow.protocol.command.Reply;
-import org.keelrow.node.Host;
-import org.junit.jupiter.api.Timeout;
-import java.util.function.Consumer;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.CompletableFuture;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
+import org.keelrow.node.Host;
+import org.keelrow.protocol.command.Reply;
 
 class StoppedTokensTest {
   @Test
