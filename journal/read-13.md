@@ -23,3 +23,6 @@ disk held, though a kill loses its last 250 ms.
 **What is left.** A bookmark that is older than the replicas' 16,384 digests, or than the snapshot that they started from, cannot be checked. A node
 with an empty disk has none. With the identity lost, an old copy of a cleanly stopped disk still passes, since the new identity cannot ask the keepers
 where the old log ends.
+
+Two tests that are expected to fail show the last two gaps: `LostBlocksTest.itIsNotCurrentForAFollowerThatHasLostItsBookmark` and
+`ProceduresTest.aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing`. `BookmarkFileTest` covers the file in which a node keeps its bookmark.

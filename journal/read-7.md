@@ -13,3 +13,4 @@
 
 **Cost.** Any old client that can reach a replica holds up a new edition, and the refusal names it. A follower of 0.5.0 counts as old, though it can
 read edition 2. An old node that is not connected at that moment is not seen, and cannot follow until it is upgraded.
+`UpgradeTest.theRulesStayWhileAFollowerOfAnEarlierReleaseIsDown` shows that, and is expected to fail.

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
@@ -52,6 +53,29 @@ class ProceduresTest extends OnAMachineTestBase {
     String live = aNodeGoesOnUnderANewIdentity(site.home("alice"));
     aNodeThatLacksTheJarIsNotReady();
     aSuccessorGetsAllTheMoneyOfALeakedKey(site, live);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "read-13: a new identity cannot ask the keepers where the old one's log ends",
+      withExceptions = AssertionError.class)
+  void aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing() throws Exception {
+    Home alice = Layout.write(blueprint(), folder).home("alice");
+    keelrow("up").done();
+    keelrow("policy --trust hub --as alice").done();
+    Path oldDisk = swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(0, "ready");
+    keelrow("policy --trust bob --as alice").done();
+    String confirmed = keelrow("policy --as alice").done();
+
+    Files.delete(alice.identityFile());
+    keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
+    swapDisk(alice, oldDisk);
+    awaitStatus(0, "ready");
+
+    assertThat(keelrow("policy --as alice").done())
+        .as("the policy of a node that says it is ready")
+        .isEqualTo(confirmed);
   }
 
   private void aNodeThatLacksTheJarIsNotReady() throws IOException {

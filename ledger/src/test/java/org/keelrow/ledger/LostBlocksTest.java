@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Item;
@@ -36,18 +37,7 @@ class LostBlocksTest {
   @Test
   void itIsNotFollowedEvenOnceItIsHigherAndTheRightDiskIsFollowedAgain() throws Exception {
     try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(100, 60))) {
-      try (var _ = new LedgerServer(net.config(0))) {
-        net.settle();
-      }
-      Disks.backUp(net.data(0));
-      var running = new Remembering();
-      try (var _ = new LedgerServer(net.config(0))) {
-        net.client.followAll(running);
-        net.client.submit(net.tx(0, new Item.Transfer(0, 1, 10))).get();
-        Await.until(
-            "the transfer", () -> TestNetwork.balance(net.client, 1).free() > TestNetwork.BALANCE);
-        running.awaitCurrent();
-      }
+      Remembering running = followerOfATransferAfterTheBackup(net);
       var restarted = new Remembering();
       restarted.bookmark = running.bookmark;
       Disks.copy(net.data(0), folder.resolve("right"));
@@ -75,5 +65,43 @@ class LostBlocksTest {
         assertThat(running.isDenied() || restarted.isDenied()).isFalse();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "read-13: only a follower's own disk says which blocks it has seen",
+      withExceptions = AssertionError.class)
+  void itIsNotCurrentForAFollowerThatHasLostItsBookmark() throws Exception {
+    try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(100, 60))) {
+      Remembering witness = followerOfATransferAfterTheBackup(net);
+      Disks.rollBack(net.data(0));
+
+      try (var _ = new LedgerServer(net.config(0))) {
+        Await.until("a follower with a bookmark notices", witness::isDenied);
+        var emptied = new Remembering();
+        net.client.followAll(emptied);
+        Await.until(
+            "the other decides",
+            () -> !emptied.claims.isEmpty() || (emptied.bookmark != null && emptied.isDenied()));
+
+        assertThat(emptied.claims).as("claims that a ledger with lost blocks is current").isEmpty();
+      }
+    }
+  }
+
+  private static Remembering followerOfATransferAfterTheBackup(TestNetwork net) throws Exception {
+    try (var _ = new LedgerServer(net.config(0))) {
+      net.settle();
+    }
+    Disks.backUp(net.data(0));
+    var running = new Remembering();
+    try (var _ = new LedgerServer(net.config(0))) {
+      net.client.followAll(running);
+      net.client.submit(net.tx(0, new Item.Transfer(0, 1, 10))).get();
+      Await.until(
+          "the transfer", () -> TestNetwork.balance(net.client, 1).free() > TestNetwork.BALANCE);
+      running.awaitCurrent();
+    }
+    return running;
   }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
@@ -122,6 +123,27 @@ class UpgradeTest {
             .hasMessageContaining(net.transport.identity().fingerprint().brief());
         assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "read-7: a replica knows only the followers that are connected to it now",
+      withExceptions = AssertionError.class)
+  void theRulesStayWhileAFollowerOfAnEarlierReleaseIsDown() throws Exception {
+    try (TestNetwork net = stored()) {
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+      try (var old = new Caller(net.transport, net.seats.get(2), net.network.id())) {
+        Await.until("it connects", old::isConnected);
+        old.call(new Request.Follow(List.of(), null), BlockPart::read, Duration.ofMinutes(1)).get();
+      }
+      start(net, 2, FULL); // The connection has then ended at the replica's side too.
+      net.settle();
+
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release");
     }
   }
 
