@@ -277,6 +277,9 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [record-4](record-4.md): `back_by` slid, and was missed when the other end was away.
 - [record-5](record-5.md): A re-route's `stay` was ignored.
 - [record-6](record-6.md): `money` lost a pending withdrawal, and counted an installing stake twice.
+- [retry-1](retry-1.md): One failed read made keepers set whole files aside.
+- [retry-2](retry-2.md): A log that had forked erased the keepers' good disks.
+- [retry-3](retry-3.md): A node refused its own disk after a power cut in a change of identity.
 - [retry-4](retry-4.md): A replica whose open log file was deleted exited.
 - [review-1](review-1.md): A printed repeat exited with 1, and its command then happened.
 - [review-2](review-2.md): A printed repeat exited with 1 once its reference was shared.
