@@ -12,6 +12,6 @@ but they never counted, and the buyer lost $60,714 with the index unmoved.
 **Test.** `TrustLimitsTest.trustOpensNoForwardThatMaturesBeforeItsLastPricingDate`.
 
 **Cost.** Such an open waits for a person, who is warned as before. On a contract that a person opened so, the published price still fills in dates
-that can never count.
+that can never count. That let trust settle such a forward at a wrong price, which is [last-2](last-2.md).
 
 **Wrong guesses.** The fix of desk-4 took the usual waits to mean usual timing.

@@ -6,7 +6,7 @@
 
 **Cause.** The cancelled row took the cancelling line's terms.
 
-**Fix.** It keeps the terms that stood, or those of a live line in the same file.
+**Fix.** It keeps the terms that stood, or those of a live line in the same file. Keeping them after any cancellation caused [last-4](last-4.md).
 
 **Test.** `BlotterImportTest.aCancellationThatIsWrittenAsAReversalStillStopsTheLiveLine`.
 

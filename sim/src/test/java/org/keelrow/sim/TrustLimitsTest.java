@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -78,6 +79,21 @@ class TrustLimitsTest {
     world.chain.epochMs = Instant.parse("1970-01-30T00:00:00Z").toEpochMilli();
     world.run(2);
     assertThat(opens(forward(world.plan.outsider()))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("last-2: the published price counts dates that the forward never will")
+  void trustNeitherUnwindsNorSettlesAForwardThatEndsBeforeItsDates() {
+    trust(STAKE * 9);
+    world.chain.epochMs = Instant.parse("1970-01-02T00:00:00Z").toEpochMilli();
+    world.run(2);
+    YearMonth march = YearMonth.of(1970, 3);
+    Hash first = scene.done(forward(world.plan.outsider(), STAKE, march)).contract();
+    Hash second = scene.done(forward(world.plan.outsider(), STAKE, march)).contract();
+    assertThat(takes(first, new ForwardOperation.Unwind(1, PRICE * 21 / 20))).isFalse();
+    scene.clients.ask(ALICE, new Command.Settle(second, PRICE / 20));
+    world.run(2);
+    assertThat(scene.view(BOB, second).asks()).map(Ask::stage).containsExactly(Ask.Stage.WAITING);
   }
 
   @Test
@@ -201,13 +217,17 @@ class TrustLimitsTest {
   }
 
   private Clients.Request forward(int publisher, long alices) {
+    return forward(publisher, alices, YearMonth.of(1970, 1));
+  }
+
+  private Clients.Request forward(int publisher, long alices, YearMonth month) {
     long cutOff = world.height() + LEASE;
     ForwardTerms terms =
         new ForwardTerms(
                 Side.FIRST,
                 Workload.INDEX,
                 publisher,
-                PricingDates.weekdaysOf(YearMonth.of(1970, 1)),
+                PricingDates.weekdaysOf(month),
                 cutOff,
                 10,
                 LotUnit.DAY,

@@ -155,15 +155,20 @@ final class TradeImport {
         : matching.amend(known, entered.with(State.ENTERED, known.contract(), ""), lifetimeMs);
   }
 
-  /** The row keeps the terms that stood, so that an earlier file is no amendment of it. */
+  /** After a reversal the row keeps the terms that stood, so that they are no amendment of it. */
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
     if (known != null && known.isOpened()) {
       throw TradeFile.problem(
           row,
           Inputs.quoted(known.id()) + " is cancelled here but already agreed; settle its contract");
     }
-    return known == null
-        ? entered
-        : entered.with(State.CANCELLED, known.contract(), "").standingAs(known).on(known.trade());
+    if (known == null) {
+      return entered;
+    }
+    TradeNote cancelled = entered.with(State.CANCELLED, known.contract(), "").standingAs(known);
+    boolean reverses = known.trade().buying() != entered.trade().buying();
+    return reverses || known.trade().isSameAs(entered.trade())
+        ? cancelled.on(known.trade())
+        : cancelled;
   }
 }

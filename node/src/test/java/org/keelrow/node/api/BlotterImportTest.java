@@ -319,6 +319,15 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aCancellationOnAmendedTermsStopsALiveLineWithThoseTerms() {
+    String amended = HEADER.strip() + ",status\n" + GOOD.strip().replace("24.55", "24.60");
+    TradeNote row = imported(upload(HEADER + GOOD), null, 0);
+    row = imported(upload(amended + ",cancelled\n"), row, 0);
+    assertThat(imported(upload(amended + ",live\n"), row, 0).state())
+        .isEqualTo(BlotterRow.State.CANCELLED);
+  }
+
+  @Test
   void noLineOfAnIdIsEnteredIfAnotherContradictsIt() {
     for (String price : List.of("24.60", "n/a")) {
       var file = upload(HEADER + GOOD + GOOD.replace("24.55", price)).setSkipBadRows(true);

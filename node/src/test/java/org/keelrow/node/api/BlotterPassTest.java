@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.node.Host;
@@ -82,6 +83,15 @@ class BlotterPassTest {
     save("another", 1);
     pass();
     assertThat(offered).containsExactlyInAnyOrder("\u00e9", "another");
+  }
+
+  @Test
+  @ExpectedToFail("last-3: a cancellation leaves the expired spelling as it is")
+  void anExpiredDuplicateDoesNotStandForARowThatWasCancelled() {
+    save("\u00e9", 1, State.EXPIRED);
+    save("e\u0301", 2);
+    blotter.cancel("\u00e9");
+    assertThat(blotter.cancel("\u00e9").getTradeId()).isEqualTo("e\u0301");
   }
 
   private void pass() throws InterruptedException {
