@@ -2,7 +2,6 @@ package org.keelrow.rules;
 
 import java.math.BigInteger;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
@@ -11,16 +10,29 @@ import org.keelrow.protocol.rules.Fixings;
 record Band(long middle, long reach) {
   private static final BigInteger MILLION = BigInteger.valueOf(1_000_000);
 
+  /** A way to tell the price at which a month will settle. */
+  interface Middle {
+    long of(StripState.Holding month, Fixings fixings);
+  }
+
+  static final Middle NEWEST =
+      (month, fixings) -> new Pricing(month.terms(), fixings).expectedByNewest();
+
+  static final Middle TIMELY =
+      (month, fixings) -> new Pricing(month.terms(), fixings).expectedInTime(month.mark());
+
   /**
    * Money may move unseen only near the settlement price that each of these implies: the newest
-   * value may be a slip, the latest that counts may be stale, and a coarse step can round either
-   * far from the index. The last mark is not among them, since it could be walked anywhere.
+   * value may be a slip, the latest that counts may be stale, a coarse step can round either far
+   * from the index, and the month may end before its dates come. The last mark is not among them,
+   * since it could be walked anywhere.
    */
-  private static final List<ToLongFunction<Pricing>> MIDDLES =
+  private static final List<Middle> MIDDLES =
       List.of(
-          Pricing::expectedByNewest,
-          Pricing::expected,
-          pricing -> pricing.unrounded().expectedByNewest());
+          NEWEST,
+          (month, fixings) -> new Pricing(month.terms(), fixings).expected(),
+          (month, fixings) -> new Pricing(month.terms(), fixings).unrounded().expectedByNewest(),
+          TIMELY);
 
   static Band around(long middle, long ppm) {
     if (ppm == ContractRules.ANY_PRICE) {
@@ -32,24 +44,32 @@ record Band(long middle, long reach) {
   }
 
   /** Whether a month's lots may settle at this price unseen. */
-  static boolean isFairPrice(ForwardTerms month, long price, Fixings fixings, long ppm) {
-    Pricing pricing = new Pricing(month, fixings);
-    return MIDDLES.stream().allMatch(by -> around(by.applyAsLong(pricing), ppm).has(price));
+  static boolean isFairPrice(StripState.Holding month, long price, Fixings fixings, long ppm) {
+    return MIDDLES.stream().allMatch(by -> around(by.of(month, fixings), ppm).has(price));
   }
 
   /** Whether the gain lies between those with every month at one edge of its band or the other. */
   static boolean isFairGain(
       StripTerms terms, StripState state, long gain, Fixings fixings, long ppm) {
-    for (ToLongFunction<Pricing> by : MIDDLES) {
-      ToLongFunction<StripState.Holding> middle =
-          month -> by.applyAsLong(new Pricing(month.terms(), fixings));
-      long one = state.gainAt(terms, month -> around(middle.applyAsLong(month), ppm).low());
-      long other = state.gainAt(terms, month -> around(middle.applyAsLong(month), ppm).high());
-      if (gain < Math.min(one, other) || gain > Math.max(one, other)) {
-        return false;
-      }
-    }
-    return true;
+    return MIDDLES.stream().allMatch(by -> isWithin(terms, state, gain, by, fixings, ppm));
+  }
+
+  /** Whether what the next state is worth is such a gain, by each way to tell. */
+  static boolean isFairChange(
+      StripTerms terms, StripState state, StripState next, Fixings fixings, long ppm) {
+    return MIDDLES.stream()
+        .allMatch(
+            by -> {
+              long gain = next.gainAt(terms, month -> by.of(month, fixings));
+              return isWithin(terms, state, gain, by, fixings, ppm);
+            });
+  }
+
+  private static boolean isWithin(
+      StripTerms terms, StripState state, long gain, Middle by, Fixings fixings, long ppm) {
+    long one = state.gainAt(terms, month -> around(by.of(month, fixings), ppm).low());
+    long other = state.gainAt(terms, month -> around(by.of(month, fixings), ppm).high());
+    return gain >= Math.min(one, other) && gain <= Math.max(one, other);
   }
 
   boolean has(long price) {

@@ -3,8 +3,6 @@ package org.keelrow.rules;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntToLongFunction;
-import java.util.function.ToLongFunction;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.doc.Amounts;
@@ -142,22 +140,20 @@ public final class ForwardRules implements ContractRules {
         && terms.step() == 1
         && terms.dates().equals(PricingDates.weekdaysOf(terms.dates().month()))
         && !new Pricing(terms, fixings).isOver()
+        && !maturesEarly(alone(params), fixings)
         && doubt(params, fixings).isEmpty();
   }
 
-  @Override
-  public boolean maturesEarly(Blob params, ToLongFunction<LocalDate> heightAt) {
-    return maturesEarly(alone(params), heightAt);
-  }
-
-  /** One that ends before its first date moves no money. */
-  static boolean maturesEarly(StripTerms terms, ToLongFunction<LocalDate> heightAt) {
-    IntToLongFunction start = date -> heightAt.applyAsLong(LocalDate.ofEpochDay(date));
+  /**
+   * Whether it can mature on only some of its dates. One that ends before the first of them moves
+   * no money, and {@link Band} keeps its later deals near its own price.
+   */
+  static boolean maturesEarly(StripTerms terms, Fixings fixings) {
     List<ForwardTerms> months = terms.months();
     return months.stream()
-            .anyMatch(month -> month.longStop() >= start.applyAsLong(month.dates().first()))
+            .anyMatch(month -> month.longStop() >= fixings.startOf(month.dates().first()))
         && months.stream()
-            .anyMatch(month -> month.cutOff() < start.applyAsLong(month.dates().all().getLast()));
+            .anyMatch(month -> month.cutOff() < fixings.startOf(month.dates().all().getLast()));
   }
 
   @Override
@@ -199,17 +195,13 @@ public final class ForwardRules implements ContractRules {
       case ForwardOperation.Mark mark -> isAcceptable(terms.first(), mark, fixings, bandPpm);
       case ForwardOperation.Unwind unwind ->
           now.named(terms, asked).stream()
-              .allMatch(n -> Band.isFairPrice(terms.month(n), unwind.price(), fixings, bandPpm));
+              .map(now.holdings(terms)::get)
+              .allMatch(month -> Band.isFairPrice(month, unwind.price(), fixings, bandPpm));
       // Collateral caps a loss, so a change of it can move as much money as a price does.
       case ForwardOperation.Collateral(long buyer, long seller) ->
           buyer >= now.buyerCollateral()
               && seller >= now.sellerCollateral()
-              && Band.isFairGain(
-                  terms,
-                  now,
-                  publishedValue(terms, now.after(terms, asked), fixings),
-                  fixings,
-                  bandPpm);
+              && Band.isFairChange(terms, now, now.after(terms, asked), fixings, bandPpm);
     };
   }
 
@@ -229,7 +221,16 @@ public final class ForwardRules implements ContractRules {
   }
 
   static long publishedValue(StripTerms terms, StripState state, Fixings fixings) {
-    return state.gainAt(terms, month -> new Pricing(month.terms(), fixings).expectedByNewest());
+    return state.gainAt(terms, month -> Band.NEWEST.of(month, fixings));
+  }
+
+  @Override
+  public long timelyValue(Blob params, Blob state, Fixings fixings) {
+    return timelyValue(alone(params), StripState.of(state), fixings);
+  }
+
+  static long timelyValue(StripTerms terms, StripState state, Fixings fixings) {
+    return state.gainAt(terms, month -> Band.TIMELY.of(month, fixings));
   }
 
   /** As a strip of one month, for the logic that the two share. */

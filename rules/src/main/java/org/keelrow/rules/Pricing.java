@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.rules.Fixings;
@@ -70,29 +71,47 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
    */
   long expected() {
     Waits waits = terms.waits();
-    return expected(latest(), all -> waits == null ? null : counted(all, waits, fixings.height()));
+    return expected(
+            latest(),
+            all -> waits == null ? null : counted(all, waits, fixings.height()),
+            _ -> true)
+        .orElse(terms.price());
   }
 
   /** The same, by values that may still be corrected. */
   long expectedByNewest() {
-    return expected(newest(), all -> all.isEmpty() ? null : all.getLast());
+    return expected(newest(), Pricing::last, _ -> true).orElse(terms.price());
   }
 
-  private long expected(OptionalLong ofALot, Function<List<Posting>, @Nullable Posting> choice) {
+  /** The same again, with nothing for a date that begins too late for its value to count. */
+  long expectedInTime(long mark) {
+    Waits waits = terms.waits();
+    long last = waits == null ? terms.cutOff() - 1 : waits.longStop() - waits.correction();
+    return expected(newest(), Pricing::last, date -> fixings.startOf(date) <= last)
+        .orElse(waits == null ? mark : terms.price());
+  }
+
+  private OptionalLong expected(
+      OptionalLong ofALot, Function<List<Posting>, @Nullable Posting> choice, IntPredicate isDue) {
     long standIn = ofALot.orElse(terms.price()) * terms.unit().parts();
     SortedMap<Integer, Long> values = new TreeMap<>();
     for (int date : terms.dates().all()) {
+      OptionalLong ifNone = isDue.test(date) ? OptionalLong.of(standIn) : OptionalLong.empty();
+      OptionalLong value;
       if (terms.waits() == null) {
-        values.put(date, valueAtCutOff(date).orElse(standIn));
+        OptionalLong posted = valueAtCutOff(date);
+        value = posted.isPresent() ? posted : ifNone;
       } else {
         Posting posting = choice.apply(postings(date));
-        OptionalLong value = posting == null ? OptionalLong.of(standIn) : posting.value();
-        value.ifPresent(cents -> values.put(date, cents));
+        value = posting == null ? ifNone : posting.value();
       }
+      value.ifPresent(cents -> values.put(date, cents));
     }
-    return new Settlement(terms.cutOff(), terms.unit(), values, List.of())
-        .average(terms.step())
-        .orElse(terms.price());
+    return new Settlement(terms.cutOff(), terms.unit(), values, List.of()).average(terms.step());
+  }
+
+  private static @Nullable Posting last(List<Posting> postings) {
+    return postings.isEmpty() ? null : postings.getLast();
   }
 
   private OptionalLong valueAtCutOff(int date) {

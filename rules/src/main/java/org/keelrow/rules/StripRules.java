@@ -1,10 +1,8 @@
 package org.keelrow.rules;
 
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -151,12 +149,8 @@ public final class StripRules implements ContractRules {
   @Override
   public boolean mayOpenUnseen(Blob params, Fixings fixings, long leaseBlocks) {
     return doubt(params, fixings).isEmpty()
+        && !ForwardRules.maturesEarly(terms(params), fixings)
         && forward.mayOpenUnseen(terms(params).first().toBlob(), fixings, leaseBlocks);
-  }
-
-  @Override
-  public boolean maturesEarly(Blob params, ToLongFunction<LocalDate> heightAt) {
-    return ForwardRules.maturesEarly(terms(params), heightAt);
   }
 
   @Override
@@ -218,6 +212,11 @@ public final class StripRules implements ContractRules {
   @Override
   public long publishedValue(Blob params, Blob state, Fixings fixings) {
     return ForwardRules.publishedValue(terms(params), StripState.of(state), fixings);
+  }
+
+  @Override
+  public long timelyValue(Blob params, Blob state, Fixings fixings) {
+    return ForwardRules.timelyValue(terms(params), StripState.of(state), fixings);
   }
 
   private static long price(ForwardTerms month, Fixings fixings) {

@@ -18,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
@@ -82,18 +82,37 @@ class TrustLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("last-2: the published price counts dates that the forward never will")
-  void trustNeitherUnwindsNorSettlesAForwardThatEndsBeforeItsDates() {
+  void trustNeitherUnwindsNorSettlesAtAnIndexThatTheForwardWillNeverCount() {
+    Hash first = endingBeforeItsDates();
+    Hash second = endingBeforeItsDates();
+    postToday(PRICE * 6 / 5);
+    assertThat(takes(first, new ForwardOperation.Unwind(1, PRICE * 6 / 5))).isFalse();
+    scene.clients.ask(ALICE, new Command.Settle(second, Math.min(STAKE, PRICE * 2)));
+    world.run(2);
+    assertThat(scene.view(BOB, second).asks()).map(Ask::stage).containsExactly(Ask.Stage.WAITING);
+  }
+
+  @Test
+  void whatSuchAForwardGivesUpAgainstItsOwnPriceCountsAgainstTheLimit() {
+    Hash contract = endingBeforeItsDates();
+    postToday(PRICE * 21 / 20);
+    trust(STAKE + PRICE / 20);
+    assertThat(takes(contract, new ForwardOperation.Unwind(1, PRICE * 21 / 20))).isTrue();
+    assertThat(takes(contract, new ForwardOperation.Unwind(1, PRICE * 21 / 20))).isFalse();
+  }
+
+  private Hash endingBeforeItsDates() {
     trust(STAKE * 9);
     world.chain.epochMs = Instant.parse("1970-01-02T00:00:00Z").toEpochMilli();
     world.run(2);
-    YearMonth march = YearMonth.of(1970, 3);
-    Hash first = scene.done(forward(world.plan.outsider(), STAKE, march)).contract();
-    Hash second = scene.done(forward(world.plan.outsider(), STAKE, march)).contract();
-    assertThat(takes(first, new ForwardOperation.Unwind(1, PRICE * 21 / 20))).isFalse();
-    scene.clients.ask(ALICE, new Command.Settle(second, PRICE / 20));
-    world.run(2);
-    assertThat(scene.view(BOB, second).asks()).map(Ask::stage).containsExactly(Ask.Stage.WAITING);
+    return scene.done(forward(world.plan.outsider(), STAKE, YearMonth.of(1970, 3))).contract();
+  }
+
+  /** Waits until the value counts. */
+  private void postToday(long value) {
+    world.chain.submitNow(
+        world.plan.outsider(), new Item.PostFixing(Workload.INDEX, 1, 1, value, "day", false));
+    world.run(2 + (int) Waits.usual(world.height(), LEASE).correction());
   }
 
   @Test

@@ -119,7 +119,13 @@ record ViewMapping(Host host, Names names) {
             .addAllLeases(view.leases().stream().map(Hash::toString).toList())
             .addAllAsks(
                 view.asks().stream()
-                    .map(ask -> new AskMapping(names, host.directory().fixings()).show(ask, view))
+                    .map(
+                        ask ->
+                            new AskMapping(
+                                    names,
+                                    host.directory()
+                                        .datedFixings(host.network().params().blockMs()))
+                                .show(ask, view))
                     .toList())
             .setPending(view.pending())
             .setValue(valueOf(view, rules))

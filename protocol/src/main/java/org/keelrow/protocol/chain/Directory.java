@@ -21,6 +21,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Keyring;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.crypto.Verifier;
+import org.keelrow.protocol.rules.Fixings;
 
 /**
  * The ledger's public part: parties, channels and fixings. All parties of a process share one. One
@@ -187,6 +188,11 @@ public final class Directory implements Keyring {
   /** What the ledger would now burn for an item, if that is more than the fee. */
   public long priceOf(Item item, Params params) {
     return Prices.of(item, params, this, channelsMade);
+  }
+
+  /** The fixings by which to weigh a deal, which know when each date begins. */
+  public Fixings datedFixings(int blockMs) {
+    return new DatedFixings(fixings, times, blockMs);
   }
 
   public FixingBook fixings() {

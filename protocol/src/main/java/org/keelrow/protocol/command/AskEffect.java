@@ -1,5 +1,6 @@
 package org.keelrow.protocol.command;
 
+import java.util.function.ToLongFunction;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -16,6 +17,7 @@ import org.keelrow.protocol.rules.Fixings;
  * @param collateralBefore the most that each end can lose now, beyond what is final
  * @param collateral the same afterwards
  * @param gain what the first end gains by it, at the published prices
+ * @param timelyGain the same, without the dates that come after the contract's end
  */
 public record AskEffect(
     Blob state,
@@ -23,33 +25,38 @@ public record AskEffect(
     Amounts stakes,
     Amounts collateralBefore,
     Amounts collateral,
-    long gain) {
+    long gain,
+    long timelyGain) {
   /** Throws as the rules do, if they refuse the step. */
   public static AskEffect of(
       ContractRules rules, Blob params, ContractVersion version, Step step, Fixings fixings) {
+    ToLongFunction<Blob> published = state -> rules.publishedValue(params, state, fixings);
+    ToLongFunction<Blob> timely = state -> rules.timelyValue(params, state, fixings);
     if (version.lease().isZero()) {
       Blob first = rules.start(params);
-      long value = rules.publishedValue(params, first, fixings);
       return new AskEffect(
           first,
           Amounts.NONE,
           rules.stakes(params, first),
           Amounts.NONE,
           rules.collateral(params, first),
-          value);
+          published.applyAsLong(first),
+          timely.applyAsLong(first));
     }
     Blob now = version.state();
-    Amounts stakes = rules.stakes(params, now);
-    Amounts collateral = rules.collateral(params, now);
-    long value = rules.publishedValue(params, now, fixings);
-    if (step.kind() == Step.Kind.SETTLE) {
-      return new AskEffect(
-          now, stakes, Amounts.NONE, collateral, Amounts.NONE, step.gain() - value);
-    }
-    Blob next = step.isPathOnly() ? now : rules.apply(params, now, step.by(), step.operation());
-    long gain = rules.publishedValue(params, next, fixings) - value;
+    boolean settles = step.kind() == Step.Kind.SETTLE;
+    Blob next =
+        settles || step.isPathOnly() ? now : rules.apply(params, now, step.by(), step.operation());
+    ToLongFunction<ToLongFunction<Blob>> gainBy =
+        value -> (settles ? step.gain() : value.applyAsLong(next)) - value.applyAsLong(now);
     return new AskEffect(
-        next, stakes, rules.stakes(params, next), collateral, rules.collateral(params, next), gain);
+        next,
+        rules.stakes(params, now),
+        settles ? Amounts.NONE : rules.stakes(params, next),
+        rules.collateral(params, now),
+        settles ? Amounts.NONE : rules.collateral(params, next),
+        gainBy.applyAsLong(published),
+        gainBy.applyAsLong(timely));
   }
 
   /** How much more it lets an end lose, whether of its stake or of a gain that was final. */
@@ -67,7 +74,8 @@ public record AskEffect(
     return Math.max(0, collateralBefore.of(side) - collateral.of(side));
   }
 
+  /** What an end gains by it, by the measure that is worse for that end. */
   public long gainOf(Side side) {
-    return side.pick(gain, -gain);
+    return side.pick(Math.min(gain, timelyGain), -Math.max(gain, timelyGain));
   }
 }

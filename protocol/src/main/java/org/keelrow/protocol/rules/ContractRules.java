@@ -1,8 +1,6 @@
 package org.keelrow.protocol.rules;
 
-import java.time.LocalDate;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.doc.Amounts;
@@ -108,16 +106,6 @@ public interface ContractRules {
     return doubt(params, fixings).isEmpty();
   }
 
-  /**
-   * Whether it can mature on only some of the dates that it is priced on. Trust opens no such
-   * contract.
-   *
-   * @param heightAt the first block of a date
-   */
-  default boolean maturesEarly(Blob params, ToLongFunction<LocalDate> heightAt) {
-    return false;
-  }
-
   /** The gain at maturity, which needs no signature. */
   long outcome(Blob params, Blob state, Fixings fixings);
 
@@ -157,6 +145,14 @@ public interface ContractRules {
   /** The gain at maturity if published prices stayed as they are, whatever the marks say. */
   default long publishedValue(Blob params, Blob state, Fixings fixings) {
     return value(params, state);
+  }
+
+  /**
+   * The same if no value is posted before its date, so that dates after the contract's end never
+   * count. A deal is weighed by whichever of the two is worse.
+   */
+  default long timelyValue(Blob params, Blob state, Fixings fixings) {
+    return publishedValue(params, state, fixings);
   }
 
   /** Whether {@link #value} rests on no price, so that an end may settle without naming one. */

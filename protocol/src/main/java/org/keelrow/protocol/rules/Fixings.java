@@ -30,6 +30,14 @@ public interface Fixings {
   long height();
 
   /**
+   * The first block of a date, by a forecast that may also guide only a policy. It is 0 where the
+   * ledger's times are not known.
+   */
+  default long startOf(int date) {
+    return 0;
+  }
+
+  /**
    * The latest value for a date that is in a block before the given height, under exactly this name
    * and in whatever unit.
    */

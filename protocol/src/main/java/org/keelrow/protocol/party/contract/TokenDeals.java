@@ -60,7 +60,7 @@ record TokenDeals(ContractContext c, long request, @Nullable TokenLimit limit) {
         Math.max(0, risePpm),
         principal,
         c.height(),
-        c.directory.fixings());
+        c.directory.datedFixings(c.params.blockMs()));
   }
 
   /** 0 unless it is a move that is agreed to at this end, and that the rules still allow. */

@@ -1,7 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
 import java.time.Duration;
-import java.time.LocalDate;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.AskEffect;
 import org.keelrow.protocol.command.Policy;
@@ -41,7 +40,7 @@ final class Trust {
             contract.terms.params(),
             contract.standing(),
             step,
-            c.directory.fixings());
+            c.directory.datedFixings(c.params.blockMs()));
     long stake = effect.stakes().of(contract.side);
     long added = effect.staked(contract.side);
     long raised = effect.raised(contract.side);
@@ -101,12 +100,6 @@ final class Trust {
     return Interest.cents(added, HubPrices.limit(c, contract), life, c.params.blockMs());
   }
 
-  /** Only the ledger's first edition has no times, and trust opens no forward under that. */
-  private static long heightAt(ContractContext c, LocalDate date) {
-    long epochMs = Duration.ofDays(date.toEpochDay()).toMillis();
-    return c.directory.times().heightAt(epochMs, c.params.blockMs()).orElse(0);
-  }
-
   private static boolean isTrusted(ContractContext c, ContractState contract) {
     Policy.Trading policy = c.policy().trading();
     return policy.trustAnyone() || policy.trusted().contains(contract.peer());
@@ -126,11 +119,10 @@ final class Trust {
     ContractRules rules = c.rulesOf(contract);
     Blob params = contract.terms.params();
     Blob state = contract.standing().state();
-    Fixings fixings = c.directory.fixings();
+    Fixings fixings = c.directory.datedFixings(c.params.blockMs());
     if (contract.standing().lease().isZero()) {
       // An open is fair if it would be fair to settle it at once for nothing.
       return rules.mayOpenUnseen(params, fixings, c.params.lease())
-          && !rules.maturesEarly(params, date -> heightAt(c, date))
           && rules.isFairGain(params, rules.start(params), 0, fixings, bandPpm);
     }
     if (step.kind() == Step.Kind.SETTLE) {
