@@ -229,8 +229,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [known-11](known-11.md): Replicas with slow disks or links elected nobody.
 - [known-12](known-12.md): A stranger's free requests to open put a node over its quota (open).
 - [last-1](last-1.md): One failed read of a table made keepers set their files aside (open).
-- [last-2](last-2.md): Trust settles a forward at values that it can never count (open).
-- [last-3](last-3.md): An expired duplicate stands for a row that has been cancelled (open).
+- [last-2](last-2.md): Trust settled a forward at values that it could never count.
+- [last-3](last-3.md): An expired duplicate stood for a row that had been cancelled.
 - [last-4](last-4.md): A cancellation on amended terms did not stop a live line with those terms.
 - [ops-1](ops-1.md): A change of identity rolled a node back.
 - [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.

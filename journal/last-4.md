@@ -6,9 +6,11 @@
 
 **Cause.** The fix of [recheck-5](recheck-5.md) forgot the terms of every cancelling line.
 
-**Fix.** The row keeps its old terms only if the cancelling line is a reversal, with the other side. Otherwise the line counts as an amendment and a
-cancellation, as in 0.5.0, so a still older file with the first terms amends it again.
+**Fix.** A cancelled row keeps the terms that stood, and also records those that the cancelling file gives for the same side. None of them amends it.
 
-**Test.** `BlotterImportTest.aCancellationOnAmendedTermsStopsALiveLineWithThoseTerms`.
+**Test.** `BlotterImportTest.aCancellationOnAmendedTermsStopsBothSetsOfTerms`, which failed without it.
 
-**Cost.** That older file can open the trade, which the first fix of recheck-5 had stopped. Remembering both sets of terms needs a new format of the row.
+**Cost.** A blotter's row is in format 3.
+
+**Wrong guesses.** The first fix took the cancelling line's terms in place of the old ones, to keep the format. An older file with the first terms
+then opened the trade.

@@ -99,7 +99,7 @@ final class Blotter {
     }
     if (!note.isOpened()) {
       dueAt = 0;
-      TradeNote cancelled = note.with(State.CANCELLED, note.contract(), "");
+      TradeNote cancelled = note.cancelled();
       List<ContractView> left =
           takeBack(Map.of(note, cancelled)).stream()
               .map(contract -> host.views(account).contract(contract))

@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ final class SavedTrades {
   /** Releases up to 0.5.0 saved a row for each spelling. The greatest of them is the trade's. */
   private static final Comparator<TradeNote> STANDING =
       Comparator.comparing(TradeNote::isOpened)
+          .thenComparing(note -> !note.stopped().isEmpty())
           .thenComparing(note -> note.state() != State.CANCELLED)
           .thenComparingLong(TradeNote::pricedAt)
           .thenComparing(TradeNote::id);
@@ -32,13 +34,18 @@ final class SavedTrades {
     this.account = account;
   }
 
+  /** A cancellation stops the terms of every spelling. */
   @Nullable TradeNote find(String id) {
-    return Stream.concat(Labels.spellings(id).stream(), mixed.get().get(Labels.key(id)).stream())
-        .map(spelling -> host.views(account).note(TradeNote.keyOf(spelling)))
-        .filter(Objects::nonNull)
-        .map(TradeNote::of)
-        .max(STANDING)
-        .orElse(null);
+    List<TradeNote> all =
+        Stream.concat(Labels.spellings(id).stream(), mixed.get().get(Labels.key(id)).stream())
+            .map(spelling -> host.views(account).note(TradeNote.keyOf(spelling)))
+            .filter(Objects::nonNull)
+            .map(TradeNote::of)
+            .toList();
+    TradeNote standing = all.stream().max(STANDING).orElse(null);
+    return standing == null || standing.stopped().isEmpty()
+        ? standing
+        : standing.stopping(all.stream().map(TradeNote::trade).toList());
   }
 
   /** Whether another row stands for this one's trade. */

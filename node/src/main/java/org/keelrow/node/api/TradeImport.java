@@ -121,9 +121,11 @@ final class TradeImport {
 
   /** A new way to write an accent in the index amends a row only if the old one has not worked. */
   private boolean isUnchanged(TradeNote known, Trade entered) {
-    return (known.state() == State.DIFFERS || known.state() == State.RETRYING)
-        ? known.trade().differences(entered, matching.nameOf()).isEmpty()
-        : known.trade().isSameAs(entered);
+    return switch (known.state()) {
+      case DIFFERS, RETRYING -> known.trade().differences(entered, matching.nameOf()).isEmpty();
+      case CANCELLED -> known.cancelled().stopped().stream().anyMatch(entered::isSameAs);
+      default -> known.trade().isSameAs(entered);
+    };
   }
 
   /** A cancelled row stays so until its terms change, since a daily file may still have it. */
@@ -155,7 +157,7 @@ final class TradeImport {
         : matching.amend(known, entered.with(State.ENTERED, known.contract(), ""), lifetimeMs);
   }
 
-  /** After a reversal the row keeps the terms that stood, so that they are no amendment of it. */
+  /** The row keeps the terms that stood, and also stops those that the file names for its side. */
   private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
     if (known != null && known.isOpened()) {
       throw TradeFile.problem(
@@ -163,12 +165,9 @@ final class TradeImport {
           Inputs.quoted(known.id()) + " is cancelled here but already agreed; settle its contract");
     }
     if (known == null) {
-      return entered;
+      return entered.cancelled();
     }
-    TradeNote cancelled = entered.with(State.CANCELLED, known.contract(), "").standingAs(known);
-    boolean reverses = known.trade().buying() != entered.trade().buying();
-    return reverses || known.trade().isSameAs(entered.trade())
-        ? cancelled.on(known.trade())
-        : cancelled;
+    TradeNote next = known.relabelled(entered).cancelled().stopping(entered.stopped());
+    return known.state() == State.CANCELLED && next.equals(known.cancelled()) ? known : next;
   }
 }

@@ -2,6 +2,7 @@ package org.keelrow.node.api;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class TradeLines {
     @Nullable Line cancellation;
     @Nullable Line contradiction;
     @Nullable TradeNote readable;
+    final List<Trade> named = new ArrayList<>();
 
     Group(Line first) {
       this.first = first;
@@ -35,6 +37,9 @@ final class TradeLines {
 
     void add(Line line) {
       readable = line.note == null || (line.cancels && readable != null) ? readable : line.note;
+      if (line.note != null) {
+        named.add(line.note.trade());
+      }
       if (cancellation == null && line.cancels) {
         cancellation = line;
       }
@@ -95,7 +100,7 @@ final class TradeLines {
     if (terms == null) {
       throw new SheetException(line.problem);
     }
-    return terms.with(State.CANCELLED, Hash.ZERO, "");
+    return terms.with(State.CANCELLED, Hash.ZERO, "").stopping(group.named);
   }
 
   private static SheetException shared(Row row, String how, Line other) {

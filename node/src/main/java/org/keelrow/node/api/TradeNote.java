@@ -1,6 +1,8 @@
 package org.keelrow.node.api;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.Forward;
@@ -18,6 +20,7 @@ import org.keelrow.protocol.crypto.Hash;
  * @param contract the one that it opened or that is under way; otherwise zero
  * @param until the last height at which it may be matched; 0 until that is set
  * @param pricedAt the height at which it was entered or renewed, whose hubs' rates it accepts
+ * @param stopped the terms on which its desk has cancelled it, the latest last; otherwise empty
  */
 record TradeNote(
     String id,
@@ -28,12 +31,28 @@ record TradeNote(
     Hash contract,
     String detail,
     long until,
-    long pricedAt)
+    long pricedAt,
+    List<Trade> stopped)
     implements Writable {
   static final int MAX_LABEL = 64;
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final int MOST_STOPPED = 32;
   private static final int MAX_DETAIL = 4096;
+
+  /** A row that no desk has cancelled. */
+  TradeNote(
+      String id,
+      String date,
+      String book,
+      Trade trade,
+      State state,
+      Hash contract,
+      String detail,
+      long until,
+      long pricedAt) {
+    this(id, date, book, trade, state, contract, detail, until, pricedAt, List.of());
+  }
 
   static Blob keyOf(String id) {
     return new Blob(id.getBytes(StandardCharsets.UTF_8));
@@ -54,7 +73,8 @@ record TradeNote(
         Hash.read(in),
         in.text(MAX_DETAIL),
         format == 1 ? 0 : in.count(),
-        format == 1 ? 0 : in.count());
+        format == 1 ? 0 : in.count(),
+        format < 3 ? List.of() : in.list(MOST_STOPPED, Trade::read));
   }
 
   private static State readState(In in) {
@@ -66,24 +86,52 @@ record TradeNote(
   }
 
   TradeNote with(State next, Hash nextContract, String nextDetail) {
-    return new TradeNote(id, date, book, trade, next, nextContract, nextDetail, until, pricedAt);
+    return new TradeNote(
+        id, date, book, trade, next, nextContract, nextDetail, until, pricedAt, stopped);
   }
 
   TradeNote standing(long from, long to) {
-    return new TradeNote(id, date, book, trade, state, contract, detail, to, from);
+    return new TradeNote(id, date, book, trade, state, contract, detail, to, from, stopped);
   }
 
   TradeNote standingAs(TradeNote known) {
-    return standing(known.pricedAt, known.until);
+    return standing(known.pricedAt, known.until).stopping(known.stopped);
+  }
+
+  /** With the date and the book of a line. */
+  TradeNote relabelled(TradeNote line) {
+    return new TradeNote(
+        id, line.date, line.book, trade, state, contract, detail, until, pricedAt, stopped);
+  }
+
+  /** As its desk cancels it. */
+  TradeNote cancelled() {
+    return with(State.CANCELLED, contract, "").stopping(List.of(trade));
+  }
+
+  /** With more terms that are no amendment of it. Those of the other side are a reversal's. */
+  TradeNote stopping(List<Trade> terms) {
+    List<Trade> all = new ArrayList<>(stopped);
+    for (Trade one : terms) {
+      if (one.buying() == trade.buying() && all.stream().noneMatch(one::isSameAs)) {
+        all.add(one);
+      }
+      if (all.size() > MOST_STOPPED) {
+        all.removeFirst();
+      }
+    }
+    return new TradeNote(
+        id, date, book, trade, state, contract, detail, until, pricedAt, List.copyOf(all));
   }
 
   /** With a saved row's spelling of the id, which is its key. */
   TradeNote under(String spelling) {
-    return new TradeNote(spelling, date, book, trade, state, contract, detail, until, pricedAt);
+    return new TradeNote(
+        spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped);
   }
 
   TradeNote on(Trade terms) {
-    return new TradeNote(id, date, book, terms, state, contract, detail, until, pricedAt);
+    return new TradeNote(id, date, book, terms, state, contract, detail, until, pricedAt, stopped);
   }
 
   /** The last height at which this end may sign its open. */
@@ -128,5 +176,6 @@ record TradeNote(
   public void write(Out out) {
     out.u8(FORMAT).text(id).text(date).text(book).put(trade);
     out.u8(state.getNumber()).put(contract).text(detail).count(until).count(pricedAt);
+    out.list(stopped);
   }
 }

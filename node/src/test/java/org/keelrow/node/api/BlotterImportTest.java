@@ -20,6 +20,7 @@ import org.keelrow.api.v1.BlotterRowId;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.crypto.Hash;
 
@@ -319,12 +320,16 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
-  void aCancellationOnAmendedTermsStopsALiveLineWithThoseTerms() {
+  void aCancellationOnAmendedTermsStopsBothSetsOfTerms() {
     String amended = HEADER.strip() + ",status\n" + GOOD.strip().replace("24.55", "24.60");
     TradeNote row = imported(upload(HEADER + GOOD), null, 0);
     row = imported(upload(amended + ",cancelled\n"), row, 0);
-    assertThat(imported(upload(amended + ",live\n"), row, 0).state())
-        .isEqualTo(BlotterRow.State.CANCELLED);
+    for (String late : List.of(amended + ",live\n", HEADER + GOOD, amended + ",cancelled\n")) {
+      row = TradeNote.of(new Blob(imported(upload(late), row, 0).encode()));
+      assertThat(row.state()).isEqualTo(BlotterRow.State.CANCELLED);
+    }
+    assertThat(imported(upload(HEADER + GOOD.replace("24.55", "24.70")), row, 0).state())
+        .isEqualTo(BlotterRow.State.ENTERED);
   }
 
   @Test

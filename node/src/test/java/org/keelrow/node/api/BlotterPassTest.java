@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.node.api.ScriptedHost.ALICE;
 import static org.keelrow.node.api.ScriptedHost.BOB;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.node.Host;
@@ -36,6 +36,7 @@ class BlotterPassTest {
   private final NavigableMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
   private final Set<String> offered = new HashSet<>();
   private final ScriptedHost scripted;
+  private final Host host;
   private final Blotter blotter;
   private int offers;
   private int passes;
@@ -44,7 +45,7 @@ class BlotterPassTest {
     scripted = new ScriptedHost(folder);
     scripted.script = this::take;
     Views views = new Views(ALICE, scripted.network(), new Saved());
-    Host host =
+    host =
         (Host)
             Proxy.newProxyInstance(
                 Host.class.getClassLoader(),
@@ -86,12 +87,23 @@ class BlotterPassTest {
   }
 
   @Test
-  @ExpectedToFail("last-3: a cancellation leaves the expired spelling as it is")
   void anExpiredDuplicateDoesNotStandForARowThatWasCancelled() {
     save("\u00e9", 1, State.EXPIRED);
     save("e\u0301", 2);
     blotter.cancel("\u00e9");
     assertThat(blotter.cancel("\u00e9").getTradeId()).isEqualTo("e\u0301");
+  }
+
+  @Test
+  void aCancellationStopsTheTermsOfEverySpellingWhicheverIsTheLater() {
+    var other = new Trade(BOB, true, "C5", 2, Period.read("2099-03"), 6, LotUnit.DAY, 100, 30, 40);
+    var expired = new TradeNote("\u00e9", "", "", other, State.EXPIRED, Hash.ZERO, "", 9000, 2);
+    put(TradeNote.keyOf(expired.id()), new Blob(expired.encode()));
+    save("e\u0301", 1);
+    blotter.cancel("\u00e9");
+    TradeNote row = requireNonNull(new SavedTrades(host, ALICE).find("e\u0301"));
+    assertThat(row.state()).isEqualTo(State.CANCELLED);
+    assertThat(row.stopped()).map(Trade::lots).containsExactlyInAnyOrder(5L, 6L);
   }
 
   private void pass() throws InterruptedException {
