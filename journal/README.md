@@ -228,7 +228,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [known-10](known-10.md): A trade id with a combining accent did not match its twin, or opened twice.
 - [known-11](known-11.md): Replicas with slow disks or links elected nobody.
 - [known-12](known-12.md): A stranger's free requests to open put a node over its quota (open).
-- [last-1](last-1.md): One failed read of a table made keepers set their files aside (open).
+- [last-1](last-1.md): One failed read of a table made keepers set their files aside.
 - [last-2](last-2.md): Trust settled a forward at values that it could never count.
 - [last-3](last-3.md): An expired duplicate stood for a row that had been cancelled.
 - [last-4](last-4.md): A cancellation on amended terms did not stop a live line with those terms.

@@ -5,17 +5,23 @@
 **How it showed.** After a power cut, the first read of the log failed once at each of a node's keepers. Each moved its files to `data/damaged`. The
 node refilled them from its own disk, which lacked its last saves, and was ready without a confirmed $50,000.
 
-**Cause.** `AppendLog` took any failed read for damage at the first try, and `Damage.isDamage` does the same for RocksDB. A keeper that has set its
-files aside then counts as an empty one.
+**Cause.** There were two. Any failed read was taken for damage. And a keeper that had set its files aside answered like an empty one, so two such
+keepers told each other that nothing more had been saved.
 
-**Fix, in part.** A failed read of the log is tried again before it counts as damage (`Damage.read`).
+**Fix.** A first fix only read the log again for three seconds, and [last-1](last-1.md) showed that this was too little. Now:
 
-**Still open.** One failed read by RocksDB still counts as damage. If that strikes all three keepers, or their reads of the log keep failing, they
-still count as empty, and a node whose disk is behind starts with less. The files stay in `data/damaged`. The report also names `Spool.resume`, which
-gives up a copy after one failed read; that was not tested. A fix needs keepers to take back files that prove whole, and two that are mending to wait
-for each other. That changes when a keeper counts, and the round had no time left to try it.
+- A failed read only stops the process. Its next start reads every file, and sets them aside only if a read still fails (`Damage.setAside`). That holds
+  for a keeper's log and database and for a node's cache. `Spool.resume` reads again too, and a node that has given up a copy begins no empty log.
+- A keeper that has set its files aside keeps a mark for each node until it has caught up (`Mending`). Meanwhile no peer merges with it, so two such
+  keepers never count on each other's word. It says so with the flag of a pledge to the third, which 0.5.0 heeds too. A running node still brings both back.
+- Until it has caught up for any node, it takes back files that can be read again. So a long outage of reads ends without an operator.
 
-**Test.** `DamageTest.aReadThatFailsOnlyAtFirstIsNoDamage` shows the fix. `LastCopyTest.wholeRecordsAreKeptAfterOneFailedRead` and
-`anOldDiskDoesNotRefillKeepersThatAllSetTheirFilesAside` show the rest, and are expected to fail.
+A keeper whose whole `data` is gone has no mark. It cannot tell that from its first start, and two lost disks are promised to copy from the third.
 
-**Cost.** A read that keeps failing is reported a little later.
+**Tests.** `LastCopyTest.wholeRecordsAreKeptAfterOneFailedRead` and `anOldDiskDoesNotRefillKeepersThatAllSetTheirFilesAside` were expected to fail
+before. The second now uses real damage, since files that can be read are no longer set aside, and asks that no keeper counts. New are
+`keepersTakeBackFilesThatCanBeReadAgain`, `aRunningNodeBringsBackTwoKeepersThatSetTheirFilesAside`,
+`twoKeepersThatSetTheirFilesAsideWaitThroughARestartUntilTheOperatorAcceptsTheLoss` and `DamageTest.filesThatCanBeReadAtTheNextStartStayUnlessDamageWasFoundToo`.
+
+**Cost.** A start after a failed read reads all files once. With two damaged keepers, a node that is down waits for the operator. With one, keepers
+that restart meanwhile wait for its copy, unless their node runs.

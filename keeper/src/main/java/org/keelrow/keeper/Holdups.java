@@ -21,6 +21,10 @@ final class Holdups {
       if (replica.condition() == Replica.Condition.UNCHECKED) {
         reasons.add("; it is still checking its own records");
       }
+      if (replica.isMending()) {
+        reasons.add(
+            "; it has set its files aside, and needs both others whole or its node running");
+      }
       nodes += replica.counts() && replica.holdups().isEmpty() ? 0 : 1;
       for (Holdup holdup : replica.holdups()) {
         reasons.add(
@@ -41,7 +45,7 @@ final class Holdups {
     return switch (holdup.reason()) {
       case SILENT -> "gives no valid answer";
       case CLAIMS_MORE -> "claims a longer log than it has shown";
-      case PLEDGED_TO_THIRD -> "says that it waits for the third";
+      case WAITS_FOR_THIRD -> "says that it waits for the third";
       case HOLDS_OUR_PLEDGE -> "holds this one's pledge and does not follow the node";
     };
   }

@@ -30,7 +30,6 @@ public final class KeeperMain implements AutoCloseable {
     Network network = GenesisFile.read(config.genesis()).network();
     Transport transport = Transport.of(config);
     Damage damage = new Damage(config.data());
-    damage.setAside("log", "records");
     try {
       server =
           new KeeperServer(
@@ -38,7 +37,7 @@ public final class KeeperMain implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw new ConfigException(configFile, String.valueOf(e.getMessage()));
     }
-    scrubber = new Scrubber(damage, server.vault()::check);
+    scrubber = new Scrubber(damage, server::check);
     ledger = new LedgerClient(transport, config.ledger(), network);
     // The watchtower repeats an answer until a block shows it, so receipts only set its pace.
     watch = new Watch(server, network.params(), ledger::submit);

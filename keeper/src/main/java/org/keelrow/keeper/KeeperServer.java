@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.disk.Limits;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Replica;
@@ -18,6 +19,7 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Scrape;
 import org.keelrow.net.Transport;
+import org.rocksdb.RocksDBException;
 
 /** A keeper's backup service: holds the logs of the nodes that it serves. */
 public final class KeeperServer implements AutoCloseable {
@@ -25,6 +27,7 @@ public final class KeeperServer implements AutoCloseable {
   private static final Duration LEAVING = Duration.ofSeconds(2);
 
   private final Transport transport;
+  private final Mending mending;
   private final Vault vault;
   private final SyncLoop loop;
   private final Peers peers;
@@ -45,7 +48,11 @@ public final class KeeperServer implements AutoCloseable {
       throws IOException {
     Roster roster = Roster.of(nodes, transport.identity().fingerprint());
     this.transport = transport;
+    mending = new Mending(data);
+    mending.prepare(roster.peersByNode().keySet());
     vault = new Vault(data, limits);
+    Stream.concat(vault.nodes().stream(), roster.peersByNode().keySet().stream())
+        .forEach(node -> mending.tell(node, vault.replica(node)));
     loop = new SyncLoop(vault, transport.identity());
     peers = new Peers(transport, vault, loop);
     peers.use(roster);
@@ -127,6 +134,12 @@ public final class KeeperServer implements AutoCloseable {
     return over == 0
         ? null
         : Problem.fault("quota", "has too little quota or disk for " + over + " of its nodes");
+  }
+
+  /** One pass of the scrubber. */
+  void check(Scrubber scrubber) throws IOException, RocksDBException {
+    mending.stopIfReadableAgain();
+    vault.check(scrubber);
   }
 
   Vault vault() {

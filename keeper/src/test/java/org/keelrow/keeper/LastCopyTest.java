@@ -3,15 +3,20 @@ package org.keelrow.keeper;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +33,7 @@ import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Identity;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.RocksDBException;
@@ -86,7 +92,6 @@ class LastCopyTest {
   }
 
   @Test
-  @ExpectedToFail("retry-1: one failed read by RocksDB counts as damage")
   void wholeRecordsAreKeptAfterOneFailedRead() throws Exception {
     String message = "While pread offset 0 len 99: 000009.sst: Input/output error";
     keepers.stop(0, 1, 2);
@@ -99,21 +104,73 @@ class LastCopyTest {
   }
 
   @Test
-  @ExpectedToFail("retry-1: keepers that have set their files aside count as empty")
   void anOldDiskDoesNotRefillKeepersThatAllSetTheirFilesAside() throws Exception {
     MapCache old = disk.copy();
     run(keepers.node, disk, 1);
     keepers.stop(0, 1, 2);
     for (int keeper = 0; keeper < 3; keeper++) {
+      crash(keeper, new Damage.Found("a flipped bit"));
+    }
+    keepers.start(0, 1, 2);
+    assertDoesNotStart(old);
+  }
+
+  @Test
+  void twoKeepersThatSetTheirFilesAsideWaitThroughARestartUntilTheOperatorAcceptsTheLoss()
+      throws Exception {
+    keepers.stop(0, 1, 2);
+    crash(0, new Damage.Found("a flipped bit"));
+    crash(1, new Damage.Found("a flipped bit"));
+    keepers.start(0, 1, 2);
+    for (int keeper : List.of(0, 1)) {
+      Keepers.await("it has copied", () -> keepers.committed(keeper).isSealed());
+    }
+    keepers.stop(0, 1);
+    keepers.start(0, 1);
+    assertDoesNotStart(new MapCache());
+
+    keepers.stop(0);
+    PlainFiles.deleteTree(keepers.data(0).resolve("mending"));
+    keepers.start(0);
+    assertKeepersHaveTheGoodLog();
+  }
+
+  @Test
+  void aRunningNodeBringsBackTwoKeepersThatSetTheirFilesAside() throws Exception {
+    try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), disk)) {
+      keepers.stop(0, 1);
+      crash(0, new Damage.Found("a flipped bit"));
+      crash(1, new Damage.Found("a flipped bit"));
+      keepers.start(0, 1);
+      node.save(1);
+      keepers.awaitCounting(0, 1);
+    }
+    keepers.stop(0, 1, 2);
+    keepers.start(0, 1, 2);
+    assertKeepersHaveTheGoodLog();
+  }
+
+  @Test
+  void keepersTakeBackFilesThatCanBeReadAgain() throws Exception {
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      Files.createSymbolicLink(keepers.data(keeper).resolve("log/unreadable"), Path.of("nothing"));
       crash(keeper, new Damage.Found("a file cannot be read"));
     }
     keepers.start(0, 1, 2);
-
-    FutureTask<Void> start = startOf(old);
-    Thread.ofPlatform().daemon().start(start);
-    boolean started = catchThrowable(() -> start.get(60, SECONDS)) == null;
-    start.cancel(true);
-    assertThat(started && !old.records.equals(disk.records)).as("started with less").isFalse();
+    for (int keeper = 0; keeper < 3; keeper++) {
+      assertThat(keepers.committed(keeper)).isEqualTo(Position.START);
+      Mending mending = new Mending(keepers.data(keeper));
+      mending.stopIfReadableAgain();
+      try (Stream<Path> files = Files.walk(keepers.data(keeper))) {
+        Files.delete(files.filter(Files::isSymbolicLink).findAny().orElseThrow());
+      }
+      assertThatThrownBy(mending::stopIfReadableAgain).hasMessageContaining("take back");
+    }
+    keepers.stop(0, 1, 2);
+    keepers.start(0, 1, 2);
+    assertKeepersHaveTheGoodLog();
+    assertThat(keepers.data(0).resolve("damaged")).doesNotExist();
   }
 
   @Test
@@ -166,11 +223,19 @@ class LastCopyTest {
     keepers.start(0, 1, 2);
   }
 
-  /** What a keeper's process does to its files when it dies of this failure and starts again. */
+  /** What a keeper's process does to its files when it dies of this failure. */
   private void crash(int keeper, Throwable failure) {
-    Damage damage = new Damage(keepers.data(keeper));
-    damage.note(failure);
-    damage.setAside("log", "records");
+    new Damage(keepers.data(keeper)).note(failure);
+  }
+
+  /** A start on keepers that count takes a fraction of this time. */
+  private void assertDoesNotStart(MapCache cache) throws InterruptedException {
+    FutureTask<Void> start = startOf(cache);
+    Thread thread = Thread.ofPlatform().daemon().start(start);
+    assertThatThrownBy(() -> start.get(6, SECONDS)).isInstanceOf(TimeoutException.class);
+    thread.interrupt();
+    thread.join();
+    assertThat(IntStream.range(0, 3).filter(keepers::counts)).isEmpty();
   }
 
   /** Lets a start run until it ends, or has tried so many epochs. */

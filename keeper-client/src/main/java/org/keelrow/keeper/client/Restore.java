@@ -2,6 +2,7 @@ package org.keelrow.keeper.client;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.keeper.quorum.Entry;
@@ -133,6 +134,12 @@ public final class Restore {
           "this node has set damaged records aside, and its keepers have none, so it begins no empty"
               + " log. Put back the files in data/damaged, here or at the keepers, or restore a"
               + " backup. To begin with nothing, move data/damaged away");
+    }
+    if (reached().equals(Position.START) && Files.exists(Spool.givenUp(cache))) {
+      throw new IllegalStateException(
+          "this node's keepers have no records, so it begins no empty log. Restore their disks, or"
+              + " to begin with nothing, move away "
+              + Spool.givenUp(cache));
     }
     if (foreign
         && claims.stream()

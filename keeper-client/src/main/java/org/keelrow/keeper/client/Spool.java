@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.codec.Malformed;
@@ -52,16 +54,21 @@ final class Spool implements AutoCloseable {
     if (Files.exists(whole)) {
       if (cache.watermark() == null) {
         try {
-          install(cache, whole);
+          Damage.read(whole, () -> install(cache, whole));
         } catch (IOException | Malformed e) {
           LOG.error("{} is damaged, so the keepers are asked again: {}", whole, e.toString());
           cache.clear();
-          Files.move(whole, Path.of(whole + ".damaged"), ATOMIC_MOVE);
+          Files.move(whole, givenUp(cache), ATOMIC_MOVE);
           return;
         }
       }
       discard(cache, whole);
     }
+  }
+
+  /** Where a copy is kept that could not be installed. */
+  static Path givenUp(Cache cache) {
+    return Path.of(cache.spareFile() + ".damaged");
   }
 
   void add(List<Write> writes) throws IOException {
@@ -100,13 +107,15 @@ final class Spool implements AutoCloseable {
     Files.deleteIfExists(partial);
   }
 
-  private static void install(Cache cache, Path whole) throws IOException {
+  /** Returns the watermark. */
+  private static byte[] install(Cache cache, Path whole) throws IOException {
     cache.clear();
     byte[] watermark = read(whole, writes -> cache.apply(writes, null));
     if (watermark == null) {
-      throw new IOException(whole + " is cut short");
+      throw new Damage.Found(whole + " is cut short");
     }
     cache.apply(List.of(), watermark);
+    return watermark;
   }
 
   /** Until the cache has synced, the file is the only whole copy on this disk. */
@@ -130,7 +139,7 @@ final class Spool implements AutoCloseable {
         if (length == END) {
           byte[] watermark = in.readNBytes(checked(in.readInt(), left));
           if ((int) found.getValue() != in.readInt()) {
-            throw new IOException(path + " does not match its checksum");
+            throw new Damage.Found(path + " does not match its checksum");
           }
           return watermark;
         }
@@ -138,12 +147,14 @@ final class Spool implements AutoCloseable {
         left -= Integer.BYTES + (long) length;
       }
       return null;
+    } catch (EOFException e) {
+      throw new Damage.Found(path + " is cut short");
     }
   }
 
   private static int checked(int length, long left) throws IOException {
     if (length < 0 || length > left) {
-      throw new IOException("a length in a copy is out of range");
+      throw new Damage.Found("a length in a copy is out of range");
     }
     return length;
   }

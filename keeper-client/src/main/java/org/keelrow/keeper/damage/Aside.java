@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.keelrow.net.PlainFiles;
 
@@ -21,7 +23,7 @@ public record Aside(Path data, String name) {
 
   /** Moves these parts of the data folder, in order, into the set of this time, and returns it. */
   public Path take(Instant time, List<String> parts) throws IOException {
-    Path set = PlainFiles.createFolder(folder().resolve(time.toString().replace(':', '-')));
+    Path set = PlainFiles.createFolder(setOf(time));
     for (String part : parts) {
       if (Files.exists(data.resolve(part))) {
         Files.move(data.resolve(part), set.resolve(part));
@@ -31,6 +33,27 @@ public record Aside(Path data, String name) {
     }
     deleteAllButLargestBefore(set);
     return set;
+  }
+
+  /** Deletes what is left of a set whose files are in use again, and the folder with the last. */
+  public void drop(Path set) throws IOException {
+    PlainFiles.deleteTree(set);
+    if (latest().isEmpty()) {
+      Files.delete(folder());
+    }
+  }
+
+  Path setOf(Instant time) {
+    return folder().resolve(time.toString().replace(':', '-'));
+  }
+
+  Optional<Path> latest() throws IOException {
+    if (Files.notExists(folder())) {
+      return Optional.empty();
+    }
+    try (Stream<Path> sets = Files.list(folder())) {
+      return sets.max(Comparator.naturalOrder());
+    }
   }
 
   private void deleteAllButLargestBefore(Path latest) throws IOException {

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,12 +26,17 @@ import org.slf4j.LoggerFactory;
 /**
  * What is known of damage in a data folder. A process that finds any leaves a note and stops. Its
  * next start sets the files aside, and goes on as one with an empty disk.
+ *
+ * <p>A failed read leaves the note too, but proves nothing: shared storage can fail reads at every
+ * keeper at once. Such files stay in use if all of them can be read at the next start.
  */
 public record Damage(Path data) {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
   private static final String NOTE = "damage.txt";
   private static final int READS = 6;
   private static final long FIRST_PAUSE_MS = 50;
+  private static final int READ_BYTES = 1 << 20;
+  private static final Pattern FAILED_READ = Pattern.compile("Input/output error|cannot be read");
   private static final Pattern UNREADABLE =
       Pattern.compile("No such file or directory|Input/output error");
   private static final Pattern WRITING =
@@ -50,18 +58,19 @@ public record Damage(Path data) {
     @Nullable T get() throws IOException;
   }
 
-  /**
-   * Shared storage can fail a read at every keeper at once, so only one that goes on failing is
-   * damage.
-   */
+  /** Tries for about three seconds, and then throws {@link Found}. */
   public static <T> @Nullable T read(Path file, Read<T> read) throws IOException {
+    return read(file, READS, read);
+  }
+
+  private static <T> @Nullable T read(Path file, int most, Read<T> read) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
         return read.get();
-      } catch (ClosedChannelException stopping) {
-        throw stopping;
+      } catch (ClosedChannelException | Found lasting) {
+        throw lasting;
       } catch (IOException e) {
-        if (tries == READS) {
+        if (tries == most) {
           throw new Found(file + " cannot be read: " + e.getMessage());
         }
         LOG.warn("Cannot read {}, and will try again: {}", file, e.getMessage());
@@ -74,8 +83,8 @@ public record Damage(Path data) {
   public boolean note(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof Found || (cause instanceof RocksDBException rocks && isDamage(rocks))) {
-        if (!isNoted()) {
-          LOG.error("A file in {} is damaged: {}", data, cause.getMessage());
+        if (!isNoted() || isOfFailedRead(data)) {
+          LOG.error("A file in {} is damaged or unreadable: {}", data, cause.getMessage());
           PlainFiles.write(data.resolve(NOTE), (cause.getMessage() + "\n").getBytes(UTF_8));
         }
         return true;
@@ -88,18 +97,30 @@ public record Damage(Path data) {
     return Files.exists(data.resolve(NOTE));
   }
 
-  /** If there is a note, moves these parts of the folder away. After a crash it goes on. */
+  /** If the note holds true, moves these parts of the folder away. After a crash it goes on. */
   public void setAside(String... parts) {
     if (!isNoted()) {
       return;
     }
     try {
       Instant found = Files.getLastModifiedTime(data.resolve(NOTE)).toInstant();
+      if (isOfFailedRead(data)
+          && Files.notExists(aside().setOf(found))
+          && Stream.of(parts).map(data::resolve).allMatch(part -> isReadable(part, READS))) {
+        LOG.warn("A read in {} had failed, but all its files can be read now", data);
+        Files.delete(data.resolve(NOTE));
+        return;
+      }
       Path aside = aside().take(found, Stream.concat(Stream.of(parts), Stream.of(NOTE)).toList());
       LOG.warn("Moved damaged files to {}. Their contents will be copied from keepers", aside);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot set aside the damaged files in " + data, e);
     }
+  }
+
+  /** The latest set of files, if it was set aside for a failed read and can all be read now. */
+  public Optional<Path> readableAgain() throws IOException {
+    return aside().latest().filter(set -> isReadable(set, 1) && isOfFailedRead(set));
   }
 
   /** Null unless there is damage, or files that were set aside are still there. */
@@ -113,8 +134,33 @@ public record Damage(Path data) {
         : null;
   }
 
-  private Aside aside() {
+  public Aside aside() {
     return new Aside(data, "damaged");
+  }
+
+  private static boolean isOfFailedRead(Path folder) {
+    Path note = folder.resolve(NOTE);
+    return !Files.notExists(note) && FAILED_READ.matcher(PlainFiles.read(note)).find();
+  }
+
+  private static boolean isReadable(Path tree, int tries) {
+    if (Files.notExists(tree)) {
+      return true;
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+    try (Stream<Path> files = Files.walk(tree)) {
+      for (Path file : files.filter(each -> !Files.isDirectory(each)).toList()) {
+        try (FileChannel in = FileChannel.open(file)) {
+          for (long next = 0; next < in.size(); next += buffer.position()) {
+            long at = next;
+            read(file, tries, () -> in.read(buffer.clear(), at));
+          }
+        }
+      }
+      return true;
+    } catch (IOException | UncheckedIOException e) {
+      return false;
+    }
   }
 
   /**

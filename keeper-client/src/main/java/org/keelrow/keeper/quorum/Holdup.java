@@ -8,7 +8,7 @@ public record Holdup(int peer, Reason reason) {
     /** It says that it has a longer log, which the replica has not got from it. */
     CLAIMS_MORE,
     /** It says that it has a pledge out to the third keeper. */
-    PLEDGED_TO_THIRD,
+    WAITS_FOR_THIRD,
     /** It has the replica's pledge, and neither follows the node nor gives the pledge back. */
     HOLDS_OUR_PLEDGE
   }

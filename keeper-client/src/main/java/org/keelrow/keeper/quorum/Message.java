@@ -62,7 +62,8 @@ public sealed interface Message {
    * @param holdsPledge whether this keeper holds a pledge that the one that asked gave, in this
    *     life or the one before
    * @param covers whether that is an idle pledge, so that this keeper holds every save
-   * @param pledgedToThird whether this keeper still has a pledge out to the third
+   * @param waitsForThird whether this keeper still has a pledge out to the third, or has set its
+   *     files aside and not caught up since. Its head then proves nothing.
    * @param view this keeper's view, or 0 if no pledge is in question
    */
   record Summary(
@@ -71,7 +72,7 @@ public sealed interface Message {
       Position confirmed,
       boolean holdsPledge,
       boolean covers,
-      boolean pledgedToThird,
+      boolean waitsForThird,
       long view)
       implements Message {
     public Summary {

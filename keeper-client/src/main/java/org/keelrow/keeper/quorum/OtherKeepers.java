@@ -53,7 +53,7 @@ final class OtherKeepers {
    * that once the replica counts any other may go.
    */
   boolean areMergedInto(Position head) {
-    return peers.stream().allMatch(peer -> !peer.pledgedToThird && peer.isMergedInto(head))
+    return peers.stream().allMatch(peer -> !peer.waitsForThird && peer.isMergedInto(head))
         || peers.stream().anyMatch(peer -> peer.covers && peer.isMergedInto(head));
   }
 
@@ -100,8 +100,8 @@ final class OtherKeepers {
         holdups.add(new Holdup(index, Reason.SILENT));
       } else if (!peer.isMergedInto(head) && haveToldAllPromises()) { // Or else it is not asked.
         holdups.add(new Holdup(index, Reason.CLAIMS_MORE));
-      } else if (peer.pledgedToThird) {
-        holdups.add(new Holdup(index, Reason.PLEDGED_TO_THIRD));
+      } else if (peer.waitsForThird) {
+        holdups.add(new Holdup(index, Reason.WAITS_FOR_THIRD));
       }
     }
     return holdups;

@@ -62,7 +62,7 @@ final class Peer {
   boolean covers;
 
   /** Whether it would still need the third keeper to let a node start. */
-  boolean pledgedToThird;
+  boolean waitsForThird;
 
   private long promised;
   private long view;
@@ -84,7 +84,7 @@ final class Peer {
     vouches = summary.holdsPledge();
     holdsOurPledge = vouches && mayHoldOurPledge();
     covers = summary.covers();
-    pledgedToThird = summary.pledgedToThird();
+    waitsForThird = summary.waitsForThird();
     if (summary.view() != 0 && summary.view() != view) {
       view = summary.view();
       pledgedInView = 0;

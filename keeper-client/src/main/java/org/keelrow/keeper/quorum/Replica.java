@@ -89,6 +89,7 @@ public final class Replica {
   private Position sent = Position.START;
   private long view;
   private boolean counts;
+  private @Nullable Runnable whenMended;
   private boolean refusing;
   private boolean inStep;
   private final long incarnation;
@@ -147,6 +148,20 @@ public final class Replica {
 
   public void setCondition(Condition found) {
     condition = found;
+  }
+
+  /**
+   * Its files were set aside, and may hold saves. Until it counts again no peer may merge with it,
+   * so two such replicas never take each other's word that nothing more was saved.
+   *
+   * @param whenMended is run when it has caught up, before it says so
+   */
+  public void mend(Runnable whenMended) {
+    this.whenMended = whenMended;
+  }
+
+  public boolean isMending() {
+    return whenMended != null;
   }
 
   /** Its keeper is about to stop. It takes no more entries, so that its pledge can be idle. */
@@ -220,7 +235,7 @@ public final class Replica {
     // Until an entry of its own epoch is saved, what the node adopted may still be replaced.
     if (append.saved() > append.adopted().seq()) {
       commitUpTo(Math.min(append.saved(), matched));
-      counts |= sent.epoch() == append.epoch() && matched >= sent.seq();
+      countIf(sent.epoch() == append.epoch() && matched >= sent.seq());
     }
     return state(append.round(), append.epoch(), matched);
   }
@@ -280,7 +295,7 @@ public final class Replica {
         confirms(probe.head()) ? probe.head() : Position.START,
         sender.hasPledged || sender.hadPledged,
         sender.isIdle || sender.wasIdle,
-        peers.get(1 - peer).mayHoldOurPledge(),
+        isMending() || peers.get(1 - peer).mayHoldOurPledge(),
         probe.pledge() == Pledge.KEEP ? 0 : view);
   }
 
@@ -509,7 +524,15 @@ public final class Replica {
   }
 
   private void checkMerged() {
-    counts |= peers.areMergedInto(head());
+    countIf(peers.areMergedInto(head()));
+  }
+
+  private void countIf(boolean caughtUp) {
+    counts |= caughtUp;
+    if (counts && whenMended != null) {
+      whenMended.run();
+      whenMended = null;
+    }
   }
 
   private void onNodeHeard(long epoch) {

@@ -121,7 +121,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
             summary.confirmed());
         if (!plain) {
           out.u8(summary.covers() ? 2 : summary.holdsPledge() ? 1 : 0)
-              .flag(summary.pledgedToThird())
+              .flag(summary.waitsForThird())
               .i64(summary.view());
         }
         putProof(out, summary.promise());
@@ -165,7 +165,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   }
 
   private static boolean isPlain(Summary summary) {
-    return !summary.holdsPledge() && !summary.pledgedToThird() && summary.view() == 0;
+    return !summary.holdsPledge() && !summary.waitsForThird() && summary.view() == 0;
   }
 
   private static Probe readLongProbe(In in) {
@@ -190,11 +190,11 @@ public record Packet(Fingerprint node, Message message) implements Writable {
     Position confirmed = readPosition(in);
     int pledge = plain ? 0 : in.u8();
     Malformed.unless(pledge <= 2, "an unknown pledge");
-    boolean pledgedToThird = !plain && in.flag();
+    boolean waitsForThird = !plain && in.flag();
     long view = plain ? 0 : in.i64();
     Summary summary =
         new Summary(
-            readProof(in, epoch), head, confirmed, pledge > 0, pledge == 2, pledgedToThird, view);
+            readProof(in, epoch), head, confirmed, pledge > 0, pledge == 2, waitsForThird, view);
     Malformed.unless(isPlain(summary) == plain, "a summary is too long");
     return summary;
   }

@@ -48,6 +48,25 @@ class DamageTest {
   }
 
   @Test
+  void filesThatCanBeReadAtTheNextStartStayUnlessDamageWasFoundToo(@TempDir Path data)
+      throws IOException {
+    Damage damage = new Damage(data);
+    Path file =
+        Files.write(Files.createDirectory(data.resolve("log")).resolve("file"), new byte[9]);
+    damage.note(ioError("While pread offset 0 len 99: 000009.sst"));
+    damage.setAside("log");
+    assertThat(file).exists();
+    assertThat(damage.problem()).isNull();
+
+    damage.note(ioError("While pread offset 0 len 99: 000009.sst"));
+    damage.note(new Damage.Found("a flipped bit"));
+    damage.note(ioError("While pread offset 0 len 99: 000009.sst"));
+    damage.setAside("log");
+    assertThat(file).doesNotExist();
+    assertThat(damage.readableAgain()).isEmpty();
+  }
+
+  @Test
   void aFailedReadIsDamageAndAFailedWriteIsNot(@TempDir Path data) {
     Damage damage = new Damage(data);
     assertThat(damage.note(ioError("While appending to file: 000008.log"))).isFalse();

@@ -102,7 +102,7 @@ final class SimLiar extends SimKeeper {
         truth.confirmed(),
         pledge || truth.holdsPledge(),
         pledge || truth.covers(),
-        truth.pledgedToThird(),
+        truth.waitsForThird(),
         truth.view());
   }
 

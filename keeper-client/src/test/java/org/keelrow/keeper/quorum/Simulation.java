@@ -202,7 +202,7 @@ final class Simulation {
     for (int index = 0; index < Writer.KEEPERS; index++) {
       for (Holdup holdup : keepers.get(index).replica.holdups()) {
         if (!keepers.get(index).equals(guilty)
-            && holdup.reason() != Holdup.Reason.PLEDGED_TO_THIRD) {
+            && holdup.reason() != Holdup.Reason.WAITS_FOR_THIRD) {
           named.add(keepers.get((index + holdup.peer() + 1) % Writer.KEEPERS));
         }
       }
