@@ -145,6 +145,37 @@ class HubPriceTest {
     assertThat(price()).isEqualTo(new HubPrice(110_000, 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLowerRateAcceptedLaterHoldsAReRouteThatIsNotSignedYet(boolean armed) {
+    Class<?> lost = armed ? ContractMessage.Propose.class : LeaseMessage.Offer.class;
+    world.wires.gates.add(letter -> !lost.isInstance(letter.message()));
+    if (armed) {
+      // The move waits behind this, with its lease armed.
+      scene.pay(ALICE, contract, 1);
+      world.run(1);
+    }
+    Clients.Request move = reroute(PATH, DEAR);
+    world.run(1);
+    scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(contract, 20_000)));
+    world.wires.gates.removeLast();
+    assertRefused(move, Refusal.RATE_TOO_LOW);
+    assertThat(hubs()).containsExactly(HUB);
+    assertThat(price()).isEqualTo(new HubPrice(20_000, 0));
+  }
+
+  @Test
+  void aReRouteThatWasSignedAlreadyDoesNotUndoALowerRateAcceptedLater() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Propose));
+    Clients.Request move = reroute(PATH, DEAR);
+    world.run(1);
+    scene.done(scene.clients.ask(ALICE, new Command.AcceptRate(contract, 20_000)));
+    scene.restart(ALICE);
+    world.wires.gates.removeLast();
+    scene.done(move);
+    assertThat(price()).isEqualTo(new HubPrice(20_000, 0));
+  }
+
   @Test
   void aReRouteThatFailsRaisesNothing() {
     assertRefused(reroute(PATH, 99_999L), Refusal.RATE_TOO_LOW);

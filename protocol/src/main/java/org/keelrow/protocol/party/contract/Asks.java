@@ -31,6 +31,11 @@ final class Asks extends Stored.Part {
     save();
   }
 
+  /** No re-route that is open may take more than this, or make more the accepted price. */
+  void capPrices(long ratePpm) {
+    prices.forEach((id, named) -> namePrice(id, Math.min(named, ratePpm)));
+  }
+
   /** The list does not change, so its asks may be ended while it is read. */
   List<Ask> all() {
     return all;

@@ -88,17 +88,17 @@ final class ContractMoves {
     }
     Hash trying = contract.routing.candidate();
     LeaseFacts candidate = trying == null ? null : c.port.lease(trying);
-    if (contract.inFlight.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE)) {
-      if (candidate != null) {
-        limitTheWait(c, contract, move.step(), candidate.terms().armBy());
-      }
-      return;
-    }
-    if (candidate != null && (candidate.isSpent() || candidate.mayBack())) {
+    boolean queued =
+        contract.inFlight.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE);
+    if (!queued && candidate != null && (candidate.isSpent() || candidate.mayBack())) {
       c.credit.ended(Credit.Subject.contract(contract.address));
     }
     try {
-      if (candidate == null || candidate.isSpent()) {
+      if (queued) {
+        if (candidate != null) {
+          watchQueued(c, contract, move.step(), candidate);
+        }
+      } else if (candidate == null || candidate.isSpent()) {
         attempt(c, contract, move, candidate);
       } else if (candidate.mayBack()) {
         c.pathFailures.armed(candidate);
@@ -149,7 +149,7 @@ final class ContractMoves {
     Refusal.OVERLOADED.unless(contract.funding.leases().size() < MOST_LEASES, "too many leases");
     List<Step> agreed = new ArrayList<>(contract.isOpened() ? List.of(plain) : List.of());
     for (Ask ask : contract.asks.all()) {
-      if (ask.step().kind() == Step.Kind.MOVE && ContractSteps.isAgreed(contract, ask)) {
+      if (ask.step().kind() == Step.Kind.MOVE && ContractSteps.isAgreed(c, contract, ask)) {
         agreed.add(ask.step());
       }
     }
@@ -204,10 +204,13 @@ final class ContractMoves {
 
   /**
    * The new lease holds a stake until a version names it. Once signed, only a claim can end that.
+   * Until then its owner can still lower the price.
    */
-  private static void limitTheWait(
-      ContractContext c, ContractState contract, Step move, long armBy) {
+  private static void watchQueued(
+      ContractContext c, ContractState contract, Step move, LeaseFacts candidate) {
+    long armBy = candidate.terms().armBy();
     if (!contract.isPending(StepId.of(move))) {
+      HubPrices.require(candidate.ratePpm(), HubPrices.limit(c, contract, move));
       if (c.waitUntil(contract, armBy + c.margins.optionWait())) {
         ContractOutcomes.drop(
             c, contract, move, new Reply.Failed(Refusal.EXPIRED, "the other end did not answer"));

@@ -101,12 +101,7 @@ final class ContractSteps {
   /** Refuses a step of the other end's unless this end's owner or policy has consented to it. */
   void requireConsent(Step step) {
     Ask ask = contract.asks.get(StepId.of(step));
-    boolean agreed =
-        ask != null
-            && step.fulfils(ask.step())
-            && isAgreed(contract, ask)
-            // After a pause, a proposal is read before the ask is found to have expired.
-            && c.height() <= ContractAsks.lastHeight(c, contract, ask);
+    boolean agreed = ask != null && step.fulfils(ask.step()) && isAgreed(c, contract, ask);
     // Standing policy does not overrule the owner.
     Refusal.REJECTED.unless(
         ask == null
@@ -149,9 +144,13 @@ final class ContractSteps {
     }
   }
 
-  /** Whether this end has asked for it, or has granted it. */
-  static boolean isAgreed(ContractState contract, Ask ask) {
-    return ask.stage() == Ask.Stage.GRANTED || ask.step().by() == contract.side;
+  /**
+   * Whether this end has asked for it, or has granted it, and that still stands. After a pause,
+   * mail is read before an ask is found to have expired.
+   */
+  static boolean isAgreed(ContractContext c, ContractState contract, Ask ask) {
+    return (ask.stage() == Ask.Stage.GRANTED || ask.step().by() == contract.side)
+        && c.height() <= ContractAsks.lastHeight(c, contract, ask);
   }
 
   /**

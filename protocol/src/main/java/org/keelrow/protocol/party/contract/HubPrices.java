@@ -148,6 +148,8 @@ final class HubPrices {
     HubPrice before = contract.routing.price();
     long asked = before == null ? 0 : before.askedPpm();
     contract.routing.setPrice(new HubPrice(accept.ratePpm(), asked > accept.ratePpm() ? asked : 0));
+    contract.asks.capPrices(accept.ratePpm());
+    contract.markReady();
     contract.resize.endPause();
     LeaseFacts backing = c.backing(contract);
     if (backing != null) {
