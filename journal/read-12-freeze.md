@@ -1,13 +1,28 @@
-# read-12: an honest end that is away for four minutes freezes its contract for good (open)
+# read-12: an honest end that is away for four minutes freezes its contract for good (narrowed, open)
 
 **Found by** a model that read 0.5.0's known limits. Another showed it on real processes, in one run with a pause of 265 s.
 
-**How it showed.** A payment was signed just as the other end was paused. The payer claimed the contract, the payment failed, and later ones got
+**How it showed.** A payment was sent just after the other end was paused. The payer claimed the contract, the payment failed, and later ones got
 `DISPUTED`. Both ends agreed on the balance, and the contract can still be settled or mature.
 
 **Cause.** Promise 10 says that a signed step is decided within five windows. Only a claim on the ledger decides it, and a claim freezes the contract.
+A payment was signed with no ping if the contract had been active in the last 20 s, so it could be signed for an end that had gone already.
 
-**Test.** `OptionsTest.aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned`, which is expected to fail.
+**What is fixed.** A payment is now signed only in the batch in which mail about its contract is read from the other end, and a ping brings such mail.
+So an end that is away when a payment is asked for freezes nothing, however recently it went.
+`OptionsTest.aPaymentToAnEndThatHasJustGoneAwayFreezesNothing` is the earlier test of this bug, and now passes.
 
-**Not yet tried.** A ping before every payment would narrow the gap and not close it. Closing it needs a claim that two signatures can lift, which is a
-new edition of the ledger.
+**What is left.** An end that goes away between its last message and its answer to the signature, which is about one round trip and one save. A contract
+with an unbroken stream of payments is nearly always in that state. `OptionsTest.aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned` is expected to fail.
+
+**Why no change to the party alone closes it.** Some end signs a version first. Take two histories in which the other end then says nothing. In one it
+is honest and away. In the other it has signed the version, and keeps it to show if the market moves its way. The signer sees the same in both, so it
+does the same in both. Promise 10 makes it claim in the second, and under edition 2 nothing lifts a claim. So it needs a ledger on which two signatures
+can lift one, and keepers and hubs that follow that. I did not try such an edition, which also has to undo a hand-off and meet a pot that may have paid.
+For payments alone the payee could sign first, since it gives away nothing by that. That is a new round between the ends, and I did not try it either.
+
+**Cost.** A payment takes one more round trip, with no signature or save, unless it waited behind another version. That was not timed. A node of 0.4.0
+does not know the ping, so no payment to it is signed until it is upgraded or writes about the contract, where before that held for quiet contracts.
+
+**Changed tests.** Three tests needed a payment to be signed with Bob dead or all of Alice's mail lost. They now let the ping through first, and assert
+the same.

@@ -1,4 +1,4 @@
-# read-2: a richer party's claims hold up everyone else's (open)
+# read-2: a richer party's claims hold up everyone else's (open, and no ceiling is possible)
 
 **Found by** a model that read 0.5.0's documents. Another showed it on real processes.
 
@@ -8,6 +8,20 @@ flood. That was in two runs of three.
 **Cause.** `FairLane` gives turns by weight, so the richest sender takes the block's whole ration. Every other sender then opens one claim, and its
 turn is over for that block. A single claim is not delayed, and no answer is.
 
-**Test.** `FastHandOffsTest.aRicherSendersClaimsLeaveOthersAShareOfThatRation`, which is expected to fail.
+**Why no rule gives a ceiling.** A block can open only so many windows, say R, since promise 7 needs room and time for each answer. Let a victim have
+n claims waiting. A party with k times its money can keep k accounts that each look like the victim's: the same balance, age and channels, and n claims
+on contracts with a counterparty of its own, sent in the same block. The ledger cannot tell which of the k + 1 is honest. Whatever order it chooses, one
+of them has its last claim in only after (k + 1) n / R blocks, and that one can be the victim. Nothing bounds k but the other party's money. An auction
+of places is no different, since the richer party wins it. A window that opens outside the ration gives up promise 7, which protects principal.
 
-**Not yet tried.** Share the ration among the senders that wait. That changes which items a block takes, so it needs a new edition of the ledger.
+So the most that any rule can promise is a share of the ration in proportion to money. In the run above that share was half a claim a block, and the
+victim was due one.
+
+**Remedies that I weighed, and did not build.**
+
+- *An equal share of the ration for each sender that waits.* It stops the flood that was shown, but not the same money in many accounts at $5 each. It
+  also takes from a large honest party its share by weight, so that cheap accounts could hold up its claims. It would need a new edition of the ledger.
+- *One claim to a transaction,* which a party can do by itself, since each place may open one claim beyond the ration. The flood can do the same for a
+  cent a claim, and places also go by weight.
+
+**Test.** `FastHandOffsTest.aRicherSendersClaimsLeaveOthersAShareOfThatRation`, which is expected to fail.

@@ -72,12 +72,23 @@ class OptionsTest {
   }
 
   @Test
-  @ExpectedToFail("read-12: only a claim decides a signed step, and a claim freezes for good")
-  void aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned() {
+  void aPaymentToAnEndThatHasJustGoneAwayFreezesNothing() {
     Hash contract = scene.open(LIFE);
     scene.done(scene.pay(ALICE, contract, 1));
     world.host(BOB).kill();
-    scene.pay(ALICE, contract, 1);
+    Clients.Request payment = scene.pay(ALICE, contract, 1);
+    world.run(OPTION + 2 * WINDOW);
+    world.host(BOB).start();
+    world.run(WINDOW);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
+    scene.done(payment);
+  }
+
+  @Test
+  @ExpectedToFail("read-12: only a claim decides a signed step, and a claim freezes for good")
+  void aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned() {
+    Hash contract = scene.open(LIFE);
+    signAPaymentAsBobDies(contract);
     world.run(OPTION + 2 * WINDOW);
     world.host(BOB).start();
     world.run(WINDOW);
@@ -125,9 +136,8 @@ class OptionsTest {
   @Test
   void anEndThatIsAwayForThreeWindowsFreezesNothing() {
     Hash contract = scene.open(LIFE);
-    world.host(BOB).kill();
-    Clients.Request payment = scene.pay(ALICE, contract, 500_00);
-    world.run(3 * WINDOW);
+    Clients.Request payment = signAPaymentAsBobDies(contract);
+    world.run(3 * WINDOW - 1);
     assertThat(scene.view(ALICE, contract).pending()).isTrue();
     world.host(BOB).start();
     scene.done(payment);
@@ -313,6 +323,15 @@ class OptionsTest {
 
     assertThat(world.host(ALICE).leases())
         .anyMatch(lease -> lease.terms().parties().containsAll(chosen));
+  }
+
+  private Clients.Request signAPaymentAsBobDies(Hash contract) {
+    withholdFromBob(ContractMessage.Propose.class);
+    Clients.Request payment = scene.pay(ALICE, contract, 500_00);
+    world.run(1);
+    world.host(BOB).kill();
+    world.wires.gates.removeLast();
+    return payment;
   }
 
   private void withholdFromBob(Class<? extends Message> kind) {

@@ -282,7 +282,8 @@ class OutcomesTest {
           if (letter.from() == ALICE && letter.message() instanceof ContractMessage.Propose m) {
             proposed.add(m.proposal().version());
           }
-          return !(letter.from() == ALICE && letter.message() instanceof ContractMessage);
+          return letter.message() instanceof ContractMessage.Ping
+              || !(letter.from() == ALICE && letter.message() instanceof ContractMessage);
         });
     return proposed;
   }

@@ -12,9 +12,9 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Reply;
@@ -101,7 +101,6 @@ class TornOpensTest {
   }
 
   @Test
-  @ExpectedToFail("read-6: neighbours that borrow nothing yet share one half of a channel")
   void opensThatNeverArmDoNotKeepANewcomerOut() {
     world.run(1);
     long twentieth = onward().free() / 20;

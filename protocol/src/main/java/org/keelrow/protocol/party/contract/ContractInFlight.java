@@ -31,8 +31,8 @@ final class ContractInFlight {
   /** A proposal that came before its base, or before the lease that it names counts here. */
   @Nullable Proposal<ContractVersion, Step> parked;
 
-  /** The last height at which the other end wrote about it. */
-  long heardAt;
+  /** The last batch in which mail about it was read from the other end. */
+  long heardIn;
 
   /** While a payment waits for the other end to answer a ping, when to send the next. */
   OptionalLong nextPing = OptionalLong.empty();

@@ -153,7 +153,7 @@ public final class ContractMachine extends Machine<ContractState> {
     if (contract == null || contract.peer() != from) {
       return;
     }
-    contract.inFlight.heardAt = c.height();
+    contract.inFlight.heardIn = c.batches.current();
     switch (message) {
       case ContractMessage.Ping m -> Unanswered.onPing(c, contract, m);
       case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m.proposal());

@@ -35,11 +35,11 @@ final class Unanswered {
 
   /**
    * Whether to sign nothing yet, because a payment is due to an end that may be away. Every other
-   * option is signed on that end's grant. Unsigned, a payment can wait without a claim.
+   * option is signed on that end's grant, so a payment is signed only in the batch in which that
+   * end is heard. Unsigned, it can wait without a claim.
    */
   static boolean holdsBack(ContractContext c, ContractState contract) {
-    if (c.height() - Math.max(contract.waits.since(), contract.inFlight.heardAt)
-            <= c.margins.window() / 3
+    if (contract.inFlight.heardIn == c.batches.current()
         || !contract.versions.pending().isEmpty()
         || contract.inFlight.queue.values().stream().noneMatch(step -> isPayment(c, contract, step))
         || ContractSteps.isMature(c, contract)) {

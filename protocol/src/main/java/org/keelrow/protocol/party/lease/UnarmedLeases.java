@@ -26,6 +26,12 @@ final class UnarmedLeases {
     }
   }
 
+  /** A lease that took more than its share, when, and whether its neighbour had failed before. */
+  private record OverShare(long since, boolean failing) {}
+
+  /** The leases through a channel from failing neighbours, or from all others. */
+  private record Group(int channel, boolean failing) {}
+
   private final Map<Integer, Integer> countFrom = new HashMap<>();
   private final Map<Integer, Long> totalFrom = new HashMap<>();
   private final Map<Integer, Long> credit = new HashMap<>();
@@ -35,11 +41,16 @@ final class UnarmedLeases {
   /** Leases beyond their neighbour's credit, which go no further until its proxy is signed. */
   private final Set<Hash> heldBack = new HashSet<>();
 
-  /** When each lease that took more than its share of a channel was admitted. */
-  private final Map<Hash, Long> overShareSince = new HashMap<>();
+  private final Map<Hash, OverShare> overShare = new HashMap<>();
 
-  /** By channel, the height until which no lease may take more than its share. */
-  private final Map<Integer, Long> restingUntil = new HashMap<>();
+  /** The height until which no lease of a group may take more than its share. */
+  private final Map<Group, Long> restingUntil = new HashMap<>();
+
+  /**
+   * By channel and neighbour, when a lease last failed to arm. For a lease length that neighbour is
+   * failing, and what it does counts only against others that are.
+   */
+  private final Map<Integer, Map<Integer, Long>> failedAt = new HashMap<>();
 
   /** Only for a hub's lease. */
   void add(LeaseState lease, int sign) {
@@ -71,16 +82,20 @@ final class UnarmedLeases {
     Refusal.OVERLOADED.unless(
         others < c.policy().lending().unarmedCap(), "too many unarmed leases");
     boolean onCredit = askedBy(flow.from) + lease.terms.total() <= creditOf(flow.from);
+    boolean failing = isFailing(c, flow);
     // Without credit, accounts share one half, or many of them could each halve what is left.
     Amounts taken =
         onCredit
             ? stakesByFlow.getOrDefault(flow, Amounts.NONE)
-            : stakesByChannel.getOrDefault(flow.channel, Amounts.NONE);
+            : stakesByChannel
+                .getOrDefault(flow.channel, Amounts.NONE)
+                .minus(failing ? Amounts.NONE : stakesOfTheFailing(c, flow.channel));
     if (!halfOfWhatIsFree(c, lease).covers(taken.plus(lease.terms.stakes()))) {
       Refusal.OVERLOADED.unless(
-          others == 0 && c.height() >= restingUntil.getOrDefault(flow.channel, 0L),
+          others == 0
+              && c.height() >= restingUntil.getOrDefault(new Group(flow.channel, failing), 0L),
           "too much is locked for unarmed leases");
-      overShareSince.put(lease.address, c.height());
+      overShare.put(lease.address, new OverShare(c.height(), failing));
     }
     if (!onCredit) {
       heldBack.add(lease.address);
@@ -99,14 +114,40 @@ final class UnarmedLeases {
   /** The lease is armed, or never will be. */
   void decided(LeaseContext c, LeaseState lease) {
     boolean lockedNothing = release(lease);
-    Long since = overShareSince.remove(lease.address);
-    if (since != null && !lease.isArmed() && !lockedNothing) {
-      // A channel that has been left alone bears one failure, so that an honest open can try again.
-      long fresh = c.height() - BLOCKS_PER_BLOCK_HELD * (2L * c.margins.window() + 2);
-      long from = Math.max(fresh, restingUntil.getOrDefault(onwardChannel(lease), fresh));
-      restingUntil.put(
-          onwardChannel(lease), from + BLOCKS_PER_BLOCK_HELD * (c.height() - since + 1));
+    OverShare over = overShare.remove(lease.address);
+    if (lease.isArmed()) {
+      return;
     }
+    Flow flow = Flow.of(lease);
+    if (lease.inFlight.counted.stage() == LeaseView.Stage.INSTALLING) {
+      failedAt.computeIfAbsent(flow.channel, _ -> new HashMap<>()).put(flow.from, c.height());
+    }
+    if (over != null && !lockedNothing) {
+      rest(c, new Group(flow.channel, true), over);
+      if (!over.failing) {
+        rest(c, new Group(flow.channel, false), over);
+      }
+    }
+  }
+
+  private void rest(LeaseContext c, Group group, OverShare failed) {
+    // A channel that has been left alone bears one failure, so that an honest open can try again.
+    long fresh = c.height() - BLOCKS_PER_BLOCK_HELD * (2L * c.margins.window() + 2);
+    long from = Math.max(fresh, restingUntil.getOrDefault(group, fresh));
+    restingUntil.put(group, from + BLOCKS_PER_BLOCK_HELD * (c.height() - failed.since + 1));
+  }
+
+  private boolean isFailing(LeaseContext c, Flow flow) {
+    Long at = failedAt.getOrDefault(flow.channel, Map.of()).get(flow.from);
+    return at != null && c.height() < at + c.params.lease();
+  }
+
+  private Amounts stakesOfTheFailing(LeaseContext c, int channel) {
+    return failedAt.getOrDefault(channel, Map.of()).keySet().stream()
+        .map(from -> new Flow(from, channel))
+        .filter(flow -> isFailing(c, flow))
+        .map(flow -> stakesByFlow.getOrDefault(flow, Amounts.NONE))
+        .reduce(Amounts.NONE, Amounts::plus);
   }
 
   /** The hub's and the next party's, in the order of the stakes. */
