@@ -248,6 +248,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [ops-14](ops-14.md): `keelrow restart` never restarted a frozen process.
 - [ops-15](ops-15.md): `keeper serve` rewrote a config's paths.
 - [ops-16](ops-16.md): `keys encrypt` left linked keys in clear.
+- [price-1](price-1.md): An end that resumed from a pause joined a lease under an approval that had lapsed.
+- [price-2](price-2.md): A re-route's price overrode a lower rate that was accepted later.
 - [promise-1](promise-1.md): A mark acted twice if only its first try gave an age.
 - [promise-2](promise-2.md): A renewed blotter row was not counted.
 - [promise-3](promise-3.md): A blotter cell that held only a symbol was read as empty.
@@ -255,7 +257,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [promise-5](promise-5.md): One party had three live contracts under one reference.
 - [promise-6a](promise-6a.md): Events came from before a `from_height` that was still ahead.
 - [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
-- [read-2](read-2.md): A richer party's claims hold up everyone else's (open).
+- [read-2](read-2.md): A richer party's claims hold up everyone else's (open, and no ceiling is possible).
 - [read-3](read-3.md): A node that never ran 0.4 took made-up records.
 - [read-4](read-4.md): One lying keeper hides a save while its honest holder is away.
 - [read-5](read-5.md): The names of the ledger's log files were not synced.
@@ -267,7 +269,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [read-10](read-10.md): A large strip opened, and then refused an unwind.
 - [read-11](read-11.md): An account that lists another node's identity holds up that node's ends (open).
 - [read-12](read-12.md): One dead replica and one restart stop a ledger of three.
-- [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (open).
+- [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (narrowed, open).
 - [read-13](read-13.md): Two ways out of a double fault dropped confirmed data with no word.
 - [recheck-1](recheck-1.md): A token whose revocation was not saved worked again after a restart.
 - [recheck-2](recheck-2.md): A row that was cancelled as a duplicate kept its offer.

@@ -66,7 +66,8 @@ class LapsedApprovalsTest {
     Clients.Request request = scene.clients.ask(ALICE, command);
     world.run(WINDOW + 2);
     world.wires.gates.add(
-        letter -> !(letter.to() == BOB && waiting.isInstance(letter.message()) && held.add(letter)));
+        letter ->
+            !(letter.to() == BOB && waiting.isInstance(letter.message()) && held.add(letter)));
     long ask = scene.view(BOB, contract).asks().getFirst().step().id();
     long until = lapses ? world.height() + 2 : Long.MAX_VALUE;
     scene.clients.ask(BOB, new Command.Decide(contract, ask, true, "", until));
