@@ -1,5 +1,6 @@
 package org.keelrow.ledger;
 
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,6 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Item;
@@ -68,25 +68,34 @@ class LostBlocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "read-13: only a follower's own disk says which blocks it has seen",
-      withExceptions = AssertionError.class)
-  void itIsNotCurrentForAFollowerThatHasLostItsBookmark() throws Exception {
+  void aBookmarkIsCheckedHoweverManySnapshotsHaveBeenTakenSince() throws Exception {
     try (var net = new TestNetwork(folder, 1, 2, TestNetwork.params(100, 60))) {
-      Remembering witness = followerOfATransferAfterTheBackup(net);
+      Bookmark seen = requireNonNull(followerOfATransferAfterTheBackup(net).bookmark);
+      assertThat(isDeniedLongAfter(net, seen)).as("by the right disk").isFalse();
       Disks.rollBack(net.data(0));
-
-      try (var _ = new LedgerServer(net.config(0))) {
-        Await.until("a follower with a bookmark notices", witness::isDenied);
-        var emptied = new Remembering();
-        net.client.followAll(emptied);
-        Await.until(
-            "the other decides",
-            () -> !emptied.claims.isEmpty() || (emptied.bookmark != null && emptied.isDenied()));
-
-        assertThat(emptied.claims).as("claims that a ledger with lost blocks is current").isEmpty();
-      }
+      assertThat(isDeniedLongAfter(net, seen)).as("by the old disk").isTrue();
     }
+  }
+
+  /** The replica starts from a snapshot that is later than the bookmark. */
+  private static boolean isDeniedLongAfter(TestNetwork net, Bookmark seen) throws Exception {
+    try (var _ = new LedgerServer(net.config(0), 5)) {
+      Await.until("a later snapshot", () -> snapshotEntry(net) > seen.entry() + 10);
+    }
+    var away = new Remembering();
+    away.bookmark = seen;
+    try (var _ = new LedgerServer(net.config(0));
+        var _ = net.client.followAll(away)) {
+      Await.until("it decides", () -> !away.claims.isEmpty() || away.isDenied());
+      return away.claims.isEmpty();
+    }
+  }
+
+  private static long snapshotEntry(TestNetwork net) throws IOException {
+    return Disks.files(net.data(0), "snapshot\\.[0-9_]+").stream()
+        .mapToLong(file -> Long.parseLong(file.toString().replaceAll(".*_", "")))
+        .max()
+        .orElse(0);
   }
 
   private static Remembering followerOfATransferAfterTheBackup(TestNetwork net) throws Exception {

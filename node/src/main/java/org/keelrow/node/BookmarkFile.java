@@ -7,15 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
-import org.keelrow.net.Problem;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.crypto.Hash;
 
 /**
- * Remembers across starts which history of the ledger the node has been shown. The file is
- * overwritten with no sync. An older or broken one only makes the check weaker.
+ * The node's last bookmark, on its own disk. The file is overwritten with no sync. With an older or
+ * broken one, the node goes by the bookmark that {@link Bookmarks} has saved at the keepers.
  */
 final class BookmarkFile {
   private static final int FORMAT = 1;
@@ -47,15 +46,12 @@ final class BookmarkFile {
     }
   }
 
-  @Nullable Problem problem() {
-    Bookmark now = latest;
-    return now == null || !now.denied()
-        ? null
-        : Problem.fault(
-            "ledger_differs",
-            "has seen blocks that the ledger no longer has, and does not follow it. Restore the"
-                + " replicas' disks. To accept the loss, stop this node, delete "
-                + file
-                + " and start it");
+  void forget() {
+    latest = null;
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete " + file, e);
+    }
   }
 }

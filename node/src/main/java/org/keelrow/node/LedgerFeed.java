@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.util.stream.Stream;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -44,7 +45,7 @@ final class LedgerFeed implements Follower {
   private final Directory directory;
   private final List<Shard> shards;
   private final Sentry sentry;
-  private final BookmarkFile bookmarks;
+  private final Bookmarks bookmarks;
   private final BiFunction<Integer, Signer, Setup> setups;
   private final Map<Integer, Shard> hosted;
 
@@ -74,7 +75,7 @@ final class LedgerFeed implements Follower {
       Set<Integer> followed,
       Store store,
       Sentry sentry,
-      BookmarkFile bookmarks,
+      Bookmarks bookmarks,
       Map<Blob, Signer> signers,
       BiFunction<Integer, Signer, Setup> setups) {
     this.self = self;
@@ -233,6 +234,11 @@ final class LedgerFeed implements Follower {
         }
       }
     }
+    boolean hasFixings = block.statuses().stream().anyMatch(Status.Fixing.class::isInstance);
+    Stream.concat(hosted.keySet().stream(), starting.values().stream().flatMap(List::stream).map(Setup::account))
+        .filter(account -> hasFixings || byAccount.containsKey(account))
+        .findFirst()
+        .ifPresent(bookmarks::save);
     try {
       CompletableFuture.allOf(
               shards.stream()

@@ -78,6 +78,7 @@ public final class Node implements Host, AutoCloseable {
   private final Store books;
   private final Saver saver;
   private final LedgerClient ledger;
+  private final Bookmarks bookmarks;
   private final LedgerFeed feed;
 
   private final Transport transport;
@@ -120,7 +121,7 @@ public final class Node implements Host, AutoCloseable {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));
     }
     this.checkup = new Checkup(this, this::submitOwn, saver, peers, signers.size());
-    var bookmarks = new BookmarkFile(config.data());
+    this.bookmarks = new Bookmarks(config.data(), saver::append);
     problems.watch(cache.damage()::problem).watch(bookmarks::problem);
 
     this.feed =
@@ -161,6 +162,7 @@ public final class Node implements Host, AutoCloseable {
       saver.open(transport, () -> keepers, cache);
     }
     takeover.finish();
+    bookmarks.restore(store);
     long restored = System.nanoTime();
     if (!state.compareAndSet(State.RESTORING, State.LOADING)) {
       return;

@@ -31,13 +31,17 @@ class BookmarkFileTest {
 
   @Test
   void aDenialIsReportedAcrossRestartsUntilItIsLifted() {
-    new BookmarkFile(data).keep(new Bookmark(7, DIGEST, true));
+    bookmarks().keep(new Bookmark(7, DIGEST, true));
 
-    var restarted = new BookmarkFile(data);
+    var restarted = bookmarks();
     assertThat(requireNonNull(restarted.problem()).cause()).isEqualTo("ledger_differs");
     restarted.keep(SEEN);
     assertThat(restarted.problem()).isNull();
-    assertThat(new BookmarkFile(data).problem()).isNull();
+    assertThat(bookmarks().problem()).isNull();
+  }
+
+  private Bookmarks bookmarks() {
+    return new Bookmarks(data, _ -> {});
   }
 
   @Test

@@ -99,8 +99,27 @@ final class OneJvmNetwork implements AutoCloseable {
   }
 
   void stopKeepers() throws Exception {
+    stopAll(KeeperMain.class);
+  }
+
+  void stopReplicas() throws Exception {
+    stopAll(LedgerServer.class);
+  }
+
+  void startReplicas() {
+    replicas().forEach(config -> servers.push(new LedgerServer(config)));
+  }
+
+  List<ProcessConfig> replicas() {
+    return site.homes().stream()
+        .map(Home::config)
+        .filter(config -> config.role() == ProcessConfig.Role.LEDGER)
+        .toList();
+  }
+
+  private void stopAll(Class<?> kind) throws Exception {
     for (AutoCloseable server : List.copyOf(servers)) {
-      if (server instanceof KeeperMain) {
+      if (kind.isInstance(server)) {
         servers.remove(server);
         server.close();
       }

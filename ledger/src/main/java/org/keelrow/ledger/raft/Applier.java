@@ -40,6 +40,7 @@ final class Applier<R> extends BaseStateMachine {
   private final Machine<R> machine;
   private final Standing standing;
   private final Digests digests;
+  private final Eras eras;
   private final Checkpoints checkpoints;
   private final Agreement<R> agreement;
   private final LongConsumer onCommitted;
@@ -59,10 +60,12 @@ final class Applier<R> extends BaseStateMachine {
       Machine<R> machine,
       Standing standing,
       Digests digests,
+      Eras eras,
       Checkpoints checkpoints,
       Agreement<R> agreement,
       LongConsumer onCommitted) {
-    this.machine = machine;
+    this.machine = eras.keptWith(machine);
+    this.eras = eras;
     this.standing = standing;
     this.digests = digests;
     this.checkpoints = checkpoints;
@@ -107,7 +110,7 @@ final class Applier<R> extends BaseStateMachine {
     if (format > FORMAT) {
       throw new IllegalStateException("log entry format " + format + " needs a newer release");
     }
-    boolean ours = entry.getLong() == incarnation;
+    long appender = entry.getLong();
     long serial = entry.getLong();
     long checkpointAfter = format == 1 ? Checkpoints.NONE : entry.getLong();
     byte[] payload = new byte[entry.remaining()];
@@ -118,9 +121,10 @@ final class Applier<R> extends BaseStateMachine {
       return;
     }
     running = Digests.extend(running, machine.outcome(result));
+    eras.applied(at, appender, serial);
     checkpoints.applied(at, payload.length, checkpointAfter, running, machine);
     agreement.applied(at.getIndex(), running, result);
-    CompletableFuture<Applied<R>> waiter = ours ? awaited.get(serial) : null;
+    CompletableFuture<Applied<R>> waiter = appender == incarnation ? awaited.get(serial) : null;
     if (waiter != null) {
       waiter.complete(new Applied<>(at.getIndex(), result));
     }
@@ -216,6 +220,7 @@ final class Applier<R> extends BaseStateMachine {
   private boolean restore(SingleFileSnapshotInfo snapshot) throws IOException {
     try {
       SnapshotFile.Seal seal = SnapshotFile.restore(snapshot.getFile().getPath(), machine);
+      eras.restoredAt(snapshot.getIndex());
       if (seal != null) {
         running = seal.running();
         digests.add(seal.state());

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.keelrow.protocol.codec.In;
@@ -69,13 +68,6 @@ final class Digests {
   /** A snapshot has replaced the state, so the next entry will not follow the last. */
   synchronized void jump() {
     running.clear();
-  }
-
-  /** Whether that entry gave that digest, unless it is too old to tell. */
-  synchronized Optional<Boolean> gave(long index, Hash digest) {
-    return running.floorKey(index) == null
-        ? Optional.empty()
-        : Optional.of(digest.equals(running.get(index)));
   }
 
   synchronized void add(StateDigest state) {

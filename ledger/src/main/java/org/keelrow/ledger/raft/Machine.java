@@ -19,6 +19,9 @@ public interface Machine<R> {
     default int layout() {
       return 0;
     }
+
+    /** What it remembers beside its state. Replicas may differ in that, and do not compare it. */
+    default void writeNotes(Consumer<byte[]> notes) {}
   }
 
   R apply(byte[] entry);
@@ -38,4 +41,7 @@ public interface Machine<R> {
 
   /** Replaces the whole state with one that was frozen. */
   void restore(Iterator<byte[]> chunks);
+
+  /** Follows {@link #restore}. A snapshot of release 0.5.0 or earlier has none. */
+  default void restoreNotes(Iterator<byte[]> notes) {}
 }

@@ -50,6 +50,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
   private final LogFolder data;
   private final Standing standing;
   private final Digests digests = new Digests();
+  private final Eras eras = new Eras();
   private final Agreement<R> agreement;
   private final Applier<R> applier;
   private final RaftServer server;
@@ -87,7 +88,7 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     this.agreement =
         new Agreement<>(peers, standing, machine, digests, checkpoints, data.storage());
     this.applier =
-        new Applier<>(machine, standing, digests, checkpoints, agreement, rpc::announceCommit);
+        new Applier<>(machine, standing, digests, eras, checkpoints, agreement, rpc::announceCommit);
     var parameters = new Parameters();
     parameters.put(PeerRpcType.PARAMETER, rpc, PeerRpc.class);
     RaftGroup group =
@@ -210,13 +211,14 @@ public final class ReplicatedLog<R> implements AutoCloseable {
 
   /** Stands for all that clients can have been shown. An {@link #append} must have succeeded. */
   public Bookmark bookmark() {
-    LastAgreed last = agreement.last();
-    return new Bookmark(last.index(), last.running(), false);
+    long last = agreement.last().index();
+    return new Bookmark(last, eras.of(last).orElse(Bookmark.UNKNOWN), false);
   }
 
   /** Whether this log can be the one that gave a bookmark before the last {@link #append} began. */
   public boolean mayHold(Bookmark seen) {
-    return digests.gave(seen.entry(), seen.digest()).orElse(!seen.denied());
+    return seen.era().equals(Bookmark.UNKNOWN)
+        || eras.of(seen.entry()).map(seen.era()::equals).orElse(!seen.denied());
   }
 
   private record Proposal(long term, CompletableFuture<byte[]> reply) {}

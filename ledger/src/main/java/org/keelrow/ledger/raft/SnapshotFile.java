@@ -1,5 +1,7 @@
 package org.keelrow.ledger.raft;
 
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -24,11 +26,13 @@ import org.keelrow.protocol.crypto.Hash;
 
 /**
  * A machine's state on disk: a format byte, then chunks behind their lengths, then a length of -1.
- * From format 2 on, the digests at that entry follow.
+ * From format 2 on, the digests at that entry follow. The chunks after {@link #NOTES} are notes,
+ * which release 0.5.0 steps over.
  */
 final class SnapshotFile {
   private static final int FORMAT = 2;
   private static final int END = -1;
+  private static final byte[] NOTES = "keelrow notes 1".getBytes(US_ASCII);
 
   /** The digests with which a replica goes on from a snapshot. */
   record Seal(Hash running, StateDigest state) {}
@@ -52,6 +56,8 @@ final class SnapshotFile {
             writeChunk(out, chunk);
             hash[0] = Digests.extend(hash[0], chunk);
           });
+      writeChunk(out, NOTES);
+      state.writeNotes(note -> writeChunk(out, note));
       out.writeInt(END);
       digest = new StateDigest(index, state.layout(), hash[0]);
       out.write(new Out().put(running).put(digest).toBytes());
@@ -81,7 +87,13 @@ final class SnapshotFile {
       }
       Iterator<byte[]> chunks =
           Stream.generate(() -> readChunk(in)).takeWhile(Objects::nonNull).iterator();
-      machine.restore(chunks);
+      Iterator<byte[]> state =
+          Stream.generate(() -> chunks.hasNext() ? chunks.next() : NOTES)
+              .takeWhile(chunk -> !Arrays.equals(chunk, NOTES))
+              .iterator();
+      machine.restore(state);
+      state.forEachRemaining(_ -> {});
+      machine.restoreNotes(chunks);
       chunks.forEachRemaining(_ -> {});
       return format == 1
           ? null

@@ -42,7 +42,8 @@ public final class Records {
     NOTE,
     TERMS,
     INSTALMENT,
-    TOKEN_USE
+    TOKEN_USE,
+    BOOKMARK
   }
 
   private Records() {}
