@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import java.util.stream.Stream;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
 import org.keelrow.ledger.client.Follower;
@@ -235,7 +235,9 @@ final class LedgerFeed implements Follower {
       }
     }
     boolean hasFixings = block.statuses().stream().anyMatch(Status.Fixing.class::isInstance);
-    Stream.concat(hosted.keySet().stream(), starting.values().stream().flatMap(List::stream).map(Setup::account))
+    Stream.concat(
+            hosted.keySet().stream(),
+            starting.values().stream().flatMap(List::stream).map(Setup::account))
         .filter(account -> hasFixings || byAccount.containsKey(account))
         .findFirst()
         .ifPresent(bookmarks::save);

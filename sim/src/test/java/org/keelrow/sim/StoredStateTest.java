@@ -40,7 +40,11 @@ class StoredStateTest {
               });
         });
     assertThat(EnumSet.complementOf(EnumSet.copyOf(seen)))
-        .containsExactly(Records.Kind.NOTE, Records.Kind.INSTALMENT, Records.Kind.TOKEN_USE, Records.Kind.BOOKMARK);
+        .containsExactly(
+            Records.Kind.NOTE,
+            Records.Kind.INSTALMENT,
+            Records.Kind.TOKEN_USE,
+            Records.Kind.BOOKMARK);
     assertThat(refused).isPositive();
   }
 

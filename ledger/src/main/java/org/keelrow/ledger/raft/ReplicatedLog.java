@@ -88,7 +88,8 @@ public final class ReplicatedLog<R> implements AutoCloseable {
     this.agreement =
         new Agreement<>(peers, standing, machine, digests, checkpoints, data.storage());
     this.applier =
-        new Applier<>(machine, standing, digests, eras, checkpoints, agreement, rpc::announceCommit);
+        new Applier<>(
+            machine, standing, digests, eras, checkpoints, agreement, rpc::announceCommit);
     var parameters = new Parameters();
     parameters.put(PeerRpcType.PARAMETER, rpc, PeerRpc.class);
     RaftGroup group =
