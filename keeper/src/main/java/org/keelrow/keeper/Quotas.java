@@ -40,6 +40,7 @@ final class Quotas implements AutoCloseable {
   private final File data;
   private final Map<Fingerprint, Excess> excesses = new HashMap<>(); // On the loop.
   private final Set<Fingerprint> untold = new HashSet<>(); // On the loop.
+  private final Map<Fingerprint, Long> untoldRoom = new HashMap<>(); // On the loop.
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("quotas").factory());
 
@@ -63,6 +64,17 @@ final class Quotas implements AutoCloseable {
     String outcome = refused ? "nothing more is saved" : "it should open nothing";
     return new Excess(
         refused, "its records take " + held / MB + " MB and " + limit + ", so " + outcome);
+  }
+
+  /** How much more a node may store before it is over its limit. */
+  static long room(long held, @Nullable Integer quotaMb, long free) {
+    long onTheDisk = (TIMES_FREE * free - held) / (TIMES_FREE + 1);
+    return Math.max(0, quotaMb == null ? onTheDisk : Math.min(onTheDisk, quotaMb * MB - held));
+  }
+
+  /** On the loop: the node's room, at most once a second. */
+  @Nullable Long takeRoom(Fingerprint node) {
+    return untoldRoom.remove(node);
   }
 
   /** On the loop. */
@@ -94,12 +106,13 @@ final class Quotas implements AutoCloseable {
     Roster now = roster.get();
     long free = freeBytes();
     for (Fingerprint node : now.peersByNode().keySet()) {
-      Excess excess = judge(vault.bytes(node), now.quotasMb().get(node), free);
-      loop.execute(() -> apply(node, excess));
+      long held = vault.bytes(node);
+      Integer quotaMb = now.quotasMb().get(node);
+      loop.execute(() -> apply(node, judge(held, quotaMb, free), room(held, quotaMb, free)));
     }
   }
 
-  private void apply(Fingerprint node, @Nullable Excess excess) {
+  private void apply(Fingerprint node, @Nullable Excess excess, long room) {
     Excess before = excess == null ? excesses.remove(node) : excesses.put(node, excess);
     if (excess == null && before != null) {
       LOG.info("Node {} is within its limit again", node.brief());
@@ -107,6 +120,7 @@ final class Quotas implements AutoCloseable {
       LOG.error("Node {} has stored too much: {}", node.brief(), excess.reason());
     }
     untold.add(node);
+    untoldRoom.put(node, room);
     vault.replica(node).setRefusing(excess != null && excess.refused());
   }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.keelrow.keeper.disk.Upload;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Packet;
@@ -68,6 +69,10 @@ final class Requests implements FrameHandler {
       case Message.Append append
           when isNode && mayPromise(node, Promise.unproven(append.epoch())) -> {
         peers.onWriterHeard(node);
+        // A node of release 0.4 could not read it.
+        if (append.epoch() >= Position.FIRST_SEALED_EPOCH) {
+          tellRoom(from, node);
+        }
         if (vault.hasRoomFor(node, append.entries())) {
           reply(from, vault.replica(node).onAppend(append));
         } else {
@@ -105,6 +110,13 @@ final class Requests implements FrameHandler {
   private boolean mayPromise(Fingerprint node, Promise promise) {
     return promise.epoch() <= vault.replica(node).promise().epoch()
         || new Proofs(node).isGenuine(promise);
+  }
+
+  private void tellRoom(Connection to, Fingerprint node) {
+    Long room = quotas.takeRoom(node);
+    if (room != null) {
+      to.send(new Packet(node, new Message.Room(room)).encode());
+    }
   }
 
   private void reply(Connection to, Message.State state) {

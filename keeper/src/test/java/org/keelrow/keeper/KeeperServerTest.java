@@ -268,6 +268,17 @@ class KeeperServerTest {
   }
 
   @Test
+  void anIdleNodeIsToldHowMuchRoomItHasLeft() throws Exception {
+    try (TestNode node = node(new MapCache())) {
+      keepers.setQuotaMb(3);
+      Keepers.await("the node is told", () -> node.log.room() <= 3_000_000);
+      assertThat(node.log.room()).isGreaterThan(2_000_000);
+    }
+    assertThat(Quotas.room(50, null, 50)).isEqualTo(30);
+    assertThat(Quotas.room(4_000_000, 3, 100_000_000)).isZero();
+  }
+
+  @Test
   void withNoQuotaANodeIsToldAtFourFifthsOfTheDiskAndRefusedBeforeItIsFull() {
     assertThat(Quotas.judge(79_000_000, null, 21_000_000)).isNull();
     assertThat(Quotas.judge(81_000_000, null, 19_000_000))

@@ -101,6 +101,9 @@ public interface KeeperLog extends AutoCloseable {
   /** Whether two keepers say that the node has stored too much, so that it should open nothing. */
   boolean isOverQuota();
 
+  /** How many more bytes it can store before two keepers say so. Unlimited until they have told. */
+  long room();
+
   /** How many of the three keepers count for saves now. With fewer than two nothing is saved. */
   int keepersInStep();
 

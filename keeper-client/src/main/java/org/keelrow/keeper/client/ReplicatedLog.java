@@ -157,6 +157,11 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
+  public synchronized long room() {
+    return keepers.stream().mapToLong(keeper -> keeper.room).sorted().toArray()[1];
+  }
+
+  @Override
   public synchronized int keepersInStep() {
     return (int) IntStream.range(0, Writer.KEEPERS).filter(writer::isInStep).count();
   }
@@ -395,6 +400,7 @@ final class ReplicatedLog implements KeeperLog {
     final Link link;
     @Nullable Connection connection;
     volatile long overQuotaUntil = System.nanoTime();
+    volatile long room = Long.MAX_VALUE;
 
     KeeperLink(int index, Endpoint endpoint) {
       this.index = index;
@@ -414,7 +420,9 @@ final class ReplicatedLog implements KeeperLog {
     @Override
     public void onFrame(Connection from, byte[] frame) {
       Message message = Packet.decode(frame).message();
-      if (message instanceof Message.OverQuota notice) {
+      if (message instanceof Message.Room(long bytes)) {
+        room = bytes;
+      } else if (message instanceof Message.OverQuota notice) {
         overQuotaUntil = System.nanoTime() + NOTICE_NANOS;
         WARNINGS.warn(
             "Keeper {} holds too much of this node: {}", link.endpoint(), notice.reason());

@@ -86,6 +86,9 @@ public sealed interface Message {
   /** Keeper to node: once a second while the node has stored too much. */
   record OverQuota(String reason) implements Message {}
 
+  /** Keeper to node, once a second: how much more it can store before it has stored too much. */
+  record Room(long bytes) implements Message {}
+
   /**
    * Node or keeper to keeper: asks for the {@link Entries} after the first of these positions that
    * it can continue from, or else for the first {@link Copy}.

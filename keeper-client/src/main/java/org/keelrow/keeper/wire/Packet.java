@@ -128,6 +128,8 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       }
       case OverQuota notice -> out.u8(12).text(notice.reason());
       case Sent sent -> put(out.u8(13), sent.last());
+      // No entry is sent in epoch 0. A node of release 0.5 reads this as a Sent, and ignores it.
+      case Message.Room room -> put(out.u8(13), new Position(0, room.bytes()));
       case Fetch fetch -> {
         out.u8(6).count(fetch.after().size());
         fetch.after().forEach(position -> put(out, position));
@@ -155,7 +157,10 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case 10 -> readLongProbe(in);
       case 11 -> readSummary(in, false);
       case 12 -> new OverQuota(in.text(MAX_REASON));
-      case 13 -> new Sent(readPosition(in));
+      case 13 -> {
+        Position at = readPosition(in);
+        yield at.epoch() == 0 ? new Message.Room(at.seq()) : new Sent(at);
+      }
       default -> throw new Malformed("unknown message");
     };
   }
