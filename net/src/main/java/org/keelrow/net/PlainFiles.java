@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
@@ -63,15 +64,23 @@ public final class PlainFiles {
       createFolder(file.toAbsolutePath().resolveSibling(".").normalize());
       Path target = target(file.toAbsolutePath());
       Path folder = target.resolveSibling(".");
+      boolean exists = Files.exists(target);
       Path draft =
           Files.createTempFile(
               folder,
               ".draft",
               null,
-              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+              PosixFilePermissions.asFileAttribute(
+                  PosixFilePermissions.fromString(exists ? "rw-------" : mode)));
       try {
-        giveToOwnerOf(Files.exists(target) ? target : folder, draft);
-        Files.write(draft, bytes, WRITE, SYNC);
+        giveToOwnerOf(exists ? target : folder, draft);
+        try (OutputStream out = Files.newOutputStream(draft, WRITE, SYNC)) {
+          if (exists) {
+            // The umask narrows a mode that is given at creation, as suits only a new file.
+            Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(mode));
+          }
+          out.write(bytes);
+        }
         Files.move(draft, target, ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(draft);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,15 @@ class PlainFilesTest {
     PrivateFiles.write(link, "encrypted");
     assertThat(link).isSymbolicLink();
     assertThat(PrivateFiles.read(target)).isEqualTo("encrypted");
+  }
+
+  @Test
+  void aFileKeepsAModeThatTheUmaskWouldNarrow() throws IOException {
+    Path file = Files.createFile(folder.resolve("config"));
+    var mode = PosixFilePermissions.fromString("rw-rw-rw-");
+    Files.setPosixFilePermissions(file, mode);
+    PlainFiles.write(file, new byte[] {1});
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(mode);
   }
 
   @Test
