@@ -3,12 +3,18 @@ package org.keelrow.api;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.ClientFactoryBuilder;
+import com.linecorp.armeria.client.ClientRequestContext;
+import com.linecorp.armeria.client.HttpClient;
 import com.linecorp.armeria.client.grpc.GrpcClients;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.auth.AuthToken;
+import com.linecorp.armeria.common.logging.RequestLogProperty;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.KeelrowGrpc;
@@ -45,6 +51,7 @@ public final class KeelrowClient {
         GrpcClients.builder(node)
             .factory(factory)
             .auth(AuthToken.ofOAuth2(token))
+            .decorator(KeelrowClient::watched)
             .responseTimeoutMillis(0)
             .maxResponseLength(0)
             .maxResponseMessageLength(MAX_MESSAGE_BYTES)
@@ -58,8 +65,8 @@ public final class KeelrowClient {
   }
 
   /**
-   * For setting the threads, proxy or trusted certificates. Its connections are pinged every 15
-   * seconds, so calls and streams on a dead one fail within 30.
+   * For setting the threads, proxy or trusted certificates. A connection that has been silent for
+   * 15 seconds is pinged, so calls and streams on a dead one fail within 30.
    */
   public static ClientFactoryBuilder connections() {
     // Armeria turns pings off unless they are more frequent than the idle limit.
@@ -89,6 +96,9 @@ public final class KeelrowClient {
    * Runs a command, and repeats it while it is pending or the node is away. If patience runs out
    * the result is PENDING. A request with no id is given one, so to resume such a request set one
    * from {@link RequestIds}.
+   *
+   * @throws StatusRuntimeException if the node turns the first try away unread, as for its token.
+   *     That says nothing of an earlier call under the same id.
    */
   public Result execute(Request request, Duration patience) {
     Request first =
@@ -114,6 +124,20 @@ public final class KeelrowClient {
       }
       Uninterruptibles.sleepUninterruptibly(PAUSE);
     }
+  }
+
+  private static HttpResponse watched(
+      HttpClient next, ClientRequestContext context, HttpRequest request) throws Exception {
+    long gapMs = context.options().factory().options().pingIntervalMillis();
+    var _ =
+        context
+            .log()
+            .whenAvailable(RequestLogProperty.SESSION)
+            .thenAccept(
+                log ->
+                    Optional.ofNullable(log.channel())
+                        .ifPresent(connection -> SilenceWatch.watch(connection, gapMs)));
+    return next.execute(context, request);
   }
 
   /** A repeat that is turned away says nothing of the tries before it, so it is pending. */

@@ -5,20 +5,24 @@ import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import org.keelrow.api.SilenceWatch;
 
 /** Limits the API's connections, and what those with no token can make the node keep. */
 final class Connections {
   private final Crowd<InetAddress, Channel> strangers;
   private final Crowd<Caller, Channel> known;
   private final Crowd<Channel, ServiceRequestContext> unpaid;
+  private final long pingGapMs;
 
   Connections(ApiLimits limits) {
+    pingGapMs = limits.pingGap().toMillis();
     strangers = new Crowd<>(limits.strangers());
     known = new Crowd<>(limits.connections());
     unpaid = new Crowd<>(limits.unpaidCalls());
   }
 
   void onAccepted(Channel channel) {
+    SilenceWatch.watch(channel, pingGapMs);
     if (channel.remoteAddress() instanceof InetSocketAddress from) {
       strangers.add(from.getAddress(), channel).ifPresent(Connections::close);
       var _ = channel.closeFuture().addListener(_ -> forget(channel));

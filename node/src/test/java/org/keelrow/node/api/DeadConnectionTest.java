@@ -10,15 +10,28 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.CommandStream;
 import org.keelrow.api.KeelrowClient;
 
-class DeadConnectionTest {
+class DeadConnectionTest extends ScriptedApiTestBase {
   @Test
-  @ExpectedToFail("client-12: each write puts the next ping off")
+  void aBusyStreamWhoseCommandsAllWaitIsKept() throws Exception {
+    host.script = _ -> null;
+    var heard = new Collector();
+    try (ClientFactory quick = KeelrowClient.connections().pingIntervalMillis(3000).build()) {
+      CommandStream stream =
+          new KeelrowClient(address(), host.operatorToken(), quick).stream(heard);
+      for (int sent = 0; sent < 80; sent++) {
+        stream.send(List.of(mark("bob").setWaitMs(600_000).build()));
+        Thread.sleep(100);
+      }
+      assertThat(heard.end).isNotDone();
+    }
+  }
+
+  @Test
   void aClientThatGoesOnSendingNoticesThatNothingComesBack() throws Exception {
-    var heard = new ScriptedApiTestBase.Collector();
+    var heard = new Collector();
     try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         ClientFactory quick = KeelrowClient.connections().pingIntervalMillis(3000).build()) {
       URI address = URI.create("http://127.0.0.1:" + node.getLocalPort());
@@ -26,7 +39,7 @@ class DeadConnectionTest {
       try (Socket silent = node.accept()) {
         silent.getOutputStream().write("\0\0\0\4\0\0\0\0\0".getBytes(US_ASCII));
         for (int sent = 0; sent < 80 && !heard.end.isDone(); sent++) {
-          stream.send(List.of(ScriptedApiTestBase.mark("").build()));
+          stream.send(List.of(mark("").build()));
           Thread.sleep(100);
         }
         assertThat(heard.end).isDone();
