@@ -1,6 +1,6 @@
 package org.keelrow.api;
 
-import com.google.common.collect.Lists;
+import com.google.protobuf.CodedOutputStream;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
@@ -19,6 +19,9 @@ import org.keelrow.api.v1.ResultBatch;
 public final class CommandStream implements AutoCloseable {
   /** The most requests in one message. */
   public static final int MAX_BATCH = 10_000;
+
+  /** A field takes at least two bytes, so this also keeps within a message's 300,000 fields. */
+  private static final int MESSAGE_BYTES = 600_000;
 
   /** Called on an I/O thread, which it must not block. */
   public interface Listener {
@@ -52,11 +55,25 @@ public final class CommandStream implements AutoCloseable {
     requests = (ClientCallStreamObserver<RequestBatch>) stub.executeStream(results);
   }
 
-  /** Does not block. A message costs far more than a request in it, so send many at a time. */
+  /**
+   * Does not block. A message costs far more than a request in it, so send many at a time. They are
+   * split into messages that the node takes.
+   */
   public synchronized void send(List<Request> batch) {
-    for (List<Request> part : Lists.partition(batch, MAX_BATCH)) {
-      RequestBatch.Builder message = RequestBatch.newBuilder();
-      part.forEach(request -> message.addRequests(RequestIds.aged(request)));
+    RequestBatch.Builder message = RequestBatch.newBuilder();
+    long bytes = 0;
+    for (Request given : batch) {
+      Request request = RequestIds.aged(given);
+      int size = CodedOutputStream.computeMessageSize(RequestBatch.REQUESTS_FIELD_NUMBER, request);
+      if (message.getRequestsCount() == MAX_BATCH || (bytes > 0 && bytes + size > MESSAGE_BYTES)) {
+        requests.onNext(message.build());
+        message.clear();
+        bytes = 0;
+      }
+      message.addRequests(request);
+      bytes += size;
+    }
+    if (bytes > 0) {
       requests.onNext(message.build());
     }
   }

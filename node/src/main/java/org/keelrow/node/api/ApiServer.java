@@ -10,7 +10,6 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.docs.DocService;
 import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
-import io.grpc.StatusRuntimeException;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -104,11 +103,7 @@ public final class ApiServer implements AutoCloseable {
             .meterRegistry(NoopMeterRegistry.get())
             .childChannelPipelineCustomizer(pipeline -> connections.onAccepted(pipeline.channel()))
             .decorator(new Gate(tokens, connections, limits))
-            .errorHandler(
-                (_, failure) ->
-                    failure instanceof StatusRuntimeException refused
-                        ? HttpErrors.of(refused.getStatus())
-                        : null)
+            .errorHandler(HttpErrors::ofFailure)
             .pingInterval(limits.pingGap())
             .http2MaxResetFramesPerWindow(MAX_CANCELS_A_SECOND, 1)
             .http2InitialConnectionWindowSize(CONNECTION_WINDOW)

@@ -62,6 +62,10 @@ final class Gate implements DecoratingHttpServiceFunction {
     };
   }
 
+  static ApiError tooLarge(String path) {
+    return ApiError.invalid("this call takes at most " + mostBytes(path) + " bytes");
+  }
+
   /** How many bytes of the current call's body its share is paying for. */
   static AtomicLong bodyHeld() {
     return Objects.requireNonNull(ServiceRequestContext.current().attr(BODY));
@@ -138,7 +142,7 @@ final class Gate implements DecoratingHttpServiceFunction {
     connections.onToken(context, caller);
     int most = mostBytes(context.path());
     if (request.headers().contentLength() > most + FRAME_HEADER) {
-      throw ApiError.invalid("this call takes at most " + most + " bytes");
+      throw tooLarge(context.path());
     }
     context.setMaxRequestLength(most + FRAME_HEADER);
     Share share = shares.computeIfAbsent(caller, this::shareFor);

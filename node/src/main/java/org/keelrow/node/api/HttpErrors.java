@@ -1,13 +1,18 @@
 package org.keelrow.node.api;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.UrlEscapers;
+import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.StatusRuntimeException;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
 
@@ -46,6 +51,14 @@ final class HttpErrors {
                 UrlEscapers.urlFragmentEscaper().escape(String.valueOf(status.getDescription())))
             .endOfStream(true)
             .build());
+  }
+
+  /** Null leaves it to Armeria, whose bare status for a large body would look worth a repeat. */
+  static @Nullable HttpResponse ofFailure(ServiceRequestContext call, Throwable failure) {
+    if (Throwables.getRootCause(failure) instanceof ContentTooLargeException) {
+      return of(call.request(), Gate.tooLarge(call.path()));
+    }
+    return failure instanceof StatusRuntimeException refused ? of(refused.getStatus()) : null;
   }
 
   static HttpResponse of(ApiError error) {
