@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
-import org.keelrow.api.RequestIds;
 import org.keelrow.cli.client.Problems;
 import org.keelrow.cli.network.KeyCommands;
 import org.keelrow.cli.text.Effects;
@@ -14,6 +13,7 @@ import org.keelrow.net.ConfigException;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.rules.Refused;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -44,8 +44,7 @@ final class Errors {
     }
     Effects effects = Effects.of(root.getCommandSpec());
     ParseResult last = parsed.asCommandLineList().getLast().getParseResult();
-    // Only the command line makes such ids, and it shows one only in the repeat that it prints.
-    if (RequestIds.ageMs(last.matchedOptionValue("--request-id", "")).isPresent()) {
+    if (!last.matchedOptionValue("--request-id", "").isEmpty()) {
       effects.repeats();
     }
     int exit;
@@ -57,15 +56,15 @@ final class Errors {
     if (exit != 0 || !root.getOut().checkError()) {
       return exit;
     }
-    if (isOperators(last)) {
+    if (isOperators(last.commandSpec())) {
       effects.allDone();
     }
     return print(effects.outputLost(), root);
   }
 
   /** These change files and processes, and say what they did only at their end. */
-  private static boolean isOperators(ParseResult command) {
-    Object object = command.commandSpec().userObject();
+  private static boolean isOperators(CommandSpec command) {
+    Object object = command.userObject();
     Class<?> type =
         object instanceof Method method ? method.getDeclaringClass() : object.getClass();
     return type.getPackage().equals(KeyCommands.class.getPackage());
@@ -83,7 +82,11 @@ final class Errors {
           // Anything else is a bug, and keeps its stack trace.
           default -> Failure.refused(Throwables.getStackTraceAsString(error).strip());
         };
-    return print(Effects.of(command.getCommandSpec()).judge(failure), command);
+    Effects effects = Effects.of(command.getCommandSpec());
+    if (error instanceof UncheckedIOException && isOperators(command.getCommandSpec())) {
+      effects.sending("Some files may have been changed. Put that right, and run it again.");
+    }
+    return print(effects.judge(failure), command);
   }
 
   private static int print(Failure failure, CommandLine command) {

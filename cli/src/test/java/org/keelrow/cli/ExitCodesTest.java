@@ -11,12 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.RequestIds;
 import org.keelrow.cli.network.Background;
 import org.keelrow.cli.text.Output;
@@ -107,7 +108,6 @@ class ExitCodesTest {
   }
 
   @Test
-  @ExpectedToFail("client-6: a request is built from the present state before its id is looked up")
   void aRejectionThatIsRunAgainUnderItsIdIsDone() {
     as("charterer", OPEN.replace("shipowner", "athens") + "no --wait 1ms").failed(3);
     await("athens", "contract list --waiting", "--ask");
@@ -117,7 +117,6 @@ class ExitCodesTest {
   }
 
   @Test
-  @ExpectedToFail("client-8: each part of a long file is checked only when its turn comes")
   void aLongFileOfFixingsWithALateSlipPostsNothing() throws IOException {
     StringBuilder rows = new StringBuilder("index,date,value,unit\n");
     for (int day = 0; day <= 5001; day++) {
@@ -129,6 +128,100 @@ class ExitCodesTest {
     Path file = Files.writeString(folder.resolve("long.csv"), rows);
     as("dubai", "fixings post --wait 2m " + file).failed(1);
     assertThat(as("dubai", "fixings list --index LONG").done()).contains("No values");
+  }
+
+  @Test
+  void aLongFileThatTheAccountCannotPayForPostsNothing() throws IOException {
+    // Each value costs ten cents, so $1,100 pays for two parts and for either check alone.
+    long spare = 10_000_000 - 1_100;
+    as("publisher", "transfer london " + spare).done();
+    StringBuilder rows = new StringBuilder("index,date,value,unit\n");
+    for (int row = 0; row < 12_000; row++) {
+      rows.append("DEAR" + row % 2 + "," + LocalDate.ofEpochDay(row / 2) + ",24,day\n");
+    }
+    Path file = Files.writeString(folder.resolve("dear.csv"), rows);
+    assertThat(as("publisher", "fixings post --wait 2m " + file).failed(1))
+        .contains("INSUFFICIENT_FUNDS");
+    assertThat(as("publisher", "fixings list --index DEAR0").done()).contains("No values");
+  }
+
+  @Test
+  void eachStepOfAContractIsDoneAgainUnderItsIdWhateverHasChanged() {
+    List<String> steps =
+        List.of(
+            OPEN + "again",
+            "contract mark again 15,100",
+            "contract top-up again --to 9,000",
+            "contract unwind again --lots 10 --price 15,010",
+            "contract settle again --price 15,020");
+    Runnable all =
+        () -> {
+          for (int step = 0; step < steps.size(); step++) {
+            as("charterer", steps.get(step) + " --request-id again-" + step).done();
+          }
+        };
+    all.run();
+    String second = open("again");
+    all.run();
+    assertThat(as("charterer", "contract show " + second).done()).containsPattern("Phase +live");
+    assertThat(
+            as("charterer", "contract settle again --price 15,030 --request-id again-4").failed(1))
+        .contains("REQUEST_REUSED");
+  }
+
+  @Test
+  void aContractShowsThatItStaysSoThatAReRouteCanPassThatOn() {
+    String id = open("stays --stay");
+    assertThat(as("charterer", "contract show --json " + id).done())
+        .containsPattern("\"stay\": ?true");
+  }
+
+  @Test
+  void aChannelsNameMeansWhatItFirstMeant() {
+    String deposit = "channel deposit athens 5 --request-id into";
+    String open = "channel open athens 100";
+    as("tanker-pool", open).done();
+    as("tanker-pool", deposit).done();
+    as("tanker-pool", "channel close athens").done();
+    Background.await(
+        () -> as("tanker-pool", open).exit() == 0, Duration.ofMinutes(2), "it never opened again");
+    as("tanker-pool", deposit).done();
+    assertThat(as("tanker-pool", "channel show athens").done()).doesNotContain("$105");
+  }
+
+  @Test
+  void anIdOfOnesOwnIsRefusedOnlyIfTheNodeKnowsThatItIsUnused() {
+    for (int run = 0; run < 2; run++) {
+      as("charterer", "contract mark unheard-of 15,000 --request-id unused").failed(1);
+    }
+    Path token = folder.resolve("ended");
+    PrivateFiles.write(token, "ended");
+    as("miller", "transfer london 5 --request-id paid").done();
+    as("miller", "transfer london 5 --request-id paid --token-file " + token).failed(3);
+  }
+
+  @Test
+  void aMarkThatMayHaveBeenDoneIsNoRefusal() {
+    String mark = "contract mark " + open("old") + " 15,000";
+    for (int step = 0; step < 9; step++) {
+      as("charterer", mark).done();
+    }
+    String old = "t1000000000000-" + UUID.randomUUID();
+    assertThat(as("charterer", mark + " --request-id " + old).failed(3)).contains("TOO_OLD");
+  }
+
+  @Test
+  void aRequestThatTheNodeCannotReadIsRefusedUnderAnyId() {
+    String tooLarge = "transfer " + "x".repeat(2 << 20) + " 5";
+    as("miller", tooLarge).failed(1);
+    as("miller", tooLarge + " --request-id unread").failed(1);
+  }
+
+  @Test
+  void anOperatorsCommandWhoseWriteFailsIsNoRefusal() throws IOException {
+    Path out = folder.resolve("invitation");
+    Files.createDirectories(out.resolve("invitation.toml/taken"));
+    assertThat(keelrow("invite " + out).failed(3)).contains("may have been changed");
   }
 
   private static int intoAFullDisk(String line) throws IOException {

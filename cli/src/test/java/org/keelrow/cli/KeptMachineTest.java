@@ -71,6 +71,14 @@ class KeptMachineTest extends OnAMachineTestBase {
     theKeepersHaveEverySealedRecord();
   }
 
+  @Test
+  void aDiskThatRelease05StoppedIsNotSaidToHaveCrashed() throws Exception {
+    Kept.unpack("/machine-0.5.0.zip", folder);
+    Files.delete(folder.resolve("hubs/identity.pem"));
+    assertThat(keelrow("keys new-identity hubs").failed(1))
+        .contains("nor does any stop of release 0.5.0", "accept-loss");
+  }
+
   private void start(String release) throws Exception {
     Kept.unpack("/machine-" + release + ".zip", folder);
     moveToFreePorts();

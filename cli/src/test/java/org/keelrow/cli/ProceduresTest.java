@@ -142,7 +142,8 @@ class ProceduresTest extends OnAMachineTestBase {
     process.onExit().join();
     keelrow("down").done();
 
-    assertThat(keelrow("keys new-identity alice").failed(1)).contains("not closed in good order");
+    assertThat(keelrow("keys new-identity alice").failed(1))
+        .contains("no mark of a stop in good order");
 
     Files.move(backup, alice.identityFile());
     keelrow("up").done();

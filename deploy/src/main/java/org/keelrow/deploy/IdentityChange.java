@@ -43,12 +43,20 @@ import org.keelrow.protocol.crypto.Signer;
 public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean repeated) {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  /** Until the node has started under the new identity, a repeat goes on with the same one. */
-  public static IdentityChange make(Site site, Home node) throws InterruptedException {
+  /**
+   * Until the node has started under the new identity, a repeat goes on with the same one.
+   *
+   * @param begun is run once a failure no longer means that nothing has changed
+   */
+  public static IdentityChange make(Site site, Home node, Runnable begun)
+      throws InterruptedException {
     ProcessConfig config = node.config();
     Map<Blob, Signer> keys = NodeFiles.signers(config.nodeSettings().keys());
     IdentityFiles files = new IdentityFiles(config.identity());
     boolean repeated = Files.exists(files.next());
+    if (repeated) {
+      begun.run();
+    }
     boolean lost = !Files.exists(files.current()) && !Files.exists(files.previous());
     if (lost && !repeated && RunLock.process(site, node).isEmpty()) {
       new CleanStop(config).requireOrWaived();
@@ -58,7 +66,14 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     try (var transport = new Transport(identity, config.proxy(), 1);
         var ledger = new LedgerClient(transport, config.ledger(), network)) {
       publish(
-          ledger, network, keys, identity.fingerprint(), listed -> prepare(node, identity, listed));
+          ledger,
+          network,
+          keys,
+          identity.fingerprint(),
+          listed -> {
+            prepare(node, identity, listed);
+            begun.run();
+          });
     }
     identity.write(config.identity());
     return new IdentityChange(identity.fingerprint(), files.earlier(), repeated);

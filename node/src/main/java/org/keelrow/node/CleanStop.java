@@ -19,7 +19,8 @@ public record CleanStop(ProcessConfig config) {
     if (!Files.exists(file()) && !Files.exists(waiver)) {
       throw new ConfigException(
           config.data(),
-          "was not closed in good order, or last by a release that leaves no mark of that."
+          "has no mark of a stop in good order. A crash leaves none, and nor does any stop of"
+              + " release 0.5.0 or before."
               + " It may lack confirmed records that only the old"
               + " identity can read at the keepers. Restore that identity. To go on without those"
               + " records, and risk signing from old versions, create the file "

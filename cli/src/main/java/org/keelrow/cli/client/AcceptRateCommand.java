@@ -35,15 +35,17 @@ public final class AcceptRateCommand implements Runnable {
 
   @Override
   public void run() {
+    order.resume();
     if (all != names.isEmpty()) {
       throw Failure.refused("Name the contracts, or give --all.");
     }
     Session session = order.session();
     List<Contract> contracts =
-        all ? asking(session) : names.stream().map(name -> Lookup.contract(session, name)).toList();
+        all ? asking(session) : names.stream().map(name -> Lookup.contract(order, name)).toList();
     int accepted = 0;
     for (Contract contract : contracts) {
-      long ppm = all ? contract.getAskedRatePpm() : rate.ppm();
+      long ppm =
+          all ? order.choose("rate " + contract.getId(), contract::getAskedRatePpm) : rate.ppm();
       if (ppm <= rate.ppm()) {
         var accept = AcceptRate.newBuilder().setContract(contract.getId()).setRatePpm(ppm);
         order.execute(Request.newBuilder().setAcceptRate(accept), "/" + Words.id(contract.getId()));

@@ -39,11 +39,11 @@ final class AskOptions {
 
     /** For an ask that was worked out from this reading of the contract. */
     Request.Builder request(Contract contract, Order order) {
-      long found = contract.getState().getVersion();
-      if (seen.isEmpty()) {
-        order.pin("--seen", found);
-      }
-      return ask.request().setSeenVersion(seen.orElse(found));
+      long version =
+          seen.orElseGet(
+              () ->
+                  order.chooseOption("--seen", contract.getId(), contract.getState()::getVersion));
+      return ask.request().setSeenVersion(version);
     }
   }
 }

@@ -47,6 +47,7 @@ public final class BulkCommands {
       @Parameters(paramLabel = "FILE", description = PRICES + ", and for a strip perhaps month")
           Path file,
       @Mixin Order order) {
+    order.resume();
     List<Order.Part> parts = new ArrayList<>();
     for (Priced row : prices(file, order.session(), true)) {
       var update =
@@ -63,6 +64,7 @@ public final class BulkCommands {
       @Parameters(paramLabel = "FILE", description = PRICES) Path file,
       @Mixin AskOptions ask,
       @Mixin Order order) {
+    order.resume();
     Session session = order.session();
     List<Order.Part> parts = new ArrayList<>();
     prices(file, session, false)
@@ -72,6 +74,7 @@ public final class BulkCommands {
               long gain = ContractText.firstsGainAt(contract, row.price);
               if (contract.getState().getSettled() && contract.getState().getGain() == gain) {
                 session.print(contract, screen -> screen.say(label(contract) + ": settled"));
+                session.screen().effects().partlyDone("Some rows had been settled before.");
                 return;
               }
               var settle = SettleContract.newBuilder().setContract(contract.getId()).setGain(gain);
@@ -108,6 +111,7 @@ public final class BulkCommands {
               description = "From 'bulk waiting', without the rows that you do not approve")
           Path file,
       @Mixin Order order) {
+    order.resume();
     Map<String, Order.Part> parts = new LinkedHashMap<>();
     new SheetFile(file, List.of("contract", "ask"), List.of())
         .read(

@@ -121,7 +121,7 @@ public final class ChannelCommands {
           String reason,
       @Mixin Order order) {
     Session session = order.session();
-    int channel = Lookup.channel(session, name).getId();
+    int channel = Lookup.channelId(order, name);
     String window = session.times().blocks(session.status().getParams().getWindowBlocks());
     order.send(
         Request.newBuilder()
@@ -133,7 +133,7 @@ public final class ChannelCommands {
 
   private static ChannelAmount amount(Order order, String name, Dollars amount) {
     return ChannelAmount.newBuilder()
-        .setChannel(Lookup.channel(order.session(), name).getId())
+        .setChannel(Lookup.channelId(order, name))
         .setAmount(amount.cents())
         .build();
   }

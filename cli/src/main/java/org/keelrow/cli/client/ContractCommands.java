@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
@@ -54,11 +55,8 @@ public final class ContractCommands {
       @Mixin RouteOptions route,
       @Mixin AskOptions ask,
       @Mixin Order order) {
-    Terms terms = forward.terms(order.session().times());
+    Terms terms = forward.terms(order);
     Optional<Percent> shown = DeskCommands.noteQuote(order.session(), forward.peer(), terms, route);
-    if (!forward.hasCutOff()) {
-      order.pin("--cut-off", terms.getForward().getCutOff());
-    }
     if (rate.isEmpty()) {
       // If this try is lost, its repeat must not accept a newer price.
       shown
@@ -207,10 +205,12 @@ public final class ContractCommands {
     Contract contract = forward(order, name);
     ForwardPosition now = ContractText.position(contract);
     boolean buying = ContractText.isBuyer(contract);
+    Request.Builder request = ask.request(contract, order);
+    LongSupplier asItIs = buying ? now::getSellerCollateral : now::getBuyerCollateral;
     long others =
         theirs
             .map(Dollars::cents)
-            .orElse(buying ? now.getSellerCollateral() : now.getBuyerCollateral());
+            .orElseGet(() -> order.choose("theirs " + basis(contract, request), asItIs));
     if (theirs.isEmpty()) {
       order.pin("--theirs-to", BigDecimal.valueOf(others, 2));
     }
@@ -218,11 +218,7 @@ public final class ContractCommands {
         Operation.Collateral.newBuilder()
             .setBuyer(buying ? own.cents() : others)
             .setSeller(buying ? others : own.cents());
-    update(
-        order,
-        ask.request(contract, order),
-        contract,
-        Operation.newBuilder().setCollateral(collateral));
+    update(order, request, contract, Operation.newBuilder().setCollateral(collateral));
   }
 
   @Command(description = "Approve what the other end has asked for")
@@ -274,21 +270,25 @@ public final class ContractCommands {
           Optional<Long> pinnedGain,
       @Mixin AskOptions.OnState ask,
       @Mixin Order order) {
-    Contract contract =
-        price.isPresent() ? forward(order, name) : Lookup.contract(order.session(), name);
+    Contract contract = price.isPresent() ? forward(order, name) : Lookup.contract(order, name);
+    Request.Builder request = ask.request(contract, order);
     var settle = SettleContract.newBuilder().setContract(contract.getId());
     if (pinnedGain.isPresent()) {
       settle.setGain(pinnedGain.get());
     } else if (price.isPresent()) {
       // A repeat must be the same request, whatever has become of the position.
-      settle.setGain(ContractText.firstsGainAt(contract, price.get().perLot(unit(contract))));
-      order.pin("--first-gain", settle.getGain());
+      long perLot = price.get().perLot(unit(contract));
+      settle.setGain(
+          order.chooseOption(
+              "--first-gain",
+              perLot + " " + basis(contract, request),
+              () -> ContractText.firstsGainAt(contract, perLot)));
     } else if (contract.getTerms().hasForward()) {
       throw Failure.usage(
           "Give the --price to settle at. The last mark is not used, since the other end can move it.");
     }
     order.send(
-        ask.request(contract, order).setSettle(settle),
+        request.setSettle(settle),
         _ ->
             "Settled. Your gain is "
                 + Dollars.change(Lookup.contract(order.session(), contract.getId()).getValue())
@@ -302,7 +302,7 @@ public final class ContractCommands {
   void settleAlone(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
       @Mixin Order order) {
-    Contract contract = Lookup.contract(order.session(), name);
+    Contract contract = Lookup.contract(order, name);
     order.send(
         Request.newBuilder().setFreeze(FreezeContract.newBuilder().setContract(contract.getId())),
         _ ->
@@ -324,7 +324,7 @@ public final class ContractCommands {
       @Mixin AskOptions ask,
       @Mixin Order order) {
     Session session = order.session();
-    String id = Lookup.contract(session, name).getId();
+    String id = Lookup.contract(order, name).getId();
     var move = RerouteContract.newBuilder().setContract(id).setRoute(route.choice());
     rate.ifPresent(most -> move.setAcceptRatePpm(most.ppm()));
     // A node of release 0.5.0 takes any price unless it is told to keep one.
@@ -342,7 +342,7 @@ public final class ContractCommands {
   void handOff(
       @Parameters(paramLabel = "CONTRACT", description = Lookup.CONTRACT) String name,
       @Mixin Order order) {
-    LeaseCommands.handOff(order, Lookup.contract(order.session(), name).getId());
+    LeaseCommands.handOff(order, Lookup.contract(order, name).getId());
   }
 
   private static void update(
@@ -356,8 +356,13 @@ public final class ContractCommands {
                     result.getNumber(), ContractText.operation(contract, update.getOperation())));
   }
 
+  /** In the name of an amount, so that it is never sent with another version than its own. */
+  private static String basis(Contract contract, Request.Builder request) {
+    return contract.getId() + " " + request.getSeenVersion();
+  }
+
   private static Contract forward(Order order, String name) {
-    Contract contract = Lookup.contract(order.session(), name);
+    Contract contract = Lookup.contract(order, name);
     if (!contract.getTerms().hasForward()) {
       throw Failure.refused("That contract is not a freight forward.");
     }

@@ -3,6 +3,7 @@ package org.keelrow.cli.client;
 import java.io.Console;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -37,29 +38,46 @@ final class Decisions {
 
   static void approve(Order order, String name, Optional<Long> id) {
     Session session = order.session();
+    String meant = order.chooseId("approve " + name, () -> meant(session, name, id.isPresent()));
+    Contract contract = Lookup.contract(session, meant);
+    long ask = chosen(order, "approve", contract, id, () -> confirmed(session, contract));
+    decide(order, contract, ask, DecideAsk.newBuilder().setApprove(true));
+  }
+
+  private static String meant(Session session, String name, boolean askIsGiven) {
     Contract contract = Lookup.contract(session, name);
     // The asker chooses an ask's id, so it could use it again in another contract of the same name.
-    if (id.isPresent() && Lookup.isShared(session, name)) {
+    if (askIsGiven && Lookup.isShared(session, name)) {
       throw Failure.refused(
           "More than one contract has been called '%s'. Give the whole id, from 'keelrow contract list --waiting'."
               .formatted(name));
     }
-    long ask = id.orElseGet(() -> confirmed(order, contract));
-    decide(order, contract, ask, DecideAsk.newBuilder().setApprove(true));
+    return contract.getId();
+  }
+
+  private static long chosen(
+      Order order, String verb, Contract contract, Optional<Long> given, LongSupplier now) {
+    return given.orElseGet(() -> order.chooseOption("--ask", verb + " " + contract.getId(), now));
   }
 
   static void reject(Order order, String name, Optional<Long> id, String reason) {
-    Contract contract = Lookup.contract(order.session(), name);
-    long ask = id.orElseGet(() -> only(order, contract, ContractAsk::getNeedsDecision, NONE_WAITS));
+    Contract contract = Lookup.contract(order, name);
+    long ask =
+        chosen(
+            order,
+            "reject",
+            contract,
+            id,
+            () -> only(contract, ContractAsk::getNeedsDecision, NONE_WAITS));
     decide(order, contract, ask, DecideAsk.newBuilder().setReason(reason));
   }
 
   static void withdraw(Order order, String name, Optional<Long> id) {
-    Contract contract = Lookup.contract(order.session(), name);
+    Contract contract = Lookup.contract(order, name);
     Predicate<ContractAsk> open =
         ask -> ask.getBy() == contract.getEnd() || ask.getStage() == ContractAsk.Stage.GRANTED;
     String none = "You have no open ask or approval on that contract.";
-    long ask = id.orElseGet(() -> only(order, contract, open, none));
+    long ask = chosen(order, "withdraw", contract, id, () -> only(contract, open, none));
     var withdraw = WithdrawAsk.newBuilder().setContract(contract.getId()).setAsk(ask);
     order.send(
         Request.newBuilder().setWithdrawAsk(withdraw), _ -> said("Withdrawn", contract, ask));
@@ -67,9 +85,8 @@ final class Decisions {
 
   /** Shows the one ask that waits, and gives its id only if a person then says yes. */
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
-  private static long confirmed(Order order, Contract contract) {
-    Session session = order.session();
-    long ask = only(order, contract, ContractAsk::getNeedsDecision, NONE_WAITS);
+  private static long confirmed(Session session, Contract contract) {
+    long ask = only(contract, ContractAsk::getNeedsDecision, NONE_WAITS);
     session.print(contract, screen -> show(List.of(contract), session, screen));
     Console terminal = System.console();
     if (session.json() || terminal == null || !terminal.isTerminal()) {
@@ -104,8 +121,7 @@ final class Decisions {
         .orElse(verb + ".");
   }
 
-  private static long only(
-      Order order, Contract contract, Predicate<ContractAsk> suits, String none) {
+  private static long only(Contract contract, Predicate<ContractAsk> suits, String none) {
     List<ContractAsk> asks = contract.getAsksList().stream().filter(suits).toList();
     if (asks.size() != 1) {
       throw Failure.refused(
@@ -113,7 +129,6 @@ final class Decisions {
               ? none
               : "Several asks wait. Choose one with --ask; 'keelrow contract show' lists them.");
     }
-    order.pin("--ask", asks.getFirst().getId());
     return asks.getFirst().getId();
   }
 }

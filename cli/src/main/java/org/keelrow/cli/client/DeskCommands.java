@@ -144,23 +144,39 @@ public final class DeskCommands {
             "nearest its cap");
     for (Position position : positions.getPositionsList()) {
       Forward.Unit unit = position.getUnit();
+      Position prices = position.hasByDay() ? byDay(position.getByDay()) : position;
+      Forward.Unit per = prices.getUnit();
       table.row(
           position.getIndex(),
           position.getMonth(),
           Words.size(position.getLotsBought(), unit),
-          position.hasAverageBought() ? Dollars.price(position.getAverageBought(), unit) : "",
+          prices.hasAverageBought() ? Dollars.price(prices.getAverageBought(), per) : "",
           Words.size(position.getLotsSold(), unit),
-          position.hasAverageSold() ? Dollars.price(position.getAverageSold(), unit) : "",
+          prices.hasAverageSold() ? Dollars.price(prices.getAverageSold(), per) : "",
           (position.getNetLots() < 0 ? "-" : "")
               + Words.size(Math.abs(position.getNetLots()), unit),
-          position.getContracts() == 0 ? "" : Dollars.price(position.getAverageMark(), unit),
-          position.hasLatestFixing() ? Dollars.price(position.getLatestFixing(), unit) : "",
+          position.getContracts() == 0 ? "" : Dollars.price(prices.getAverageMark(), per),
+          prices.hasLatestFixing() ? Dollars.price(prices.getLatestFixing(), per) : "",
           Dollars.change(position.getUnrealised()),
           Dollars.change(position.getRealised()),
           Dollars.of(position.getOwnCollateral()),
           position.getContracts() == 0 ? "" : nearestCap(position));
     }
     session.print(positions, screen -> screen.show(table, "No open forwards."));
+  }
+
+  private static Position byDay(Position.DayPrices day) {
+    var prices = Position.newBuilder().setUnit(Forward.Unit.DAY);
+    if (day.hasAverageBought()) {
+      prices.setAverageBought(day.getAverageBought());
+    }
+    if (day.hasAverageSold()) {
+      prices.setAverageSold(day.getAverageSold());
+    }
+    if (day.hasLatestFixing()) {
+      prices.setLatestFixing(day.getLatestFixing());
+    }
+    return prices.setAverageMark(day.getAverageMark()).build();
   }
 
   private static String nearestCap(Position position) {

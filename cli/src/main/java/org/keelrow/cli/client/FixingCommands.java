@@ -41,6 +41,9 @@ public final class FixingCommands {
                   "Even a value that doubles or halves, a future date, or a new spelling or unit")
           boolean confirm,
       @Mixin Order order) {
+    if (!dryRun) {
+      order.resume();
+    }
     List<IndexValue> values = FixingsFile.read(file, unit);
     Session session = order.session();
     if (dryRun) {
@@ -53,13 +56,34 @@ public final class FixingCommands {
       return;
     }
     List<List<IndexValue>> parts = Lists.partition(values, PostFixings.MAX_VALUES);
+    boolean checked = parts.size() > 1;
+    if (checked) {
+      check(order, values, confirm);
+    }
     for (int part = 0; part < parts.size(); part++) {
       var request = Request.newBuilder();
-      request.getPostFixingsBuilder().addAllValues(parts.get(part)).setConfirm(confirm);
+      // A part by itself can look like a slip although the whole does not.
+      request.getPostFixingsBuilder().addAllValues(parts.get(part)).setConfirm(confirm || checked);
       order.execute(request, "/" + part);
     }
     if (!session.json()) {
-      session.screen().say("Posted " + Words.count(values.size(), "value") + ".");
+      session
+          .screen()
+          .say(
+              "The ledger has the file's %s. Any that it had already cost nothing."
+                  .formatted(Words.count(values.size(), "value")));
+    }
+  }
+
+  /** Returns only if no value looks like a slip, and the account can pay for them all. */
+  private static void check(Order order, List<IndexValue> values, boolean confirm) {
+    List<List<IndexValue>> slices = FixingsFile.inWholeIndexes(values);
+    long cost = 0;
+    for (int slice = 0; slice < slices.size(); slice++) {
+      var request = Request.newBuilder();
+      var check = request.getCheckFixingsBuilder().setCostBefore(cost);
+      check.getPostBuilder().addAllValues(slices.get(slice)).setConfirm(confirm);
+      cost = order.check(request, "/c" + slice).getNumber();
     }
   }
 

@@ -1,10 +1,15 @@
 package org.keelrow.cli.client;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.sheet.Units;
@@ -12,6 +17,8 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Words;
+import org.keelrow.protocol.command.Command.CheckFixings;
 import org.keelrow.protocol.rules.IndexNames;
 
 /** A publisher's CSV of index values: the columns index, date, value and perhaps unit. */
@@ -36,6 +43,26 @@ final class FixingsFile {
               }
             });
     return List.copyOf(values.values());
+  }
+
+  /** Slices that the node can check one at a time. */
+  static List<List<IndexValue>> inWholeIndexes(List<IndexValue> values) {
+    Map<String, List<IndexValue>> byIndex =
+        values.stream()
+            .collect(groupingBy(one -> CheckFixings.keyOf(one.getIndex()), TreeMap::new, toList()));
+    List<List<IndexValue>> slices = new ArrayList<>();
+    for (List<IndexValue> index : byIndex.values()) {
+      if (index.size() > CheckFixings.MAX_VALUES) {
+        throw Failure.refused(
+            "Nothing was posted. A file may have 10,000 values of one index, and this has more of %s."
+                .formatted(Words.plain(index.getFirst().getIndex())));
+      }
+      if (slices.isEmpty() || slices.getLast().size() + index.size() > CheckFixings.MAX_VALUES) {
+        slices.add(new ArrayList<>());
+      }
+      slices.getLast().addAll(index);
+    }
+    return slices;
   }
 
   private static IndexValue value(Row row, Optional<Forward.Unit> usualUnit) {

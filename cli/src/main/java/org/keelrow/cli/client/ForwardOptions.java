@@ -109,13 +109,25 @@ final class ForwardOptions {
     return peer;
   }
 
-  boolean hasCutOff() {
-    return cutOff != 0;
+  Terms terms(Times times) {
+    return terms(times, cutOff != 0 ? cutOff : usualCutOff(times));
   }
 
   /** A strip's later cut-offs follow from its first, so a repeat is the same request. */
-  Terms terms(Times times) {
-    long height = hasCutOff() ? cutOff : times.heightAt(maturity(times.now()));
+  Terms terms(Order order) {
+    Times times = order.session().times();
+    return terms(
+        times,
+        cutOff != 0
+            ? cutOff
+            : order.chooseOption("--cut-off", period + " " + life, () -> usualCutOff(times)));
+  }
+
+  private long usualCutOff(Times times) {
+    return times.heightAt(maturity(times.now()));
+  }
+
+  private Terms terms(Times times, long height) {
     long mine = own.cents();
     long others = (theirs == null ? own : theirs).cents();
     boolean buying = side == Side.BUY;

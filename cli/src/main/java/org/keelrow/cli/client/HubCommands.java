@@ -150,7 +150,7 @@ public final class HubCommands {
     Session session = order.session();
     PartySummary before = session.summary();
     // While it is listed, quotes and paths would go on naming a hub that refuses them.
-    boolean unlist = !stop && before.hasOffer();
+    boolean unlist = !stop && order.choose("listed", () -> before.hasOffer() ? 1 : 0) == 1;
     if (unlist) {
       var publish = PublishProfile.newBuilder().setWithdrawOffer(true);
       order.execute(Request.newBuilder().setPublish(publish), "/unlist");
@@ -164,7 +164,9 @@ public final class HubCommands {
           return "Draining %s. 'keelrow hub capital' shows what is left.%s"
               .formatted(
                   Words.count(before.getLeases(), "lease"),
-                  unlist ? " The offer of " + describe(before.getOffer()) + " is withdrawn." : "");
+                  unlist && before.hasOffer()
+                      ? " The offer of " + describe(before.getOffer()) + " is withdrawn."
+                      : "");
         });
   }
 

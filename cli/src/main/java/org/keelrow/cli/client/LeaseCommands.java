@@ -64,12 +64,13 @@ public final class LeaseCommands {
   void decline(
       @Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name,
       @Mixin Order order) {
-    Lease lease = Lookup.lease(order.session(), name);
+    Session session = order.session();
+    String lease = Lookup.leaseId(order, name);
     order.send(
-        Request.newBuilder().setDeclineRenewal(DeclineLease.newBuilder().setLease(lease.getId())),
+        Request.newBuilder().setDeclineRenewal(DeclineLease.newBuilder().setLease(lease)),
         _ ->
             "It will not be renewed. Its term ends "
-                + order.session().times().when(lease.getDeadline())
+                + session.times().when(Lookup.lease(session, lease).getDeadline())
                 + ".");
   }
 
@@ -77,7 +78,7 @@ public final class LeaseCommands {
   void handOffLease(
       @Parameters(paramLabel = "LEASE", description = Lookup.LEASE) String name,
       @Mixin Order order) {
-    handOff(order, Lookup.lease(order.session(), name).getId());
+    handOff(order, Lookup.leaseId(order, name));
   }
 
   static void handOff(Order order, String leaseOrContract) {

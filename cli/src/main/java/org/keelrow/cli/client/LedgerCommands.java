@@ -100,6 +100,7 @@ public final class LedgerCommands {
           Dollars funds,
       @Mixin Order order) {
     Registration registration = Registration.parse(text);
+    order.resume();
     if (!registration
         .network()
         .toString()

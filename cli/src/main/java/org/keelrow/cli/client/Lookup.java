@@ -29,6 +29,25 @@ final class Lookup {
 
   private Lookup() {}
 
+  /** For a command, whose repeat means what its first run meant. So do the next two. */
+  static Contract contract(Order order, String name) {
+    Session session = order.session();
+    if (name.matches(WHOLE_ID)) {
+      order.resume();
+      return contract(session, name);
+    }
+    return contract(
+        session, order.chooseId("contract " + name, () -> contract(session, name).getId()));
+  }
+
+  static String leaseId(Order order, String name) {
+    return order.chooseId("lease " + name, () -> lease(order.session(), name).getId());
+  }
+
+  static int channelId(Order order, String name) {
+    return (int) order.choose("channel " + name, () -> channel(order.session(), name).getId());
+  }
+
   static Contract contract(Session session, String name) {
     if (name.matches(WHOLE_ID)) {
       return session.calls().getContract(session.query(name));

@@ -9,14 +9,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.api.Errors;
 import org.keelrow.api.RequestIds;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.cli.client.FirstChoices.Earlier;
 import org.keelrow.cli.text.Effects;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Failure.Exit;
 import org.keelrow.cli.text.Words;
+import org.keelrow.protocol.crypto.Hash;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -47,6 +54,11 @@ public final class Order {
   private final List<String> pinned = new ArrayList<>();
 
   private int doneParts;
+  private boolean newId;
+  private @Nullable FirstChoices choices;
+
+  /** Whether the request holds a number that was not typed. */
+  private boolean guessed;
 
   Session session() {
     return session;
@@ -55,6 +67,46 @@ public final class Order {
   /** Records the value that this run chose for an option that was left out. */
   void pin(String option, Object value) {
     pinned.addAll(List.of(option, value.toString()));
+  }
+
+  /**
+   * Learns what went before under a given id. Until then, a refusal that does not come from the
+   * party is judged as if an earlier run had sent its request.
+   */
+  void resume() {
+    if (!requestId.isEmpty()) {
+      choices();
+    }
+  }
+
+  /** The contract or lease that a name stood for in the first run under this id. */
+  String chooseId(String name, Supplier<String> now) {
+    return choices().choose(name, () -> Hash.parse(now.get())).toString();
+  }
+
+  /** The number that the first run under this id worked out. See {@link FirstChoices#choose}. */
+  long choose(String name, LongSupplier now) {
+    guessed = true;
+    return choices().choose(name, () -> new Hash(now.getAsLong(), 0, 0, 0)).w0();
+  }
+
+  /** The same for the value of an option that was left out, which a printed repeat then gives. */
+  long chooseOption(String option, String name, LongSupplier now) {
+    boolean onlyPrinted = choices == null && requestId.isEmpty();
+    long value = onlyPrinted ? now.getAsLong() : choose(option + " " + name, now);
+    pin(option, value);
+    return value;
+  }
+
+  private FirstChoices choices() {
+    if (choices == null) {
+      choices = new FirstChoices(session, id(), newId);
+      // The first try of a printed repeat may be on its way, having kept nothing.
+      if (choices.earlier() == Earlier.NOTHING && RequestIds.ageMs(requestId).isEmpty()) {
+        session.screen().effects().answered();
+      }
+    }
+    return choices;
   }
 
   void send(Request.Builder request, Function<Result, String> done) {
@@ -128,6 +180,24 @@ public final class Order {
    * @param part tells apart the requests of a command that makes several
    */
   Result execute(Request.Builder request, String part) {
+    Result result = attempt(request, part);
+    if (result.getOutcome() == Result.Outcome.DONE) {
+      session
+          .screen()
+          .effects()
+          .partlyDone(
+              "Done before that: " + Words.count(++doneParts, "request") + " of this command.");
+    }
+    return require(result);
+  }
+
+  /** The same for a request that changes nothing, and that is shown only if it is not done. */
+  Result check(Request.Builder request, String part) {
+    Result result = attempt(request, part);
+    return result.getOutcome() == Result.Outcome.DONE ? result : require(result);
+  }
+
+  private Result attempt(Request.Builder request, String part) {
     Request sent = identified(request, part);
     Effects effects = session.screen().effects();
     effects.sending(advice());
@@ -136,27 +206,35 @@ public final class Order {
       result = session.client().execute(sent, patience);
     } catch (StatusRuntimeException turnedAway) {
       // Only a first attempt throws, so under a new id nothing has reached the party.
-      if (pinned.contains("--request-id")) {
+      // Nor has it under any id, if the node cannot read the request.
+      if (newId || Errors.codeOf(turnedAway) == ErrorCode.INVALID) {
         effects.answered();
       }
       throw turnedAway;
     }
     effects.answered();
-    if (result.getOutcome() == Result.Outcome.DONE) {
-      effects.partlyDone(
-          "Done before that: " + Words.count(++doneParts, "request") + " of this command.");
-    }
-    return require(result);
+    return result;
   }
 
   private Request identified(Request.Builder request, String part) {
     // With the node down or the token wrong, nothing is sent and so nothing is pending.
     session.status();
+    if (choices != null && !choices.save()) {
+      throw new Failure(
+          Exit.PENDING,
+          "Another run under this request id is ahead of this one. To hear how it ends, run the"
+              + " same command again.");
+    }
+    return request.setParty(session.party()).setRequestId(id() + part).build();
+  }
+
+  private String id() {
     if (requestId.isEmpty()) {
       requestId = RequestIds.next();
+      newId = true;
       pin("--request-id", requestId);
     }
-    return request.setParty(session.party()).setRequestId(requestId + part).build();
+    return requestId;
   }
 
   private Result require(Result result) {
@@ -165,11 +243,24 @@ public final class Order {
     }
     return switch (result.getOutcome()) {
       case DONE -> result;
-      case FAILED -> throw Problems.of(result.getCode(), result.getDetail());
+      case FAILED -> throw failureOf(result);
       default ->
           throw new Failure(
               Exit.PENDING, "Pending: %s%n%s".formatted(Words.plain(result.getDetail()), advice()));
     };
+  }
+
+  private Failure failureOf(Result result) {
+    if (result.getCode() == ErrorCode.REQUEST_REUSED
+        && guessed
+        && choices().earlier() == Earlier.UNKNOWN) {
+      return new Failure(
+          Exit.PENDING,
+          "This request id has been used (REQUEST_REUSED), perhaps by this command, but the node has"
+              + " not kept what that run chose. To hear how it ended, ask under the same id with the"
+              + " options that it left out, and with numbers in place of names.");
+    }
+    return Problems.of(result.getCode(), result.getDetail());
   }
 
   private String advice() {

@@ -22,6 +22,11 @@ public final class Problems {
           Exit.UNAVAILABLE,
           "The node cannot be reached: %s%nOn its machine, see 'keelrow status'.".formatted(why));
     }
+    if (code == ErrorCode.TOO_OLD) {
+      return new Failure(
+          Exit.PENDING,
+          "It may have been done, and asking again will not tell (%s): %s".formatted(code, why));
+    }
     if (code == ErrorCode.RATE_TOO_LOW) {
       why +=
           ". To pay more, give --accept-rate to 'contract open' or 'reroute', or run 'contract accept-rate'.";

@@ -87,7 +87,11 @@ public final class KeyCommands {
       @Mixin Screen screen)
       throws InterruptedException {
     Home home = nodeNamed(node, folder);
-    IdentityChange change = IdentityChange.make(folder.existing(), home);
+    IdentityChange change =
+        IdentityChange.make(
+            folder.existing(),
+            home,
+            () -> screen.effects().sending("The change has begun. A repeat goes on with it."));
     if (change.repeated()) {
       screen.say("The node has not started under the last new identity yet, so that one is kept.");
     }

@@ -73,6 +73,7 @@ public final class LocalCommands {
     try (Ports ports = Ports.reserve()) {
       if (!site.exists()) {
         LocalNetwork.write(site, fast ? LocalNetwork.FAST : Params.DEFAULT, ports);
+        screen.effects().partlyDone("The network's files were made.");
         screen.note("Made a new network with play money.");
       } else if (fast && !site.genesis().params().equals(LocalNetwork.FAST)) {
         throw Failure.refused(

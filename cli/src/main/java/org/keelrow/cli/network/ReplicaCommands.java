@@ -94,6 +94,7 @@ public final class ReplicaCommands {
   static List<Home> swap(Site site, Endpoint old, Endpoint next, Screen screen) {
     Rewiring rewiring = new Rewiring(site);
     List<Home> changed = rewiring.replace(old, next);
+    screen.effects().sending("The configs here are changed. Put that right, and run it again.");
     rewiring
         .retire(old)
         .ifPresent(

@@ -22,7 +22,7 @@ public final class Effects {
     return ((Owner) command.root().userObject()).effects();
   }
 
-  /** This run repeats one that was pending, so only the node's word on it is a refusal. */
+  /** This run may repeat another, so only the node's word on it is a refusal. */
   public void repeats() {
     earlierTry = true;
   }

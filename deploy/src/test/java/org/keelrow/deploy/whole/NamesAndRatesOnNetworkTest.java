@@ -9,7 +9,6 @@ import com.google.protobuf.TextFormat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterUpload;
@@ -98,7 +97,6 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
 
   /** A first try by the contract's id saves no meaning of its reference, as 0.5.0 saved none. */
   @Test
-  @ExpectedToFail("recheck-6: a mark has no request record by which to find its contract")
   void aMarkWhoseReferenceWasNotSavedGivesItsFirstOutcome() throws Exception {
     String id = openAsQuoted("T-9");
     Request mark =
@@ -109,6 +107,19 @@ class NamesAndRatesOnNetworkTest extends ApiOnNetworkTestBase {
     Request repeat =
         mark.toBuilder().setUpdate(mark.getUpdate().toBuilder().setContract("T-9")).build();
     assertThat(send(repeat).getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
+
+  @Test
+  void suchAMarkThatMayBeForgottenIsNotCalledInvalid() throws Exception {
+    String id = openAsQuoted("T-10");
+    for (int step = 0; step < 9; step++) {
+      done("alice", "update { contract: '%s' operation { mark: 1500100 } }", id);
+    }
+    done("alice", "settle { contract: 'T-10' gain: 5 }");
+    openAsQuoted("T-10");
+    Request old =
+        request("alice", "age_ms: 86400000 update { contract: 'T-10' operation { mark: 1 } }");
+    assertThat(send(old).getCode()).isEqualTo(ErrorCode.TOO_OLD);
   }
 
   /** At the hubs' present price. */

@@ -8,12 +8,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.Choices;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.ErrorCode;
@@ -130,11 +130,31 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
 
   /** The operator's first try stands for one that a trading token could make on 0.5.0. */
   @Test
-  @ExpectedToFail("recheck-4: the role is checked before the request's id")
   void aRepeatOfAHandOffThatWasDoneIsDone() throws Exception {
     Request handOff = request("alice", "hand_off { id: '%s' }".formatted(opened("")));
     await("it", () -> calls("alice").execute(handOff).getOutcome() == Outcome.DONE);
     assertThat(run(handOff).getOutcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void aRefusedHandOffStaysRefusedThoughItsIdIsNowKnown() throws Exception {
+    Request handOff = request("alice", "hand_off { id: '%s' }".formatted(opened("")));
+    for (int run = 0; run < 2; run++) {
+      assertThat(run(handOff).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    }
+  }
+
+  @Test
+  void aTradingTokenCannotChooseForAnother() {
+    assertThat(trader().calls().keepChoices(choice("11"))).isEqualTo(choice("11"));
+    assertThat(trader().calls().keepChoices(choice("22"))).isEqualTo(choice("11"));
+    assertThat(calls("alice").keepChoices(choice("33"))).isEqualTo(choice("33"));
+  }
+
+  private static Choices choice(String eachByte) {
+    var choices = Choices.newBuilder().setParty("alice").setRequestId("guessed");
+    choices.addChoicesBuilder().setName("ab".repeat(32)).setValue(eachByte.repeat(32));
+    return choices.build();
   }
 
   @Test

@@ -47,9 +47,10 @@ final class CommandMapping {
     return switch (request.getCommandCase()) {
       case UPDATE -> operation.hasPay() || operation.hasRaw() ? Role.ADMIN : Role.TRADING;
       case OPEN, SETTLE, REROUTE, DECIDE, WITHDRAW_ASK, ACCEPT_RATE -> Role.TRADING;
-      case FREEZE, HAND_OFF -> Role.ADMIN;
+      // The party refuses a trading token these, once it has seen that they are no repeats.
+      case FREEZE, HAND_OFF -> Role.TRADING;
       case DECLINE_RENEWAL, OPEN_CHANNEL, DEPOSIT, WITHDRAW, CLOSE_CHANNEL -> Role.ADMIN;
-      case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS -> Role.ADMIN;
+      case TRANSFER, SPONSOR, PUBLISH, SET_POLICY, POST_FIXINGS, CHECK_FIXINGS -> Role.ADMIN;
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
   }
@@ -112,7 +113,11 @@ final class CommandMapping {
               other("to", request.getTransfer().getTo(), account, names),
               Inputs.positive("amount", request.getTransfer().getAmount()));
       case SPONSOR -> sponsor(request.getSponsor());
-      case POST_FIXINGS -> fixings(request.getPostFixings());
+      case POST_FIXINGS -> fixings(request.getPostFixings(), Command.PostFixings.MAX_VALUES);
+      case CHECK_FIXINGS ->
+          new Command.CheckFixings(
+              fixings(request.getCheckFixings().getPost(), Command.CheckFixings.MAX_VALUES),
+              Inputs.cents("cost_before", request.getCheckFixings().getCostBefore()));
       case SET_POLICY, PUBLISH -> new Command.Summarise(false);
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
@@ -192,8 +197,8 @@ final class CommandMapping {
             Inputs.cents("funds", sponsor.getFunds())));
   }
 
-  private static Command fixings(PostFixings post) {
-    Inputs.range("the number of values", post.getValuesCount(), 1, Command.PostFixings.MAX_VALUES);
+  private static Command.PostFixings fixings(PostFixings post, int most) {
+    Inputs.range("the number of values", post.getValuesCount(), 1, most);
     List<Command.PostFixings.Value> values = new ArrayList<>();
     Set<Map.Entry<String, Integer>> seen = new HashSet<>();
     for (IndexValue value : post.getValuesList()) {

@@ -128,8 +128,7 @@ final class Commands {
   private Accepted check(Caller caller, Request request, IntFunction<Command> reader) {
     boolean early = !access.isServing();
     int account = access.party(caller, request.getParty(), CommandMapping.roleFor(request));
-    String requestId = Inputs.text("request_id", request.getRequestId(), MAX_REQUEST_ID);
-    Inputs.require(!requestId.isEmpty(), "request_id is required, so that a retry is safe");
+    String requestId = requestId(request.getRequestId());
     Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
     Command asked = reader.apply(account);
     Command command =
@@ -150,6 +149,11 @@ final class Commands {
     Accepted accepted = new Accepted(caller, request, account, command, id, entry.build(), early);
     audit.asked(entry.setRequest(request));
     return accepted;
+  }
+
+  static String requestId(String given) {
+    Inputs.require(!given.isEmpty(), "request_id is required, so that a retry is safe");
+    return Inputs.text("request_id", given, MAX_REQUEST_ID);
   }
 
   /** A change of policy or listing is known by what was asked, whatever comes of it. */
@@ -322,14 +326,18 @@ final class Commands {
     return refused(Result.newBuilder().setTag(request.getTag()), ApiError.of(failure));
   }
 
-  /** A node that is busy or starting cannot tell what became of an earlier try: that is pending. */
+  /**
+   * A node that is busy, starting or at fault cannot tell what became of an earlier try: that is
+   * pending.
+   */
   private Result refused(Result.Builder result, ApiError error) {
     ErrorCode code = error.code();
     if ((code == ErrorCode.NOT_FOUND || code == ErrorCode.OVERLOADED) && !access.isServing()) {
       return refused(result, new ApiError(ErrorCode.NOT_READY, "the node is starting or stopping"));
     }
+    boolean unknown = Errors.isTransient(code) || code == ErrorCode.INTERNAL;
     return result
-        .setOutcome(Errors.isTransient(code) ? Result.Outcome.PENDING : Result.Outcome.FAILED)
+        .setOutcome(unknown ? Result.Outcome.PENDING : Result.Outcome.FAILED)
         .setCode(code)
         .setDetail(error.detail())
         .build();

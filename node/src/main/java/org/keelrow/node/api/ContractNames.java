@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.keelrow.api.v1.ErrorCode;
@@ -13,6 +16,7 @@ import org.keelrow.node.Host;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Labels;
@@ -89,10 +93,42 @@ final class ContractNames {
                       != null
                   && known.add(view.address())));
     }
-    // An asker chooses its asks' ids, and could use one again in a later offer under the reference.
-    return known.isEmpty()
-        ? find(views, reference, request.getDecide().getApprove()).address()
-        : known.getFirst();
+    if (!known.isEmpty()) {
+      return known.getFirst();
+    }
+    try {
+      // An asker chooses its asks' ids, and could use one again in a later offer under the
+      // reference.
+      return find(views, reference, request.getDecide().getApprove()).address();
+    } catch (ApiError unclear) {
+      return marked(request, views).orElseThrow(() -> unclear);
+    }
+  }
+
+  /** Which of several contracts under the reference has taken this mark. */
+  private static Optional<Hash> marked(Request request, Views views) {
+    if (!MarkAges.mayBeMark(request)) {
+      return Optional.empty();
+    }
+    Map<MarkTrace, Hash> traces = new EnumMap<>(MarkTrace.class);
+    views.contracts(
+        Hash.ZERO,
+        view -> {
+          if (Labels.match(view.reference(), nameIn(request))) {
+            traces.put(views.traceOf(request.getRequestId(), view.address()), view.address());
+          }
+          return !traces.containsKey(MarkTrace.FOUND);
+        });
+    Hash found = traces.get(MarkTrace.FOUND);
+    if (found == null
+        && traces.containsKey(MarkTrace.MAYBE_DROPPED)
+        && MarkAges.mayBeForgotten(request, views)) {
+      throw new ApiError(
+          ErrorCode.TOO_OLD,
+          "too old to tell whether this mark was applied, and several contracts have had its"
+              + " reference; read the contract, and mark it by its id under a new request id");
+    }
+    return Optional.ofNullable(found);
   }
 
   private static Request withId(Request request, Hash contract) {

@@ -25,6 +25,7 @@ import org.keelrow.api.v1.Calendar;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelPage;
 import org.keelrow.api.v1.ChannelQuery;
+import org.keelrow.api.v1.Choices;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
 import org.keelrow.api.v1.ContractQuery;
@@ -147,6 +148,16 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         Gate.bodyHeld(),
         context.eventLoop().withoutContext(),
         (ServerCallStreamObserver<ResultBatch>) out);
+  }
+
+  @Override
+  public void keepChoices(Choices choices, StreamObserver<Choices> out) {
+    respond(
+        out,
+        call -> {
+          int account = trader(call.caller(), choices.getParty());
+          return new KeptChoices(host, account, call.caller()).keep(choices);
+        });
   }
 
   @Override

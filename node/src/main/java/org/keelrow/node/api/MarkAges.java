@@ -9,6 +9,7 @@ import org.keelrow.node.Host;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Command.Update.AgeBy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.party.Views;
 
 /**
  * Works out the age of a mark whose client gives none. A party forgets its marks soon, and needs
@@ -20,9 +21,25 @@ record MarkAges(Host host) {
   private static final String ID_PREFIX = "first-try/".repeat(11);
 
   /** Raw operations count, since other rules may have marks too. */
-  static boolean isNeededFor(Request request) {
+  static boolean mayBeMark(Request request) {
     Operation operation = request.getUpdate().getOperation();
-    return !request.hasAgeMs() && (operation.hasMark() || operation.hasRaw());
+    return operation.hasMark() || operation.hasRaw();
+  }
+
+  static boolean isNeededFor(Request request) {
+    return !request.hasAgeMs() && mayBeMark(request);
+  }
+
+  /** Whether a mark has had an earlier try that the party may no longer know by its digest. */
+  static boolean mayBeForgotten(Request request, Views views) {
+    String id = request.getRequestId();
+    return hasRecord(id, views)
+        || views.mayForgetMarkAfter(Math.max(request.getAgeMs(), RequestIds.ageMs(id).orElse(0)));
+  }
+
+  /** Whether a request has a record, or is a mark whose first try has. */
+  static boolean hasRecord(String requestId, Views views) {
+    return views.knows(requestId) || views.knows(ID_PREFIX + requestId);
   }
 
   /** Where the age is from, if the request gives one. */

@@ -32,6 +32,7 @@ final class NodeReport {
         .setRenewals(counters.renewals())
         .setUptimeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos))
         .setParams(LedgerReport.show(host.network().params()))
+        .setKeepsChoices(true)
         .setCaller(TradingLimits.withUse(host, caller))
         .build();
   }

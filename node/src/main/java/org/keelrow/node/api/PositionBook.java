@@ -144,16 +144,26 @@ final class PositionBook {
       position.setLotsBought(position.getLotsBought() * unit.parts() / 2);
       position.setLotsSold(position.getLotsSold() * unit.parts() / 2);
       long lots = position.getLotsBought() + position.getLotsSold();
+      var byDay =
+          Position.DayPrices.newBuilder().setAverageMark(average(marked.shiftLeft(1), lots));
       if (position.getLotsBought() > 0) {
         position.setAverageBought(average(bought, position.getLotsBought()));
+        byDay.setAverageBought(average(bought.shiftLeft(1), position.getLotsBought()));
       }
       if (position.getLotsSold() > 0) {
         position.setAverageSold(average(sold, position.getLotsSold()));
+        byDay.setAverageSold(average(sold.shiftLeft(1), position.getLotsSold()));
       }
-      first
+      inWholeLots(first, key.unit())
           .newestFixing(names.directory().fixings())
           .ifPresent(
-              value -> position.setLatestFixing(value * first.unit().parts() / unit.parts()));
+              value -> {
+                position.setLatestFixing(value / unit.parts());
+                byDay.setLatestFixing(value);
+              });
+      if (!whole) {
+        position.setByDay(byDay);
+      }
       return position
           .setNearestCapPpm(Math.max(0, position.getNearestCapPpm()))
           .setIndex(first.index())
@@ -164,6 +174,23 @@ final class PositionBook {
           .setAveragePrice(average(bought.add(sold), lots))
           .setAverageMark(average(marked, lots))
           .build();
+    }
+
+    /** Terms that read an index's values as they were posted, and not halved. */
+    private static ForwardTerms inWholeLots(ForwardTerms terms, LotUnit whole) {
+      return new ForwardTerms(
+          terms.buyer(),
+          terms.index(),
+          terms.publisher(),
+          terms.dates(),
+          terms.cutOff(),
+          terms.lots(),
+          whole,
+          terms.price(),
+          terms.step(),
+          terms.buyerCollateral(),
+          terms.sellerCollateral(),
+          terms.waits());
     }
 
     private static long average(BigInteger sum, long lots) {

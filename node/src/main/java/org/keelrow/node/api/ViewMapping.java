@@ -128,6 +128,7 @@ record ViewMapping(Host host, Names names) {
                                 .show(ask, view))
                     .toList())
             .setPending(view.pending())
+            .setStay(view.stays())
             .setValue(valueOf(view, rules))
             .setMaturity(rules == null ? 0 : rules.maturity(terms.params()))
             .setPayout(view.payout())

@@ -7,7 +7,6 @@ import java.time.YearMonth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.Position;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.crypto.Hash;
@@ -34,7 +33,6 @@ class HalfDayPositionsTest {
   }
 
   @Test
-  @ExpectedToFail("console-1: the row's prices are whole cents for half a day")
   void aDaysPriceInOddCentsIsExact() {
     assertThat(shownForASaleAt(16_000_01)).isEqualTo(16_000_01);
   }
@@ -45,7 +43,7 @@ class HalfDayPositionsTest {
     book.add(strip(Side.FIRST, 15, LotUnit.HALF_DAY, 8_000_00));
     book.add(strip(Side.SECOND, 10, LotUnit.DAY, price));
     Position row = book.show().getPositions(0);
-    return row.getAverageSold() * LotUnit.valueOf(row.getUnit().name()).parts();
+    return row.getByDay().getAverageSold();
   }
 
   private static ContractView strip(Side side, long lots, LotUnit unit, long price) {
@@ -72,6 +70,7 @@ class HalfDayPositionsTest {
         0,
         "",
         0,
-        null);
+        null,
+        false);
   }
 }

@@ -120,6 +120,7 @@ class MaturedMonthsTest {
         payout,
         reason,
         progressedAt,
-        null);
+        null,
+        false);
   }
 }

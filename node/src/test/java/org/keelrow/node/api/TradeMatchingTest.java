@@ -268,6 +268,7 @@ class TradeMatchingTest {
         0,
         "",
         0,
-        null);
+        null,
+        false);
   }
 }

@@ -37,7 +37,8 @@ class UnknownRulesTest {
             0,
             "",
             0,
-            null);
+            null,
+            false);
     ScriptedHost host = new ScriptedHost(folder);
 
     var shown = new ViewMapping(host, new Names(host.directory())).show(view, false);

@@ -53,7 +53,8 @@ class ViewMappingTest {
             payout,
             "",
             0,
-            null);
+            null,
+            false);
     ScriptedHost host = new ScriptedHost(folder);
     return new ViewMapping(host, new Names(host.directory())).show(view, false).getValue();
   }

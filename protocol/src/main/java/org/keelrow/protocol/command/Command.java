@@ -12,6 +12,8 @@ import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.Domain;
+import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
 
 /** What a party's owner asks of it. Each says when its {@link Reply.Done} comes. */
 public sealed interface Command {
@@ -315,6 +317,24 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Fails as the post would, but posts nothing. Done when saved; the number is what the post would
+   * cost, with the cost before it.
+   */
+  record CheckFixings(PostFixings post, long costBefore) implements Once {
+    public static final int MAX_VALUES = 10_000;
+
+    /** Values under one key bear on each other's checks, and no others do. */
+    public static String keyOf(String index) {
+      return IndexNames.key(Labels.key(index)).replaceAll("\\p{Punct}", "");
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(18).put(post);
+    }
+  }
+
   /** Done when saved. */
   record SetPolicy(Policy policy, Blob asked) implements Derived {
     public SetPolicy(Policy policy) {
@@ -336,10 +356,10 @@ public sealed interface Command {
   }
 
   /**
-   * Saves the contract that a request's reference first stood for, or zero if it was unclear. Every
-   * reply has that as its subject.
+   * Saves what a name first stood for in a request, such as the contract that a reference meant.
+   * Every reply has that as its subject.
    */
-  record FirstMeaning(Hash contract, Blob asked) implements Derived {}
+  record FirstMeaning(Hash meaning, Blob asked) implements Derived {}
 
   /** A command whose deal, if it makes one, counts against a token's limit. */
   record Limited(Once command, TokenLimit limit) implements Command {}

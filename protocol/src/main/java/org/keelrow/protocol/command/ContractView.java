@@ -24,6 +24,7 @@ import org.keelrow.protocol.doc.Side;
  * @param progressedAt the height of its last progress, which for one that is settled is when that
  *     was agreed
  * @param price what the hubs may charge; null at the second end, and before the open
+ * @param stays whether it takes a hand-off, and no other path, when a hub declines to renew
  */
 public record ContractView(
     Hash address,
@@ -41,7 +42,8 @@ public record ContractView(
     long payout,
     String reason,
     long progressedAt,
-    @Nullable HubPrice price) {
+    @Nullable HubPrice price,
+    boolean stays) {
 
   /** The reason of one that its ends settled at a gain of their choice. */
   public static final String BY_AGREEMENT = "settled by agreement";

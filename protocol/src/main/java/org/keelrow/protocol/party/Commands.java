@@ -58,7 +58,7 @@ final class Commands {
       long id, String requestId, Command command, @Nullable TokenLimit limit) {
     Account account = machines.account;
     return switch (command) {
-      case Command.Limited limited -> start(id, requestId, limited.command(), limited.limit());
+      case Command.Limited limited -> startLimited(id, requestId, limited);
       case Command.CountOpens opens -> countOpens(id, opens);
       case Command.Open open -> machines.contracts.onOpen(id, requestId, open, limit);
       case Command.OnContract on -> machines.contracts.onCommand(id, on, limit);
@@ -75,6 +75,8 @@ final class Commands {
               transfer,
               () -> account.onTransfer(id, transfer.to(), positive(transfer.amount())));
       case Command.PostFixings post -> onLedger(id, post, () -> account.onPostFixings(id, post));
+      case Command.CheckFixings check ->
+          c.requests.atOnce(id, check, () -> Reply.Done.with(account.onCheckFixings(check)));
       case Command.Sponsor sponsor ->
           onLedger(id, sponsor, () -> account.onSponsor(id, sponsor.registration()));
       case Command.Publish publish -> onLedger(id, publish, () -> account.onPublish(id, publish));
@@ -89,10 +91,19 @@ final class Commands {
       case Command.FirstTry first ->
           c.requests.atOnce(id, first, () -> Reply.Done.with(first.height()));
       case Command.FirstMeaning first ->
-          c.requests.atOnce(id, first, () -> new Reply.Done(first.contract(), c.height(), null));
+          c.requests.atOnce(id, first, () -> new Reply.Done(first.meaning(), c.height(), null));
       case Command.PutNotes put -> putNotes(put.notes());
       case Command.Summarise _ -> throw new IllegalArgumentException("a summary does not queue");
     };
+  }
+
+  /** A token with a limit may start no exit, but hears how one ended that the party has taken. */
+  private @Nullable Reply startLimited(long id, String requestId, Command.Limited limited) {
+    Command.Once command = limited.command();
+    boolean exits = command instanceof Command.Freeze || command instanceof Command.HandOff;
+    Refusal.FORBIDDEN.unless(
+        !exits || c.requests.find(id, command) != null, "this needs the role ADMIN, not TRADING");
+    return start(id, requestId, command, limited.limit());
   }
 
   /** For a command that is done when the ledger shows it. */

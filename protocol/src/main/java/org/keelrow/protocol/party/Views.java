@@ -12,6 +12,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.channel.ChannelRecord;
@@ -59,6 +60,15 @@ public final class Views {
   public boolean knows(String requestId) {
     long id = Requests.idOf(account, requestId);
     return store.get(Records.key(account, Records.Kind.REQUEST, id)) != null;
+  }
+
+  public MarkTrace traceOf(String requestId, Hash contract) {
+    return ContractRecord.traceOf(store, account, contract, Requests.idOf(account, requestId));
+  }
+
+  /** Whether a mark that was first tried so long ago may have been forgotten. */
+  public boolean mayForgetMarkAfter(long ageMs) {
+    return ageMs > margins.oldestRepeatMs();
   }
 
   /** What {@link #outcome} knows a command by. */

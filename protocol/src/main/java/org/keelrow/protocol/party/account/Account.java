@@ -48,6 +48,11 @@ public final class Account {
     LedgerRequests.postFixings(c, id, post);
   }
 
+  /** Returns the cost so far. */
+  public long onCheckFixings(Command.CheckFixings check) {
+    return LedgerRequests.checkFixings(c, check);
+  }
+
   public void onSponsor(long id, Item.Register registration) {
     LedgerRequests.sponsor(c, id, registration);
   }

@@ -12,12 +12,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.FixingBook;
+import org.keelrow.protocol.command.Command.CheckFixings;
 import org.keelrow.protocol.command.Command.PostFixings;
 import org.keelrow.protocol.command.Command.PostFixings.Value;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Fixings.Series;
 import org.keelrow.protocol.rules.IndexNames;
-import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Looks for a publisher's slips, in values that it is about to post. */
@@ -152,7 +152,6 @@ final class FixingPosts {
   }
 
   private List<Series> alike(String index) {
-    return known.computeIfAbsent(
-        IndexNames.key(Labels.key(index)).replaceAll("\\p{Punct}", ""), _ -> new ArrayList<>());
+    return known.computeIfAbsent(CheckFixings.keyOf(index), _ -> new ArrayList<>());
   }
 }

@@ -107,6 +107,22 @@ final class LedgerRequests {
     Refusal.INVALID.unless(
         !post.values().isEmpty() && post.values().size() <= Command.PostFixings.MAX_VALUES,
         "post 1 to 5,000 values");
+    List<Item> items = itemsOf(c, post);
+    Refusal.OVERLOADED.unless(
+        new Out().list(c.self.ledgerRequests()).list(items).size() <= MOST_BYTES_UNDER_WAY,
+        "too many fixings are on their way to the ledger");
+    afford(c, 0, price(c, left(c, items)));
+    start(c, id, items);
+  }
+
+  static long checkFixings(AccountContext c, Command.CheckFixings check) {
+    List<Item> left = left(c, itemsOf(c, check.post()));
+    long cost = check.costBefore() + (left.isEmpty() ? 0 : price(c, left) + c.params.fee());
+    afford(c, 0, Math.max(0, cost - c.params.fee()));
+    return cost;
+  }
+
+  private static List<Item> itemsOf(AccountContext c, Command.PostFixings post) {
     List<Command.PostFixings.Value> values = FixingPosts.checked(c.directory, c.account, post);
     List<Item.PostFixing> underWay =
         c.self.ledgerRequests().stream()
@@ -114,13 +130,7 @@ final class LedgerRequests {
             .filter(Item.PostFixing.class::isInstance)
             .map(Item.PostFixing.class::cast)
             .toList();
-    List<Item> items =
-        List.copyOf(FixingRevisions.of(c.directory.fixings(), c.account, underWay, values));
-    Refusal.OVERLOADED.unless(
-        new Out().list(c.self.ledgerRequests()).list(items).size() <= MOST_BYTES_UNDER_WAY,
-        "too many fixings are on their way to the ledger");
-    afford(c, 0, price(c, left(c, items)));
-    start(c, id, items);
+    return List.copyOf(FixingRevisions.of(c.directory.fixings(), c.account, underWay, values));
   }
 
   /** What the ledger account can spend and still hand off every lease and claim every channel. */

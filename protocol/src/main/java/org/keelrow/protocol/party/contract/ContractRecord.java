@@ -14,6 +14,7 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.HubPrice;
+import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -73,7 +74,24 @@ public final class ContractRecord {
         paid ? funding.payout() : 0,
         contract.reason(),
         contract.waits.since(),
-        HubPrices.of(contract, leases));
+        HubPrices.of(contract, leases),
+        contract.routing.stays());
+  }
+
+  /** What a stored contract's own record shows of this end's mark with this id. */
+  public static MarkTrace traceOf(Store store, int account, Hash address, long id) {
+    byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
+    ContractState contract = value == null ? null : join(store, account, address, value);
+    if (contract == null) {
+      return MarkTrace.NONE;
+    }
+    StepId step = new StepId(contract.side, id);
+    if (contract.recent.get(step) != null
+        || contract.inFlight.queue.containsKey(step)
+        || contract.overtaken(step) != null) {
+      return MarkTrace.FOUND;
+    }
+    return contract.recent.hasOverflowed() ? MarkTrace.MAYBE_DROPPED : MarkTrace.NONE;
   }
 
   static @Nullable ContractState load(Store store, int account, Hash address) {
