@@ -2,6 +2,8 @@ package org.keelrow.rules;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToLongBiFunction;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
@@ -10,28 +12,36 @@ import org.keelrow.protocol.rules.Fixings;
 record Band(long middle, long reach) {
   private static final BigInteger MILLION = BigInteger.valueOf(1_000_000);
 
-  /** A way to tell the price at which a month will settle. */
-  interface Middle {
-    long of(StripState.Holding month, Fixings fixings);
+  /** A way to tell the price at which a month will settle, from its pricing and its last mark. */
+  record Middle(ToLongBiFunction<Pricing, Long> expected) {
+    long of(StripState.Holding month, Fixings fixings) {
+      return band(month, fixings, 0).middle;
+    }
+
+    /** A month that has matured has one price. */
+    Band band(StripState.Holding month, Fixings fixings, long ppm) {
+      Pricing pricing = new Pricing(month.terms(), fixings);
+      OptionalLong matured = pricing.finalPrice(month.mark());
+      return matured.isPresent()
+          ? new Band(matured.getAsLong(), 0)
+          : around(expected.applyAsLong(pricing, month.mark()), ppm);
+    }
   }
 
-  static final Middle NEWEST =
-      (month, fixings) -> new Pricing(month.terms(), fixings).expectedByNewest();
-
-  static final Middle TIMELY =
-      (month, fixings) -> new Pricing(month.terms(), fixings).expectedInTime(month.mark());
+  static final Middle NEWEST = new Middle((pricing, _) -> pricing.expectedByNewest());
+  static final Middle TIMELY = new Middle(Pricing::expectedInTime);
 
   /**
    * Money may move unseen only near the settlement price that each of these implies: the newest
    * value may be a slip, the latest that counts may be stale, a coarse step can round either far
-   * from the index, and the month may end before its dates come. The last mark is not among them,
-   * since it could be walked anywhere.
+   * from the index, and some dates may never get a value. The last mark is not among them, since it
+   * could be walked anywhere.
    */
   private static final List<Middle> MIDDLES =
       List.of(
           NEWEST,
-          (month, fixings) -> new Pricing(month.terms(), fixings).expected(),
-          (month, fixings) -> new Pricing(month.terms(), fixings).unrounded().expectedByNewest(),
+          new Middle((pricing, _) -> pricing.expected()),
+          new Middle((pricing, _) -> pricing.unrounded().expectedByNewest()),
           TIMELY);
 
   static Band around(long middle, long ppm) {
@@ -45,7 +55,7 @@ record Band(long middle, long reach) {
 
   /** Whether a month's lots may settle at this price unseen. */
   static boolean isFairPrice(StripState.Holding month, long price, Fixings fixings, long ppm) {
-    return MIDDLES.stream().allMatch(by -> around(by.of(month, fixings), ppm).has(price));
+    return MIDDLES.stream().allMatch(by -> by.band(month, fixings, ppm).has(price));
   }
 
   /** Whether the gain lies between those with every month at one edge of its band or the other. */
@@ -67,8 +77,8 @@ record Band(long middle, long reach) {
 
   private static boolean isWithin(
       StripTerms terms, StripState state, long gain, Middle by, Fixings fixings, long ppm) {
-    long one = state.gainAt(terms, month -> around(by.of(month, fixings), ppm).low());
-    long other = state.gainAt(terms, month -> around(by.of(month, fixings), ppm).high());
+    long one = state.gainAt(terms, month -> by.band(month, fixings, ppm).low());
+    long other = state.gainAt(terms, month -> by.band(month, fixings, ppm).high());
     return gain >= Math.min(one, other) && gain <= Math.max(one, other);
   }
 

@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.rules.Fixings;
@@ -26,10 +27,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
   boolean isOver() {
     List<Integer> dates = terms.dates().all();
     return dates.stream().anyMatch(date -> hasValue(postings(date)))
-        && StreamSupport.stream(
-                fixings.dates(terms.publisher(), terms.index()).spliterator(), false)
-            .takeWhile(date -> date >= dates.getLast())
-            .anyMatch(date -> hasValue(postings(date)));
+        && datesWithValues().findFirst().orElseThrow() >= dates.getLast();
   }
 
   /** The same values, with their average rounded only to a cent. */
@@ -83,12 +81,37 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
     return expected(newest(), Pricing::last, _ -> true).orElse(terms.price());
   }
 
-  /** The same again, with nothing for a date that begins too late for its value to count. */
+  /**
+   * The same again, by values that can count in time. Nothing stands in for a date that begins too
+   * late for that, or that the publisher has passed over.
+   */
   long expectedInTime(long mark) {
     Waits waits = terms.waits();
     long last = waits == null ? terms.cutOff() - 1 : waits.longStop() - waits.correction();
-    return expected(newest(), Pricing::last, date -> fixings.startOf(date) <= last)
-        .orElse(waits == null ? mark : terms.price());
+    int reached = datesWithValues().findFirst().orElse(Integer.MIN_VALUE);
+    return expected(
+            newest(),
+            all -> waits == null ? null : counted(all, waits, waits.longStop()),
+            date -> date > reached && Math.max(fixings.height(), fixings.startOf(date)) <= last)
+        .orElse(unpriced(mark));
+  }
+
+  /** The price at which it has matured, if it has. */
+  OptionalLong finalPrice(long mark) {
+    return fixings.height() < terms.maturity(fixings, fixings.height())
+        ? OptionalLong.empty()
+        : OptionalLong.of(terms.settlementPrice(fixings).orElse(unpriced(mark)));
+  }
+
+  private long unpriced(long mark) {
+    return terms.waits() == null ? mark : terms.price();
+  }
+
+  /** The latest first. */
+  private Stream<Integer> datesWithValues() {
+    return StreamSupport.stream(
+            fixings.dates(terms.publisher(), terms.index()).spliterator(), false)
+        .filter(date -> hasValue(postings(date)));
   }
 
   private OptionalLong expected(

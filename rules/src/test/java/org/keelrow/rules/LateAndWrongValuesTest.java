@@ -187,8 +187,8 @@ class LateAndWrongValuesTest {
 
   @Test
   void trustMovesNoMoneyAtAValueThatMayStillBeCorrected() {
-    post(4, 2_000_00, 5);
-    post(5, 1_500_00, 50);
+    post(-1, 2_000_00, 5);
+    post(0, 1_500_00, 50);
     fixings.reach(50 + CORRECTION - 1);
     assertThat(isFairGain(-50_000_00)).isFalse();
     assertThat(isFairGain(0)).as("nor at the one before it").isFalse();
@@ -286,7 +286,11 @@ class LateAndWrongValuesTest {
     post(4, 1_500_00, 52);
     fixings.reach(90);
     assertWorth(TERMS, 30_000_00);
-    assertWorth(OLD_TERMS, 3_333_00);
+    // The old rules know no holiday, so only the later value shows that date 3 will get none.
+    Blob old = OLD_TERMS.toBlob();
+    assertThat(OLD.publishedValue(old, OLD.start(old), fixings)).isEqualTo(3_333_00);
+    assertThat(OLD.timelyValue(old, OLD.start(old), fixings)).isEqualTo(30_000_00);
+    assertThat(OLD.isFairGain(old, OLD.start(old), 3_333_00, fixings, 10_000)).isFalse();
   }
 
   @Test

@@ -51,6 +51,28 @@ class StripRulesTest {
   }
 
   @Test
+  void aMonthThatMaturedWithDatesMissingNoLongerFollowsTheIndex() {
+    int first = PricingDates.weekdaysOf(JANUARY).first();
+    fixings.add(new Status.Fixing(PUBLISHER, "C5", first, 0, 2_000_00, 1, "day", false));
+    post(1, 1_200_00);
+    fixings.reach(150);
+    Blob state = RULES.start(quarter);
+    assertThat(RULES.publishedValue(quarter, state, fixings)).isEqualTo(-16_000_00);
+    assertThat(RULES.isFairGain(quarter, state, -18_400_00, fixings, BAND)).isTrue();
+    assertThat(RULES.isFairGain(quarter, state, -18_400_01, fixings, BAND)).isFalse();
+  }
+
+  @Test
+  void aMonthThatThePublisherPassedOverIsNotSettledAtItsLaterValues() {
+    post(5, 1_600_00);
+    fixings.reach(50);
+    Blob state = RULES.start(quarter);
+    assertThat(RULES.timelyValue(quarter, state, fixings)).isZero();
+    assertThat(RULES.isFairGain(quarter, state, -12_000_00, fixings, BAND)).isFalse();
+    assertThat(RULES.isFair(quarter, state, unwind(1, 1_600_00, JANUARY), fixings, BAND)).isFalse();
+  }
+
+  @Test
   void anUpdateActsOnOneMonthOrOnEachThatHasLots() {
     Blob state = apply(quarter, RULES.start(quarter), unwind(10, 2_100_00, JANUARY.plusMonths(1)));
     state = apply(quarter, state, unwind(4, 1_900_00, null));

@@ -17,7 +17,7 @@ import org.keelrow.protocol.rules.Fixings;
  * @param collateralBefore the most that each end can lose now, beyond what is final
  * @param collateral the same afterwards
  * @param gain what the first end gains by it, at the published prices
- * @param timelyGain the same, without the dates that come after the contract's end
+ * @param timelyGain the same, without the dates whose values will not come in time
  */
 public record AskEffect(
     Blob state,

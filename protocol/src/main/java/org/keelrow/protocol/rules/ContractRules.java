@@ -148,7 +148,7 @@ public interface ContractRules {
   }
 
   /**
-   * The same if no value is posted before its date, so that dates after the contract's end never
+   * The same if no value is posted before its date or after a later one, so that some dates never
    * count. A deal is weighed by whichever of the two is worse.
    */
   default long timelyValue(Blob params, Blob state, Fixings fixings) {
