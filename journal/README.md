@@ -189,6 +189,10 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [core-1](core-1.md): Failed syncs made a node and its keepers discard their records.
 - [core-2](core-2.md): A node that waited for its keepers answered no dispute.
 - [core-3](core-3.md): A read that failed once made a starting replica discard its open log file.
+- [deal-1](deal-1.md): An import cancelled a trade that was live or still on offer.
+- [deal-2](deal-2.md): Trust settled a month that the publisher had passed over at later values.
+- [deal-3](deal-3.md): A strip's matured month was still valued at today's index.
+- [deal-4](deal-4.md): Three ways of writing a cancellation were passed over.
 - [desk-1](desk-1.md): An unwind's collateral stayed locked.
 - [desk-2](desk-2.md): Posting an unchanged value again restarted its correction time.
 - [desk-3](desk-3.md): An expired blotter row opened if its node was off when it expired.

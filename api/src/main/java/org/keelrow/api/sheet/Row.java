@@ -63,12 +63,16 @@ public final class Row {
     return read(column, text -> Dates.date(text, habits.orders(column)));
   }
 
+  /** An unquoted 1,250 is two cells. That, or a cell left out, shifts all that follow it. */
+  public boolean fitsHeader() {
+    return cells.size() >= header.named()
+        && cells.size() <= header.width()
+        && cells.stream().skip(header.named()).allMatch(String::isEmpty);
+  }
+
   /** Reads a cell that must not be empty. The reader's complaint goes on from the quoted cell. */
   public <T> T read(String column, Function<String, T> reader) {
-    // An unquoted 1,250 is two cells. That, or a cell left out, shifts all that follow it.
-    if (cells.size() < header.named()
-        || cells.size() > header.width()
-        || cells.stream().skip(header.named()).anyMatch(cell -> !cell.isEmpty())) {
+    if (!fitsHeader()) {
       throw new SheetException(
           "line %d has %d cells, and the header names %d"
               .formatted(line, cells.size(), header.named()));

@@ -132,6 +132,55 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     assertThat(state("bob", "HELD")).isEqualTo(State.RETRYING);
   }
 
+  @Test
+  void aFileCancelsAnOfferMadeByHandAndIsRefusedOnceThatHasOpened() throws Exception {
+    offerByHand("BY-HAND");
+    assertThat(upload("alice", "BY-HAND").getCancelled()).isEqualTo(1);
+    assertThat(contracts("alice", "BY-HAND", Phase.OPENING)).isEmpty();
+
+    approve(offerByHand("AGREED"));
+    await("the open", () -> contracts("bob", "AGREED", Phase.LIVE).size() == 1);
+    assertThat(upload("bob", "AGREED").getProblemsList())
+        .singleElement()
+        .satisfies(problem -> assertThat(problem.getDetail()).contains("already agreed"));
+  }
+
+  @Test
+  void aCancelledRowSaysSoIfAPersonOpensItsTrade() throws Exception {
+    assertThat(upload("bob", "REVIVED").getCancelled()).isEqualTo(1);
+    approve(offerByHand("REVIVED"));
+    await("the row", () -> state("bob", "REVIVED") == State.OPENED_DIFFERENTLY);
+  }
+
+  private static Contract offerByHand(String id) throws Exception {
+    String open =
+        "open { peer: 'bob' reference: '%s' confirm: true %s }"
+            .formatted(id, FORWARD.formatted("TC"));
+    calls("alice").execute(request("alice", open).toBuilder().setWaitMs(1).build());
+    await("the offer", () -> contracts("bob", id, Phase.INVITED).size() == 1);
+    return contracts("bob", id, Phase.INVITED).getFirst();
+  }
+
+  private static void approve(Contract offer) throws Exception {
+    done(
+        "bob",
+        "decide { contract: '%s' ask: %s approve: true }"
+            .formatted(offer.getId(), offer.getAsks(0).getId()));
+  }
+
+  /** Imports a file whose one line cancels the trade. */
+  private static BlotterReceipt upload(String desk, String id) {
+    String sides = desk.equals("alice") ? "bob,buy" : "alice,sell";
+    String file =
+        "status," + HEADER + "cancelled,%s,%s,TC,2099-03,1,day,2000,600,600\n".formatted(id, sides);
+    return calls(desk)
+        .importBlotter(
+            BlotterUpload.newBuilder()
+                .setPublisher("far")
+                .setCsv(ByteString.copyFromUtf8(file))
+                .build());
+  }
+
   private static long notices(String id) {
     return calls("bob")
         .listContracts(ContractQuery.newBuilder().addPhases(Phase.FAILED).build())

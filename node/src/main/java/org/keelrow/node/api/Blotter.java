@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
@@ -61,6 +63,7 @@ final class Blotter {
   /** The row at which the last pass had sent all that it may, and at which the next one begins. */
   private String resumeAt = "";
 
+  private boolean anyClosed;
   private boolean noticesOpen;
   private long lastEvent;
   private long restUntilNanos = System.nanoTime();
@@ -78,8 +81,12 @@ final class Blotter {
     if (!upload.getDryRun()) {
       awaitEarlierCommands();
     }
-    TradeImport change =
-        new TradeImport(new TradeFile(account, names, upload), matching(), this::saved);
+    TradeFile file = new TradeFile(account, names, upload);
+    TradeImport change = new TradeImport(file, matching(), this::saved, Set.of());
+    Set<String> running = runningAmong(change.cancellations());
+    if (!running.isEmpty()) {
+      change = new TradeImport(file, matching(), this::saved, running);
+    }
     if (change.mayBeSaved()) {
       check.accept(change);
       change.tradeIds().forEach(pace::forget);
@@ -88,6 +95,17 @@ final class Blotter {
       save(change.changes());
     }
     return change.receipt();
+  }
+
+  private Set<String> runningAmong(List<TradeNote> notes) {
+    if (notes.isEmpty()) {
+      return Set.of();
+    }
+    var contracts = new RowContracts(host.views(account), notes, _ -> {});
+    return notes.stream()
+        .filter(contracts::isRunning)
+        .map(TradeNote::id)
+        .collect(Collectors.toSet());
   }
 
   synchronized BlotterRow cancel(String id) {
@@ -143,7 +161,7 @@ final class Blotter {
     if (lastExpired != null && !matching().isOver(lastExpired)) {
       dueAt = 0;
     }
-    if (dueAt == Long.MAX_VALUE || System.nanoTime() - restUntilNanos < 0) {
+    if ((dueAt == Long.MAX_VALUE && !anyClosed) || System.nanoTime() - restUntilNanos < 0) {
       return;
     }
     if (host.health().height() >= dueAt || hasNews()) {
@@ -158,9 +176,21 @@ final class Blotter {
     lastEvent = host.lastEvent(account);
     List<Event> news = new ArrayList<>();
     if (lastEvent > after) {
-      host.views(account).events(after, event -> !(NEWS.contains(event.kind()) && news.add(event)));
+      host.views(account).events(after, event -> !(isNews(event) && news.add(event)));
     }
     return !news.isEmpty();
+  }
+
+  /** With no row unfinished, only a person's open under the id of a closed row matters. */
+  private boolean isNews(Event event) {
+    if (dueAt != Long.MAX_VALUE) {
+      return NEWS.contains(event.kind());
+    }
+    ContractView opened =
+        event.kind() == Event.Kind.CONTRACT_OPENED
+            ? host.views(account).contract(event.subject())
+            : null;
+    return opened != null && !opened.reference().isEmpty() && rows.find(opened.reference()) != null;
   }
 
   /** Returns when the next is due. */
@@ -168,17 +198,31 @@ final class Blotter {
     awaitEarlierCommands();
     long began = System.nanoTime();
     lastEvent = host.lastEvent(account);
-    List<TradeNote> unfinished = unfinished();
-    if (unfinished.isEmpty() && !noticesOpen) {
+    List<TradeNote> closed = new ArrayList<>();
+    List<TradeNote> unfinished = unfinished(closed);
+    anyClosed = !closed.isEmpty();
+    boolean idle = unfinished.isEmpty() && !noticesOpen;
+    if (idle) {
       pace.forgetAll();
       refusals.clear();
-      return Long.MAX_VALUE;
+      if (!anyClosed) {
+        return Long.MAX_VALUE;
+      }
     }
     SaleNotices notices = new SaleNotices(account, host.network().params().lease());
-    RowContracts contracts = new RowContracts(host.views(account), unfinished, notices::add);
+    RowContracts contracts =
+        new RowContracts(host.views(account), Iterables.concat(unfinished, closed), notices::add);
     restUntilNanos = System.nanoTime() + REST * (System.nanoTime() - began);
 
     TradeMatching matching = matching();
+    save(
+        closed.stream()
+            .filter(note -> contracts.isRunning(note) && !rows.isReplaced(note))
+            .map(note -> matching.next(note, contracts.of(note)).note())
+            .toList());
+    if (idle) {
+      return Long.MAX_VALUE;
+    }
     long height = matching.clock().height();
     long next = Math.min(height + host.network().params().lease() / 2, withdraw(notices, height));
     List<TradeNote> changed = new ArrayList<>();
@@ -271,8 +315,12 @@ final class Blotter {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** In their turn, so that a pass which stops short leaves none out for good. */
-  private List<TradeNote> unfinished() {
+  /**
+   * In their turn, so that a pass which stops short leaves none out for good.
+   *
+   * @param closed gets the finished rows that have not opened
+   */
+  private List<TradeNote> unfinished(List<TradeNote> closed) {
     List<TradeNote> notes = new ArrayList<>();
     List<TradeNote> before = new ArrayList<>();
     TradeMatching matching = matching();
@@ -287,6 +335,9 @@ final class Blotter {
               }
               if (!matching.isFinished(note)) {
                 return notes.add(note);
+              }
+              if (note.isClosed()) {
+                closed.add(note);
               }
               watchIfExpired(note);
               return true;

@@ -18,7 +18,7 @@ final class RowContracts {
   private final Map<String, Hash> rivals = new HashMap<>();
 
   /** Reads the party's whole book, and shows each contract to the onlooker too. */
-  RowContracts(Views views, List<TradeNote> notes, Consumer<ContractView> onlooker) {
+  RowContracts(Views views, Iterable<TradeNote> notes, Consumer<ContractView> onlooker) {
     ListMultimap<String, TradeNote> rows = ArrayListMultimap.create();
     notes.forEach(note -> rows.put(Labels.key(note.id()), note));
     views.contracts(
@@ -32,6 +32,11 @@ final class RowContracts {
 
   List<ContractView> of(TradeNote note) {
     return byId.get(note.id());
+  }
+
+  /** Whether the row's trade has opened, and has not been settled. */
+  boolean isRunning(TradeNote note) {
+    return of(note).stream().anyMatch(view -> view.isOpened() && view.phase().holdsReference());
   }
 
   /** A contract with another counterparty that holds the row's id, so that the row cannot open. */

@@ -100,6 +100,23 @@ record Trade(
         peer, !buying, index, publisher, period, lots, unit, price, theirCollateral, ownCollateral);
   }
 
+  /** Whether it undoes the other. A reversal may or may not swap the collateral with the side. */
+  boolean reverses(Trade other) {
+    return mirrored().isSameAs(other)
+        || new Trade(
+                peer,
+                !buying,
+                index,
+                publisher,
+                period,
+                lots,
+                unit,
+                price,
+                ownCollateral,
+                theirCollateral)
+            .isSameAs(other);
+  }
+
   /** Empty exactly when the two are the same trade. Both are from this desk's side. */
   List<String> differences(Trade offered, IntFunction<String> nameOf) {
     List<String> found = new ArrayList<>();

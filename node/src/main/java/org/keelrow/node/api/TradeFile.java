@@ -48,9 +48,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
   List<Row> rows() {
     names.optional("publisher", upload.getPublisher());
     try {
-      return Sheet.read(upload.getCsv().toByteArray(), REQUIRED, NUMERIC).stream()
-          .filter(row -> !isTotal(row))
-          .toList();
+      return Sheet.read(upload.getCsv().toByteArray(), REQUIRED, NUMERIC);
     } catch (SheetException e) {
       throw ApiError.invalid(String.valueOf(e.getMessage()));
     }
@@ -81,11 +79,16 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     return new SheetException("line " + row.line() + ": " + detail);
   }
 
-  /** A line of sums has only figures and perhaps a label, where a trade has its names. */
-  private static boolean isTotal(Row row) {
+  /**
+   * A line of sums has only figures and perhaps a label, where a trade has its names. A
+   * cancellation needs only its id, which may have such a word in it.
+   */
+  static boolean isTotal(Row row, TradeKind kind) {
+    String id = row.optional("trade_id");
     return NAMING.stream()
-        .map(row::optional)
-        .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
+            .map(row::optional)
+            .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find())
+        && (id.isEmpty() || TOTAL.matcher(id).matches() || !kind.isCancelled(row));
   }
 
   /** Nothing depends on it, so one that is no clear date is kept as it was written. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +21,24 @@ final class TradeImport {
   private final TradeFile file;
   private final TradeMatching matching;
   private final Function<String, @Nullable TradeNote> saved;
+  private final Set<String> running;
   private final long lifetimeMs;
+  private final List<TradeNote> cancellations = new ArrayList<>();
   private final List<String> tradeIds = new ArrayList<>();
   private final Map<TradeNote, TradeNote> narrowed = new HashMap<>();
   private final List<TradeNote> changes = new ArrayList<>();
   private final BlotterReceipt.Builder receipt = BlotterReceipt.newBuilder();
   private final List<Trade> commitments = new ArrayList<>();
 
-  TradeImport(TradeFile file, TradeMatching matching, Function<String, @Nullable TradeNote> saved) {
+  /**
+   * @param running the ids of rows whose trades have opened, whatever the saved rows say
+   */
+  TradeImport(
+      TradeFile file,
+      TradeMatching matching,
+      Function<String, @Nullable TradeNote> saved,
+      Set<String> running) {
+    this.running = running;
     this.file = file;
     this.matching = matching;
     this.saved = saved;
@@ -66,6 +77,11 @@ final class TradeImport {
     return narrowed;
   }
 
+  /** The rows that the file cancels, also those that were cancelled already. */
+  List<TradeNote> cancellations() {
+    return cancellations;
+  }
+
   Iterable<String> tradeIds() {
     return tradeIds;
   }
@@ -79,7 +95,11 @@ final class TradeImport {
     TradeNote entered = known == null ? written : written.under(known.id());
     TradeNote next = merge(row, known, entered);
     tradeIds.add(next.id());
-    if (known != null && narrows(known, next)) {
+    if (entered.state() == State.CANCELLED) {
+      cancellations.add(next);
+      // An offer may have been made by hand, whatever the row says.
+      narrowed.put(known == null ? next : known, next);
+    } else if (known != null && narrows(known, next)) {
       narrowed.put(known, next);
     }
     if (commits(known, next)) {
@@ -114,16 +134,14 @@ final class TradeImport {
   }
 
   private static boolean narrows(TradeNote known, TradeNote next) {
-    return (next.state() == State.CANCELLED && known.state() != State.CANCELLED)
-        || !known.trade().equals(next.trade())
-        || next.lastHeight() < known.lastHeight();
+    return !known.trade().equals(next.trade()) || next.lastHeight() < known.lastHeight();
   }
 
   /** A new way to write an accent in the index amends a row only if the old one has not worked. */
   private boolean isUnchanged(TradeNote known, Trade entered) {
     return switch (known.state()) {
       case DIFFERS, RETRYING -> known.trade().differences(entered, matching.nameOf()).isEmpty();
-      case CANCELLED -> known.cancelled().stopped().stream().anyMatch(entered::isSameAs);
+      case CANCELLED -> known.stops(entered);
       default -> known.trade().isSameAs(entered);
     };
   }
@@ -158,11 +176,12 @@ final class TradeImport {
   }
 
   /** The row keeps the terms that stood, and also stops those that the file names for its side. */
-  private static TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
-    if (known != null && known.isOpened()) {
+  private TradeNote cancel(Row row, @Nullable TradeNote known, TradeNote entered) {
+    if (running.contains(entered.id()) || (known != null && known.isOpened())) {
       throw TradeFile.problem(
           row,
-          Inputs.quoted(known.id()) + " is cancelled here but already agreed; settle its contract");
+          Inputs.quoted(entered.id())
+              + " is cancelled here but already agreed; settle its contract");
     }
     if (known == null) {
       return entered.cancelled();

@@ -16,6 +16,7 @@ import org.keelrow.protocol.rules.Labels;
 final class TradeKind {
   private static final String OF = "(trade|deal|order|contract|booking|instrument|product|ffa)?";
   private static final String NO = "n|no|false|0|none|n a|na";
+  private static final String FLAG = "(flag)?(yn|yesno)?";
   private static final String TICK = "[✓✔☑✅]";
   private static final String DEAD =
       "cancel(l?ed|lation)?|canc|cxl|cxld|void(ed)?|deleted?|rejected|busted|withdrawn|dead";
@@ -29,13 +30,20 @@ final class TradeKind {
   /** These take back no word at all. */
   private static final Pattern HARMLESS = Pattern.compile("[ ®™" + TICK + "]+");
 
+  /** A heading may give its unit or its choices in brackets. */
+  private static final Pattern ASIDE = Pattern.compile("\\([^()]*\\)|\\[[^\\[\\]]*]");
+
   private static final Predicate<String> BLANK = like("\\p{Pd}?");
   private static final Predicate<String> STATUS =
       like(
-          "(trade|deal|order|contract|booking|row|lifecycle|confirm(ation)?)?(status|state|action)");
-  private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")(flag)?");
+          "(current|latest)?(trade|deal|order|contract|booking|row|lifecycle|confirm(ation)?)?"
+              + "(status|state|action)(code|flag|name|text|desc(ription)?)?");
+  private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")" + FLAG);
   private static final Predicate<String> SAYS_DEAD = like(DEAD);
   private static final Predicate<String> SAYS_YES = like("y|yes|true|1|x|" + TICK + "|" + DEAD);
+
+  private static final String UNSURE =
+      "may mean that the trade is cancelled; say which in a column called status, and rename this one";
 
   /** In a column with such a name, a cell must be empty or one of the usual ones. */
   private record Rule(Predicate<String> column, Predicate<String> usual, String complaint) {}
@@ -50,8 +58,11 @@ final class TradeKind {
                       + DEAD),
               "is not a live trade's status, such as live or confirmed, nor cancelled"),
           new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
+          new Rule(like(".*(status|state).*").and(STATUS.negate()), SAYS_DEAD.negate(), UNSURE),
           new Rule(
-              like("(is)?(live|active)(flag)?"),
+              like(".*(cancell?ed|voided|deleted).*").and(DEAD_FLAG.negate()), like(NO), UNSURE),
+          new Rule(
+              like("(is)?(live|active)" + FLAG),
               like("y|yes|true|1|x|" + TICK),
               "says that it is not live"),
           new Rule(
@@ -94,6 +105,9 @@ final class TradeKind {
   /** Throws a {@link SheetException} unless the row is a dollar forward, live or cancelled. */
   void check(Row row) {
     for (Checked check : checks) {
+      if (check.rule.complaint.equals(UNSURE) && isCancelled(row)) {
+        continue;
+      }
       String cell = row.optional(check.column);
       String words = words(cell);
       if (!BLANK.test(cell) && !check.rule.usual.test(words)) {
@@ -106,15 +120,20 @@ final class TradeKind {
     }
   }
 
+  /** Where cells may have shifted, only a word cancels, since a 1 or an x could be any column's. */
   boolean isCancelled(Row row) {
+    Predicate<String> yes = row.fitsHeader() ? SAYS_YES : SAYS_DEAD;
     return statuses.stream().anyMatch(column -> SAYS_DEAD.test(words(row.optional(column))))
-        || deadFlags.stream().anyMatch(column -> SAYS_YES.test(words(row.optional(column))));
+        || deadFlags.stream().anyMatch(column -> yes.test(words(row.optional(column))));
   }
 
   private static List<String> named(List<String> columns, Predicate<String> name) {
-    return columns.stream()
-        .filter(column -> name.test(words(column).replaceAll("[ \\p{So}\\p{Sc}]", "")))
-        .toList();
+    return columns.stream().filter(column -> name.test(heading(column))).toList();
+  }
+
+  private static String heading(String column) {
+    String bare = words(ASIDE.matcher(column).replaceAll(" "));
+    return (bare.isEmpty() ? words(column) : bare).replaceAll("[ \\p{So}\\p{Sc}]", "");
   }
 
   /** Cut short, since a pattern's repeats use the stack. */

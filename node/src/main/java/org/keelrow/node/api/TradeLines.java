@@ -58,8 +58,9 @@ final class TradeLines {
 
   TradeLines(TradeFile file, Function<String, @Nullable TradeNote> saved) {
     this.saved = saved;
-    rows = file.rows();
-    TradeKind kind = new TradeKind(rows.isEmpty() ? List.of() : rows.getFirst().columns());
+    List<Row> all = file.rows();
+    TradeKind kind = new TradeKind(all.isEmpty() ? List.of() : all.getFirst().columns());
+    rows = all.stream().filter(row -> !TradeFile.isTotal(row, kind)).toList();
     for (Row row : rows) {
       Line line = read(file, kind, row);
       lines.put(row, line);

@@ -95,7 +95,8 @@ record TradeNote(
   }
 
   TradeNote standingAs(TradeNote known) {
-    return standing(known.pricedAt, known.until).stopping(known.stopped);
+    return new TradeNote(
+        id, date, book, trade, state, contract, detail, known.until, known.pricedAt, known.stopped);
   }
 
   /** With the date and the book of a line. */
@@ -130,6 +131,15 @@ record TradeNote(
         spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped);
   }
 
+  /**
+   * Whether these terms are no amendment of a cancelled row. One that was never entered as live may
+   * have come from a reversal.
+   */
+  boolean stops(Trade terms) {
+    return cancelled().stopped.stream()
+        .anyMatch(one -> one.isSameAs(terms) || (until == 0 && one.reverses(terms)));
+  }
+
   TradeNote on(Trade terms) {
     return new TradeNote(id, date, book, terms, state, contract, detail, until, pricedAt, stopped);
   }
@@ -142,6 +152,11 @@ record TradeNote(
   /** Whether its contract has opened, so that the row can no longer be changed. */
   boolean isOpened() {
     return state == State.OPENED || state == State.OPENED_DIFFERENTLY;
+  }
+
+  /** Whether it has stopped, so that only a person can still open its trade. */
+  boolean isClosed() {
+    return state == State.CANCELLED || state == State.EXPIRED;
   }
 
   /** Whether it is a sale with no contract under way, which only an offer can move on. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -333,6 +334,45 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aReversalThatComesFirstStopsTheTradeThatItReverses() {
+    String reversal =
+        HEADER.strip() + ",status\n" + GOOD.strip().replace("buy", "sell") + ",void\n";
+    TradeNote row = imported(upload(reversal), null, 0);
+    for (String live : List.of(GOOD, GOOD.replace("900,800", "800,900"))) {
+      assertThat(changeBy(upload(HEADER + live), row, 0).changes()).isEmpty();
+    }
+  }
+
+  @Test
+  void aCancellationIsReadUnderAnyUsualHeadingAndIsNeverALineOfTotals() {
+    for (String cell :
+        List.of("Cancelled (Y/N):Y", "Current Status:Cancelled", "Status Code:CXL")) {
+      assertThat(receiptWith(cell, GOOD).getCancelled()).as(cell).isEqualTo(1);
+    }
+    for (String cell :
+        List.of(
+            "Strike (USD):2100", "Currency (ISO):EUR", "Broker Status:void", "Cancelled By:ann")) {
+      assertThat(receiptWith(cell, GOOD).getBad()).as(cell).isEqualTo(1);
+    }
+    String both = GOOD.strip().replace("T1", "TOTAL-1") + ",live\nTOTAL-1,,,,,,,,,,";
+    assertThat(receiptWith("status:cancelled", both).getCancelled()).isEqualTo(1);
+  }
+
+  @Test
+  void aFigureThatSlipsIntoTheColumnOfCancellationsCancelsNothing() {
+    String file =
+        HEADER.strip() + ",version,cancelled\n" + GOOD.strip().replace("900", "1,900") + ",1,0\n";
+    TradeImport change = changeBy(upload(file), imported(upload(HEADER + GOOD), null, 0), 0);
+    assertThat(change.receipt().getBad()).isEqualTo(1);
+    assertThat(change.changes()).isEmpty();
+  }
+
+  private BlotterReceipt receiptWith(String headingAndCell, String line) {
+    String file = HEADER.strip() + "," + headingAndCell.replace(":", "\n" + line.strip() + ",");
+    return changeBy(upload(file), null, 0).receipt();
+  }
+
+  @Test
   void noLineOfAnIdIsEnteredIfAnotherContradictsIt() {
     for (String price : List.of("24.60", "n/a")) {
       var file = upload(HEADER + GOOD + GOOD.replace("24.55", price)).setSkipBadRows(true);
@@ -346,7 +386,7 @@ class BlotterImportTest extends ScriptedApiTestBase {
 
   private TradeImport changeBy(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
     TradeFile file = new TradeFile(0, new Names(host.directory()), upload.build());
-    return new TradeImport(file, after(hours), id -> id.equals("T1") ? known : null);
+    return new TradeImport(file, after(hours), id -> id.equals("T1") ? known : null, Set.of());
   }
 
   private TradeNote imported(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
