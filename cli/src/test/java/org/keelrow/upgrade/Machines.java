@@ -90,11 +90,19 @@ final class Machines implements AutoCloseable {
     done(next, "restart " + node.name() + " --dir " + siteOf(node).folder());
   }
 
-  /** What {@code down} does, but at one moment on all machines that have a replica. */
+  /**
+   * What {@code down} does, but at one moment on all machines that have a replica. A machine may
+   * stop its other processes first, so the replicas are told directly.
+   */
   void stopReplicasMachines() {
     List<ProcessHandle> supervisors =
         homes("ledger").stream().map(home -> RunLock.holder(siteOf(home)).orElseThrow()).toList();
+    List<ProcessHandle> replicas =
+        homes("ledger").stream()
+            .map(home -> RunLock.process(siteOf(home), home).orElseThrow())
+            .toList();
     supervisors.forEach(ProcessHandle::destroy);
+    replicas.forEach(ProcessHandle::destroy);
     supervisors.forEach(supervisor -> supervisor.onExit().join());
   }
 

@@ -122,10 +122,7 @@ public final class UpgradeCheck {
     machines.startReplicasMachines();
     tradeIn(isFromFirstEdition ? List.of("mark", "pay", "open balance", "settle") : EVERYTHING);
     assertThat(trading.hasHeard("until its operator upgrades it")).isEqualTo(isFromFirstEdition);
-    // Those of later releases are so small that the whole exit is in blocks before the stop.
-    if (isFromFirstEdition) {
-      assertThat(disputes.handOffs(stopped, Long.MAX_VALUE)).as("hand-offs after it").isPositive();
-    }
+    assertThat(disputes.handOffs(stopped, Long.MAX_VALUE)).as("hand-offs after it").isPositive();
 
     trading.stage = "4 edition 2";
     disputes.prepare(stale.get(3)).run();
