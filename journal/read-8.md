@@ -8,10 +8,12 @@
 **Cause.** `Placement` gave out 55% of a host's memory by fixed weights, whatever each process needs.
 
 **Fix.** A replica that is alone gets up to 75% of its host, as far as 3 GB, since it has no RocksDB. A keeper gets 768 MB first, if the nodes beside it keep
-512 MB each and no replica shares the host. So twelve or more default hosts get what the manual asks for. On fewer, a replica shares 4 GiB with a keeper and a
+512 MB each and no replica shares the host. Replicas get small hosts to themselves as soon as four others remain. So seven or more default hosts get what the manual asks for. On fewer, a replica shares 4 GiB with a keeper and a
 node, and those heaps do not fit. `plan` then says which is short, and the manual no longer says that any four such hosts will do.
 
-**Test.** `PlacementTest.hostsOfTheUsualSizeGetTheHeapsThatAMassExitNeeds`. That class's limit of 2,400 MB a host now leaves out a replica that is alone, whose
-heap the new test fixes.
+**Test.** `PlacementTest.hostsOfTheUsualSizeGetTheHeapsThatAMassExitNeeds`.
 
-**Cost.** A node beside a keeper has up to a few hundred MB less. Folders that were planned earlier keep their `jvm.toml`.
+**What is left.** Four to six hosts of 4 GiB have no such plan. A node and its keepers take four hosts, so some replica must share one, and its 3,072 MB
+and a keeper's 768 MB leave 256 MB for the JVMs, RocksDB and the system. `theFewestHostsOfTheUsualSizeGetThoseHeapsToo` is expected to fail.
+
+**Cost.** A node beside a keeper has up to a few hundred MB less. On seven to eleven small hosts, nodes and keepers have three hosts fewer. Folders that were planned earlier keep their `jvm.toml`.

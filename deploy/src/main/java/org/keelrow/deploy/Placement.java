@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -25,7 +26,10 @@ public final class Placement {
   /** A node's own machine and those of its three keepers. */
   private static final int FEWEST_MACHINES = 4;
 
-  /** With this many machines for each replica, the replicas have theirs to themselves. */
+  /**
+   * With this many machines for each replica, the replicas have theirs to themselves. On small
+   * machines they have that as soon as enough others remain.
+   */
   private static final int MACHINES_PER_LONE_REPLICA = 4;
 
   /** The rest is for RocksDB, network buffers, the JVMs themselves and the page cache. */
@@ -114,6 +118,9 @@ public final class Placement {
 
   /** The machines that run keepers and nodes. */
   public static List<Machine> working(List<Machine> all, int replicas) {
+    if (replicas != 3 && replicas != 5) {
+      throw new DeployException("A ledger on several machines has 3 or 5 replicas.");
+    }
     int fewest = Math.max(FEWEST_MACHINES, replicas);
     if (all.size() < fewest) {
       throw new DeployException(
@@ -123,9 +130,16 @@ public final class Placement {
     if (all.stream().map(Machine::name).distinct().count() < all.size()) {
       throw new DeployException("A machine is listed twice.");
     }
-    return all.size() >= MACHINES_PER_LONE_REPLICA * replicas
-        ? all.subList(replicas, all.size())
-        : all;
+    boolean alone =
+        all.size() >= MACHINES_PER_LONE_REPLICA * replicas
+            || (all.size() >= replicas + FEWEST_MACHINES
+                && all.subList(0, replicas).stream().anyMatch(Placement::isTooSmallToShare));
+    return alone ? all.subList(replicas, all.size()) : all;
+  }
+
+  private static boolean isTooSmallToShare(Machine machine) {
+    List<Seat> oneOfEach = Stream.of(Kind.values()).map(kind -> new Seat("", kind)).toList();
+    return heapMb(machine, oneOfEach, Kind.REPLICA) < REPLICA_HEAP_MB;
   }
 
   public List<Server> replicas() {

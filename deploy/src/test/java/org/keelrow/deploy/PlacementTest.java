@@ -1,5 +1,7 @@
 package org.keelrow.deploy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -59,17 +61,34 @@ class PlacementTest {
     nodes.forEach(node -> servers.add(node.server()));
     assertThat(servers).extracting(Server::address).doesNotHaveDuplicates();
     assertThat(servers.stream().collect(groupingBy(server -> server.address().host())).values())
-        .filteredOn(share -> !placement.replicas().containsAll(share))
         .allMatch(
-            share -> share.stream().mapToInt(server -> server.resources().heapMb()).sum() < 2400);
+            share ->
+                share.stream().mapToInt(server -> server.resources().heapMb()).sum()
+                    <= (placement.replicas().containsAll(share) ? 3072 : 2399));
   }
 
   @ParameterizedTest
-  @CsvSource({"12,3,6", "100,29,68", "1000,200,797"})
+  @CsvSource({"7,2,2", "11,4,4", "12,3,6", "100,29,68", "1000,200,797"})
   void hostsOfTheUsualSizeGetTheHeapsThatAMassExitNeeds(int machines, int hubs, int traders) {
     Placement placement = place(machines, 3, hubs, traders);
     assertThat(placement.replicas()).allMatch(replica -> replica.resources().heapMb() == 3072);
     assertThat(placement.keepers()).allMatch(keeper -> keeper.resources().heapMb() >= 768);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica's heap and a keeper's do not fit in 4 GiB beside a node",
+      withExceptions = AssertionError.class)
+  void theFewestHostsOfTheUsualSizeGetThoseHeapsToo() {
+    hostsOfTheUsualSizeGetTheHeapsThatAMassExitNeeds(4, 2, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1, 2, 4})
+  void refusesOtherNumbersOfReplicas(int replicas) {
+    assertThatThrownBy(() -> place(4, replicas, 1, 2))
+        .isInstanceOf(DeployException.class)
+        .hasMessageContaining("3 or 5 replicas");
   }
 
   @ParameterizedTest
