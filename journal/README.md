@@ -161,6 +161,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [admin-6](admin-6.md): A repeated `keeper replace` printed no `keeper serve` lines.
 - [again-1](again-1.md): Trust opened a forward whose cut-off left out most of its dates.
 - [again-2](again-2.md): An upgrade told of a strip's waiting month twice.
+- [audit-4](audit-4.md): A hub was promised its loan back too early while the lease was installed.
+- [audit-5](audit-5.md): The totals left out the reserve of a lease that was being recovered.
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
@@ -207,7 +209,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [disagreements](disagreements.md): Where the documents of 0.5.0 disagreed.
 - [ends-1](ends-1.md): With the archive lost, past days looked empty.
 - [ends-2](ends-2.md): A transfer was netted with a pot's payout in the same block.
-- [ends-3](ends-3.md): Money that arrives while a node is off is booked at its next start (open).
+- [ends-3](ends-3.md): Money that arrived while a node was off was booked at its next start.
 - [ends-4](ends-4.md): A locale's digits hid a keeper's log.
 - [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
 - [ends-6](ends-6.md): One flipped bit in the archive stopped every statement.
@@ -236,6 +238,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [last-2](last-2.md): Trust settled a forward at values that it could never count.
 - [last-3](last-3.md): An expired duplicate stood for a row that had been cancelled.
 - [last-4](last-4.md): A cancellation on amended terms did not stop a live line with those terms.
+- [lead-replicas](lead-replicas.md): Lead-replicas: `plan` printed a stack trace for a wrong number of replicas.
 - [ops-1](ops-1.md): A change of identity rolled a node back.
 - [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.
 - [ops-3](ops-3.md): A node whose parties were listed under another identity said that it was ready.

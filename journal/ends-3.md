@@ -1,12 +1,21 @@
-# ends-3: money that arrives while a node is off is booked at its next start (open)
+# ends-3: money that arrived while a node was off was booked at its next start
 
 **Found by** a model that tested that part of 0.5.0.
 
 **How it showed.** Two transfers and a payout of 7 January became two rows of 8 January, so the two ends booked one gain on different days.
 
-**Cause.** A start takes a snapshot. Its statuses have sums, and not the blocks in which money moved.
+**Cause.** A start takes a snapshot. Its statuses have sums, and not the blocks in which money moved. A pot's gain was also booked only by a party
+with a fresh view, so a paused node dated it late although it got every block.
 
-**State.** It is open, for lack of time, and I tried no fix. The replicas keep only their latest snapshot and the log since then, so a node cannot ask for what it
-missed. A fix needs the ledger to keep each account's movements with their heights, which is a new format and a new edition.
+**Fix.** Replicas keep each account's latest postings (`Postings`), which are its balance, channels and payouts in each block. They are notes in a
+snapshot, outside the compared state, so I was wrong at first to think that this needs an edition. With every snapshot, a node asks for the postings
+after each party's last event, and the party books them in order (`MissedBlocks`). Only the events' dates go back, and the party decides nothing by an
+old block. An end also books a block's payouts before it takes the next.
 
-**Test.** `ReportsTest.moneyThatArrivesWhileANodeIsOffIsDatedByItsOwnBlock` shows it, and is expected to fail.
+**Tests.** Four cases in `ReportsTest`, and `PostingsTest`, `PostingsAtReplicasTest` and `MissedBlocksOnNetworkTest`. In every schedule, the simulator
+now checks that a party's events add up to its ledger balance at the end of each block.
+
+**Cost.** A replica uses up to a sixteenth of its heap for postings, and its snapshots grow by as much. A start takes one more request to the ledger.
+
+**What is left.** Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known. What a stale close
+failed to pay is booked when the party finds that out. A hub that is paused, and gets no snapshot, books a closed channel's interest when it goes on.

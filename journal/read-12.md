@@ -10,8 +10,10 @@
 In the second, A and B confirmed a block that had not reached C, and B then came back on a copy of its disk from just before. B's disk and all that C
 knows are the same in both. If B and C go on in the first, they also go on in the second, and lose a confirmed block to one bad disk.
 
-C can rule the second out only if it has been the leader throughout, since it then knows every entry. It cannot learn that from B, whose old disk
-may have forgotten a vote for A, but it could from unbroken contact with B or A. I did not try that partial remedy. Five replicas do not have the problem.
+I had thought that C could rule the second out if it had led throughout. It cannot. While B seems to be restarting, C hears nobody, which is also
+what it hears while it is cut off and A and B elect a leader. B could promise never to go on with A alone, but a ledger whose A comes back as C is cut
+off would then stop with a majority running. So three replicas must either stop in one of these cases or lose a block in the other, and they stop. Five
+replicas do not have the problem.
 
 **Test.** `ReplicatedLogTest.aRestartBesideADeadReplicaDoesNotStopTheLog` is expected to fail. `aBadDiskAndALaggardCannotOutvoteTheOnlyCopy` is the
 second history.

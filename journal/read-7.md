@@ -9,8 +9,11 @@
 **Fix.** A follower now says which edition it can read, and one that does not counts as having the first. `Upgrades` asks every replica for its
 `Followers`, and refuses a higher edition while any lacks it.
 
-**Test.** `UpgradeTest.theRulesStayWhileAFollowerOfAnEarlierReleaseIsConnected`.
+That left out a node that was down. So a new edition also needs every node that the ledger lists to have followed some replica with this release, since
+that replica started. The refusal names the parties of those that have not. A node may be gone for good, so `--without-absent` goes on without them.
+
+**Tests.** `UpgradeTest.theRulesStayWhileAFollowerOfAnEarlierReleaseIsConnected` and `theRulesStayWhileAListedNodeOfAnEarlierReleaseIsDown`. The second
+replaces a test whose absent follower was no listed node. To remember every such follower would let one old client's visit bar the upgrade.
 
 **Cost.** Any old client that can reach a replica holds up a new edition, and the refusal names it. A follower of 0.5.0 counts as old, though it can
-read edition 2. An old node that is not connected at that moment is not seen, and cannot follow until it is upgraded.
-`UpgradeTest.theRulesStayWhileAFollowerOfAnEarlierReleaseIsDown` shows that, and is expected to fail.
+read edition 2. A keeper is not listed, so an old one that is down is not seen. Keepers are the first step of an upgrade.

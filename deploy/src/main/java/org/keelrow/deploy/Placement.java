@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.deploy.Blueprint.Node;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;

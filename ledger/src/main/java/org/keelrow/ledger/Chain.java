@@ -1,6 +1,7 @@
 package org.keelrow.ledger;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.Receipt;
 import org.keelrow.ledger.feed.Feed;
 import org.keelrow.ledger.raft.Machine;
+import org.keelrow.ledger.wire.Request;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Genesis;
@@ -21,10 +23,12 @@ import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.ledger.Checked;
 import org.keelrow.protocol.ledger.Image;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.ledger.Postings;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.RuleBook;
 import org.slf4j.Logger;
@@ -33,6 +37,7 @@ import org.slf4j.LoggerFactory;
 /** The pure {@link Ledger}, driven by the log and shared with the threads that read it. */
 final class Chain implements Machine<Chain.Applied> {
   private static final Logger LOG = LoggerFactory.getLogger(Chain.class);
+  private static final int ENOUGH_REPLY_BYTES = 1 << 20;
 
   /**
    * What an entry gave.
@@ -49,6 +54,9 @@ final class Chain implements Machine<Chain.Applied> {
 
   /** Fair, so that a run of readers cannot hold up a block. */
   private final ReentrantLock lock = new ReentrantLock(true);
+
+  /** Guarded by the lock. */
+  private final Postings postings = new Postings(Runtime.getRuntime().maxMemory() / 16);
 
   private volatile Ledger ledger;
 
@@ -72,7 +80,8 @@ final class Chain implements Machine<Chain.Applied> {
       case Entry.Tick(long height, int ration, boolean packsHandOffs, long epochMs) -> {
         if (height == ledger.height() + 1) {
           ticker.blockMade(System.nanoTime());
-          outcome.put(feed.add(locked(state -> state.nextBlock(epochMs, ration, packsHandOffs))));
+          outcome.put(
+              feed.add(locked(state -> posted(state.nextBlock(epochMs, ration, packsHandOffs)))));
         }
       }
       case Entry.Adopt(Edition edition) -> {
@@ -93,6 +102,30 @@ final class Chain implements Machine<Chain.Applied> {
   @Override
   public void agreed(Applied result) {
     feed.release(result.height());
+  }
+
+  private Block posted(Block block) {
+    postings.add(block);
+    return block;
+  }
+
+  /** The reply to that request. The caller holds the lock. */
+  Writable postings(Request.AskPostings request) {
+    List<List<Blob>> found = new ArrayList<>();
+    long bytes = 0;
+    for (Request.AskPostings.After wanted : request.accounts()) {
+      if (bytes < ENOUGH_REPLY_BYTES) {
+        found.add(postings.after(wanted.account(), wanted.height()));
+        bytes += found.getLast().stream().mapToLong(posting -> posting.bytes().length).sum();
+      }
+    }
+    return out -> {
+      out.count(found.size());
+      for (List<Blob> own : found) {
+        out.count(own.size());
+        own.forEach(posting -> out.raw(posting.bytes()));
+      }
+    };
   }
 
   private Receipt offer(Blob checked) {
@@ -135,7 +168,13 @@ final class Chain implements Machine<Chain.Applied> {
   @Override
   public Frozen freeze() {
     Image image = locked(Ledger::image);
+    Consumer<Consumer<byte[]>> posted = locked(_ -> postings.freeze());
     return new Frozen() {
+      @Override
+      public void writeNotes(Consumer<byte[]> notes) {
+        posted.accept(notes);
+      }
+
       @Override
       public void write(Consumer<byte[]> chunks) {
         image.write(chunks);
@@ -152,5 +191,15 @@ final class Chain implements Machine<Chain.Applied> {
   public void restore(Iterator<byte[]> chunks) {
     ledger = Ledger.read(genesis, Ed25519.SCHEME, book, chunks);
     feed.skipTo(ledger.height());
+  }
+
+  @Override
+  public void restoreNotes(Iterator<byte[]> notes) {
+    lock.lock();
+    try {
+      postings.restore(notes);
+    } finally {
+      lock.unlock();
+    }
   }
 }

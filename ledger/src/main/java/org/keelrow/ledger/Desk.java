@@ -82,12 +82,13 @@ final class Desk implements AutoCloseable {
       case Request.Describe _ -> CompletableFuture.completedFuture(state());
       case Request.AskEditions _ -> CompletableFuture.completedFuture(chain.editions());
       case Request.AskSeats _ -> probe().thenApply(_ -> seats.get());
-      case Request.Upgrade _ -> upgrades.upgrade();
+      case Request.Upgrade(boolean withoutAbsent) -> upgrades.upgrade(withoutAbsent);
       case Request.Probe _ -> probe();
       case Request.AskTime _ ->
           CompletableFuture.<Writable>completedFuture(out -> out.i64(System.currentTimeMillis()));
       case Request.Survey _ -> read(this::overview);
       case Request.AddUp _ -> read(this::holdings);
+      case Request.AskPostings asked -> read(_ -> chain.postings(asked));
       case Request.AskSizes _ ->
           read(ledger -> new BlockSizes(ledger.height(), ledger.recentBytes()));
       case Request.LookUp(Subject subject) ->
@@ -96,11 +97,8 @@ final class Desk implements AutoCloseable {
                 Held held = find(ledger, subject);
                 return out -> out.maybe(held);
               });
-      case Request.AskFollowers(int edition) -> {
-        List<String> names = followers().lacking(edition);
-        yield CompletableFuture.<Writable>completedFuture(
-            out -> names.forEach(out.count(names.size())::text));
-      }
+      case Request.AskFollowers(int edition) ->
+          CompletableFuture.completedFuture(followers().report(edition));
       case Request.Follow _, Request.CheckedFollow _, Request.Collect _, Request.Return _ ->
           throw new IllegalArgumentException("this request belongs to its connection");
     };

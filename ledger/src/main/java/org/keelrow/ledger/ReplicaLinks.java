@@ -93,12 +93,9 @@ final class ReplicaLinks implements Peers {
         .call(new Request.AskEditions(), Editions::read, CALL_LIMIT);
   }
 
-  CompletableFuture<List<String>> followersLacking(int seat, int edition) {
+  CompletableFuture<Followers.Report> followersAt(int seat, int edition) {
     return Objects.requireNonNull(others.get(seat))
-        .call(
-            new Request.AskFollowers(edition),
-            in -> in.list(Followers.MOST_NAMED, name -> name.text(Frames.MAX_CLIENT_BYTES)),
-            CALL_LIMIT);
+        .call(new Request.AskFollowers(edition), Followers.Report::read, CALL_LIMIT);
   }
 
   /** Asks what a client asks to learn whether a replica can serve it. */

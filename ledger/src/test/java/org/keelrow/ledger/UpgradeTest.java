@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
@@ -34,8 +33,11 @@ import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.rules.StandardRules;
 
@@ -72,7 +74,7 @@ class UpgradeTest {
       assertThat(net.client.editions(0).get()).contains(new Editions(Edition.FIRST, FULL.latest()));
       assertThat(problems(net, 0)).map(Problem::cause).contains("old_edition");
 
-      assertThatThrownBy(net.client.upgrade()::get).hasMessageContaining("only the operator");
+      assertThatThrownBy(net.client.upgrade(false)::get).hasMessageContaining("only the operator");
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 has only edition 2,");
       requireNonNull(servers.remove(2)).close();
       assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("replica 2 does not say");
@@ -126,24 +128,39 @@ class UpgradeTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "read-7: a replica knows only the followers that are connected to it now",
-      withExceptions = AssertionError.class)
-  void theRulesStayWhileAFollowerOfAnEarlierReleaseIsDown() throws Exception {
+  @ParameterizedTest(name = "the operator goes on without it: {0}")
+  @ValueSource(booleans = {true, false})
+  void theRulesStayWhileAListedNodeOfAnEarlierReleaseIsDown(boolean without) throws Exception {
     try (TestNetwork net = stored()) {
       for (int seat = 0; seat < 3; seat++) {
         start(net, seat, FULL);
       }
       net.settle();
-      try (var old = new Caller(net.transport, net.seats.get(2), net.network.id())) {
-        Await.until("it connects", old::isConnected);
-        old.call(new Request.Follow(List.of(), null), BlockPart::read, Duration.ofMinutes(1)).get();
+      Hash node = In.decode(net.transport.identity().fingerprint().bytes(), Hash::read);
+      var listed = new Profile("party-1", "127.0.0.1:1", node, null);
+      var recorder = new Recorder();
+      try (var another = new Transport(Identity.generate(), null, 1);
+          var watching = new LedgerClient(another, net.seats, net.network)) {
+        watching.followAll(recorder);
+        net.client.submit(net.tx(1, new Item.Publish(1, listed))).get();
+        Await.until(
+            "the listing",
+            () ->
+                recorder.statuses(Status.Listing.class).stream()
+                    .anyMatch(listing -> listing.profile().equals(listed)));
       }
-      start(net, 2, FULL); // The connection has then ended at the replica's side too.
-      net.settle();
 
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release");
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release: party-1.");
+      assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
+
+      if (!without) {
+        try (LedgerClient upgraded = net.clientOf(2)) {
+          var back = new Recorder();
+          upgraded.followAll(back);
+          back.awaitCurrent();
+        }
+      }
+      assertThat(upgrade(net, without).edition()).isEqualTo(FULL.latest());
     }
   }
 
@@ -177,9 +194,13 @@ class UpgradeTest {
   }
 
   private static Status.Rules upgrade(TestNetwork net) throws Exception {
+    return upgrade(net, false);
+  }
+
+  private static Status.Rules upgrade(TestNetwork net, boolean withoutAbsent) throws Exception {
     try (var operator = new Transport(Identity.read(net.config(0).identity()), null, 1);
         var client = new LedgerClient(operator, List.of(net.seats.get(0)), net.network)) {
-      return client.upgrade().get();
+      return client.upgrade(withoutAbsent).get();
     }
   }
 

@@ -24,6 +24,7 @@ import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -46,6 +47,7 @@ final class LedgerFeed implements Follower {
   private final List<Shard> shards;
   private final Sentry sentry;
   private final Bookmarks bookmarks;
+  private final MissedPostings postings;
   private final BiFunction<Integer, Signer, Setup> setups;
   private final Map<Integer, Shard> hosted;
 
@@ -76,6 +78,7 @@ final class LedgerFeed implements Follower {
       Store store,
       Sentry sentry,
       Bookmarks bookmarks,
+      MissedPostings postings,
       Map<Blob, Signer> signers,
       BiFunction<Integer, Signer, Setup> setups) {
     this.self = self;
@@ -87,6 +90,7 @@ final class LedgerFeed implements Follower {
     this.first = new StartingSnapshot(store, directory, followed::contains);
     this.sentry = sentry;
     this.bookmarks = bookmarks;
+    this.postings = postings;
     this.unhosted = new HashMap<>(signers);
     this.setups = setups;
   }
@@ -235,18 +239,23 @@ final class LedgerFeed implements Follower {
       }
     }
     boolean hasFixings = block.statuses().stream().anyMatch(Status.Fixing.class::isInstance);
-    Stream.concat(
-            hosted.keySet().stream(),
-            starting.values().stream().flatMap(List::stream).map(Setup::account))
+    List<Setup> loading = starting.values().stream().flatMap(List::stream).toList();
+    Stream.concat(hosted.keySet().stream(), loading.stream().map(Setup::account))
         .filter(account -> hasFixings || byAccount.containsKey(account))
         .findFirst()
         .ifPresent(bookmarks::save);
     try {
+      Map<Integer, List<Posting>> missed =
+          block.snapshot() ? postings.of(hosted.keySet(), height, loading) : Map.of();
       CompletableFuture.allOf(
               shards.stream()
                   .map(
                       s ->
-                          s.onBlock(block.height(), byAccount, starting.getOrDefault(s, List.of())))
+                          s.onBlock(
+                              block.height(),
+                              byAccount,
+                              missed,
+                              starting.getOrDefault(s, List.of())))
                   .toArray(CompletableFuture[]::new))
           .get();
     } catch (InterruptedException stopping) {

@@ -134,6 +134,7 @@ public final class Node implements Host, AutoCloseable {
             store,
             new Sentry(store, this::toLedger),
             bookmarks,
+            new MissedPostings(ledger),
             signers,
             (account, signer) ->
                 new Setup(

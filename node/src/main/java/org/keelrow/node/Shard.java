@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.command.Command;
@@ -98,12 +99,15 @@ final class Shard {
 
   /** Loads the new parties, for whom this must be a snapshot, and gives all of them the block. */
   CompletableFuture<Void> onBlock(
-      long height, Map<Integer, List<Status>> byAccount, List<Setup> newParties) {
+      long height,
+      Map<Integer, List<Status>> byAccount,
+      Map<Integer, List<Posting>> missed,
+      List<Setup> newParties) {
     CompletableFuture<Void> given = new CompletableFuture<>();
     post(
         () -> {
           newParties.forEach(engine::load);
-          engine.onBlock(height, byAccount);
+          engine.onBlock(height, byAccount, missed);
           given.complete(null);
         });
     return given;

@@ -3,7 +3,9 @@ package org.keelrow.sim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
@@ -32,6 +34,29 @@ final class Bookkeeping {
     Check.BOOKS_AGREE.that(
         sums.values().stream().allMatch(sum -> sum == 0), "%s is off by %s", host, sums);
     checkStakes(host, events);
+    checkDates(host, events);
+  }
+
+  /** At the end of every block, the events so far add up to what the ledger then held. */
+  private static void checkDates(Host host, List<Event> events) {
+    NavigableMap<Long, Long> booked = new TreeMap<>();
+    long height = 0;
+    long free = 0;
+    for (Event event : events) {
+      Check.BOOKS_AGREE.that(event.height() >= height, "%s goes back to %s", host, event);
+      height = event.height();
+      free += event.channel() == Event.LEDGER ? event.change() : 0;
+      booked.put(height, free);
+    }
+    for (Posting posting : host.postingsAfter(0)) {
+      Map.Entry<Long, Long> then = booked.floorEntry(posting.height());
+      Check.BOOKS_AGREE.that(
+          then == null || posting.balance() == null || posting.balance().free() == then.getValue(),
+          "%s had booked %s by %s",
+          host,
+          then,
+          posting);
+    }
   }
 
   /**

@@ -22,6 +22,7 @@ import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.ledger.Postings;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.StandardRules;
 
@@ -31,6 +32,7 @@ final class Chain {
   private static final int MOST_SUBMISSIONS_A_BLOCK = 20_000;
 
   final Ledger ledger;
+  final Postings postings = new Postings(Long.MAX_VALUE);
   final FixingBook fixings = new FixingBook();
 
   /** As of genesis, for the parties' keys. */
@@ -154,6 +156,7 @@ final class Chain {
           block.statuses().stream().filter(status -> opensRationed(status, block.height())).count()
               >= world.plan.ration();
       mostLastAnswers = Math.max(mostLastAnswers, block.byLane().get(Lane.LAST_ANSWERS.ordinal()));
+      postings.add(block);
       checks.onBlock(block);
       watchers.forEach(watcher -> watcher.accept(block));
     }

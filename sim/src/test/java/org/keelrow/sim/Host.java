@@ -9,6 +9,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Posting;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
@@ -24,6 +26,8 @@ import org.keelrow.rules.StandardRules;
 
 /** One party's machine: it starts and kills the party's process, and holds its fault dials. */
 final class Host {
+  private static final UnaryOperator<Block> NO_BLINKERS = UnaryOperator.identity();
+
   final int account;
   final Keepers keepers;
   final @Nullable Quorum quorum;
@@ -52,7 +56,7 @@ final class Host {
   long feedFrozenUntil;
 
   /** What a cheat lets its own party see of a block. */
-  UnaryOperator<Block> blinkers = UnaryOperator.identity();
+  UnaryOperator<Block> blinkers = NO_BLINKERS;
 
   /** Whether the party's own answers reach the ledger. A cheat keeps them for the last block. */
   boolean answers = true;
@@ -177,6 +181,15 @@ final class Host {
 
   boolean isWorking() {
     return current != null && current.isWorking();
+  }
+
+  /** A cheat's party gets none, since they would show it what its blinkers hide. */
+  List<Posting> postingsAfter(long height) {
+    return blinkers.equals(NO_BLINKERS)
+        ? world.chain.postings.after(account, height).stream()
+            .map(posting -> In.decode(posting.bytes(), Posting::read))
+            .toList()
+        : List.of();
   }
 
   /** The party's saved records. */

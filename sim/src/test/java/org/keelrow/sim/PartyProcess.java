@@ -12,6 +12,7 @@ import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Lane;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.crypto.Signer;
@@ -22,6 +23,7 @@ import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
@@ -110,7 +112,7 @@ final class PartyProcess {
                 host.policy,
                 () -> host.overQuota)
             .reportingTo(host.onBreach));
-    show(snapshot);
+    show(snapshot, Journal.lastHeight(store, host.account).orElse(snapshot.height()));
   }
 
   void kill() {
@@ -162,7 +164,7 @@ final class PartyProcess {
       boolean farBehind = world.clock.now() - made > 2 * Clock.BLOCK && dice.percent(20);
       Block next = farBehind ? snapshot() : host.blinkers.apply(block);
       directory.apply(world.plan.isInARush() ? busy(next) : next);
-      show(next);
+      show(next, height);
     }
   }
 
@@ -176,14 +178,18 @@ final class PartyProcess {
     return host.blinkers.apply(world.chain.ledger.snapshot(List.of(host.account)));
   }
 
-  private void show(Block block) {
+  private void show(Block block, long after) {
+    List<Posting> missed = block.snapshot() ? host.postingsAfter(after) : List.of();
     height = block.height();
     List<Status> own =
         block.statuses().stream()
             .filter(status -> status.accounts().contains(host.account))
             .toList();
     guarded(() -> sentry.onBlock(block, account -> account == host.account));
-    give(_ -> engine.onBlock(block.height(), Map.of(host.account, own)));
+    give(
+        _ ->
+            engine.onBlock(
+                block.height(), Map.of(host.account, own), Map.of(host.account, missed)));
   }
 
   private void turn() {

@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
@@ -12,12 +13,14 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.LedgerCharges;
 import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.crypto.Hash;
@@ -82,21 +85,110 @@ class ReportsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The ledger keeps no history from which a node could date what it missed",
-      withExceptions = AssertionError.class)
   void moneyThatArrivesWhileANodeIsOffIsDatedByItsOwnBlock() {
     world.run(1);
     long after = scene.summary(ALICE).lastEvent();
     world.host(ALICE).kill();
-    world.chain.submitNow(BOB, new Item.Transfer(0, ALICE, 500));
-    world.run(2);
-    long paidBy = world.height();
+    long first = landed(new Item.Transfer(0, ALICE, 500));
+    world.run(WINDOW);
+    long second = landed(new Item.Transfer(1, ALICE, 70));
     world.run(WINDOW);
     world.host(ALICE).start();
     world.run(WINDOW);
+    scene.restart(ALICE);
+    world.run(WINDOW);
 
-    assertThat(ledgerEvents(after).getFirst().height()).isLessThanOrEqualTo(paidBy);
+    assertThat(ledgerEvents(after))
+        .map(Event::height, Event::change)
+        .containsExactly(tuple(first, 500L), tuple(second, 70L));
+  }
+
+  @ParameterizedTest(name = "it is killed: {0}")
+  @ValueSource(booleans = {true, false})
+  void aPotThatPaysAnAbsentEndIsBookedInTheSameBlockAsAtTheOther(boolean killed) {
+    Hash contract = scene.open(LEASE);
+    scene.done(scene.pay(BOB, contract, 25));
+    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    world.run(3 * WINDOW);
+    if (killed) {
+      world.host(ALICE).kill();
+    } else {
+      world.host(ALICE).feedFrozenUntil = world.clock.now() + (LEASE + 2L * WINDOW) * Clock.BLOCK;
+    }
+    world.run(LEASE + 2 * WINDOW);
+    Event theirs = events(BOB, Event.Kind.POT_PAID).getFirst();
+    world.host(ALICE).start();
+    world.run(WINDOW);
+
+    assertThat(events(ALICE, Event.Kind.POT_PAID))
+        .map(Event::height, Event::amount)
+        .containsExactly(tuple(theirs.height(), STAKE + 25));
+    assertThat(ledgerEvents(0))
+        .filteredOn(row -> row.text().equals(Event.FROM_POT))
+        .map(Event::height)
+        .containsExactly(theirs.height());
+  }
+
+  @Test
+  void aChannelThatClosesWhileANodeIsOffIsBookedInItsOwnBlocks() {
+    scene.open(LEASE);
+    world.host(ALICE).kill();
+    scene.done(scene.clients.ask(HUB, new Command.CloseChannel(channel, "")));
+    world.run(8 * WINDOW);
+    world.host(ALICE).start();
+    world.run(WINDOW);
+
+    for (Event.Kind kind : List.of(Event.Kind.CHANNEL_CLOSED, Event.Kind.PROXY_PAID)) {
+      assertThat(events(ALICE, kind))
+          .map(Event::height)
+          .as("%s", kind)
+          .containsExactly(events(HUB, kind).getFirst().height());
+    }
+  }
+
+  @Test
+  void theReserveOfALeaseThatIsBeingRecoveredStaysInTheTotals() {
+    Hash lease = scene.view(ALICE, scene.open(LEASE)).version().lease();
+    world.run(WINDOW);
+    world.host(HUB).kill();
+    scene.done(scene.clients.ask(ALICE, new Command.HandOff(lease)));
+    world.run(2);
+
+    for (int account : List.of(ALICE, PATH.getLast())) {
+      LeaseView view = requireNonNull(world.host(account).views().lease(lease));
+      Summary totals = scene.summary(account);
+      assertThat(view.stage()).isEqualTo(LeaseView.Stage.RECOVERING);
+      assertThat(totals.reserved()).isPositive();
+      assertThat(totals.recovering() + totals.reserved()).isEqualTo(view.locked());
+    }
+  }
+
+  @Test
+  void aHubIsPromisedNoEarlierBlockWhileALeaseIsInstalledThanOnceItIsArmed() {
+    world.run(1);
+    world.host(PATH.getLast()).savesStalledUntil = world.clock.now() + 2 * Clock.BLOCK;
+    Clients.Request open = scene.askToOpen(LEASE);
+    world.run(1);
+    LeaseView installing = world.host(HUB).leases().getFirst();
+    scene.done(open);
+    LeaseView armed = requireNonNull(world.host(HUB).views().lease(installing.address()));
+
+    assertThat(installing.stage()).isEqualTo(LeaseView.Stage.INSTALLING);
+    assertThat(armed.stage()).isEqualTo(LeaseView.Stage.ACTIVE);
+    assertThat(installing.backBy()).isGreaterThanOrEqualTo(armed.backBy());
+  }
+
+  /** Gives the block that took an item of Bob's. */
+  private long landed(Item item) {
+    world.chain.submitNow(BOB, item);
+    world.run(1);
+    return world.height();
+  }
+
+  private List<Event> events(int account, Event.Kind kind) {
+    List<Event> events = new ArrayList<>();
+    world.host(account).views().events(0, events::add);
+    return events.stream().filter(event -> event.kind() == kind).toList();
   }
 
   private long total() {

@@ -64,9 +64,6 @@ public final class MoneyCommands {
         page,
         screen -> {
           showTotals(page.getTotals(), screen);
-          if (page.getLocksList().stream().anyMatch(lock -> lock.getKind() == Lock.Kind.POT)) {
-            screen.say("Stakes in the pots of handed-off contracts come on top of these totals.");
-          }
           screen.blank();
           screen.show(locks, "Nothing is locked.");
         });

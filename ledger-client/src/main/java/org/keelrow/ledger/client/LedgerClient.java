@@ -14,6 +14,7 @@ import org.keelrow.ledger.wire.Traffic;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
@@ -100,6 +101,17 @@ public final class LedgerClient implements AutoCloseable {
     return replicas.call(new Request.AskSizes(), BlockSizes::read);
   }
 
+  /**
+   * The postings of the first few of these accounts, and at least of one. A replica of release
+   * 0.5.0 or earlier refuses.
+   */
+  public CompletableFuture<List<List<Posting>>> postings(List<Request.AskPostings.After> accounts) {
+    int count = Math.min(accounts.size(), Request.AskPostings.MAX_COUNT);
+    return replicas.call(
+        new Request.AskPostings(List.copyOf(accounts.subList(0, count))),
+        in -> in.list(count, each -> each.list(Integer.MAX_VALUE, Posting::read)));
+  }
+
   /** What one replica says of itself, unless it is silent for a second. */
   public CompletableFuture<Optional<ReplicaState>> describe(int replica) {
     return askOne(replica, new Request.Describe(), ReplicaState::read, System.nanoTime());
@@ -118,9 +130,11 @@ public final class LedgerClient implements AutoCloseable {
   /**
    * Puts the latest edition of a replica's program in force, if all replicas have it. This client
    * must know only that replica, and have its identity.
+   *
+   * @param withoutAbsent whether to go on although listed nodes have not shown their release
    */
-  public CompletableFuture<Status.Rules> upgrade() {
-    return replicas.call(new Request.Upgrade(), in -> (Status.Rules) Status.read(in));
+  public CompletableFuture<Status.Rules> upgrade(boolean withoutAbsent) {
+    return replicas.call(new Request.Upgrade(withoutAbsent), in -> (Status.Rules) Status.read(in));
   }
 
   private <T> CompletableFuture<Optional<T>> askOne(

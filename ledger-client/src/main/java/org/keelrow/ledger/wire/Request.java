@@ -26,7 +26,7 @@ public sealed interface Request extends Writable {
       case 7 -> new FromReplica(in.bytes(Frames.MAX_BYTES));
       case 8 -> new AddUp();
       case 9 -> new AskEditions();
-      case 10 -> new Upgrade();
+      case 10 -> new Upgrade(false);
       case 11 -> new AskSizes();
       case 12 -> new AskTime();
       case 13 -> new Collect();
@@ -34,6 +34,8 @@ public sealed interface Request extends Writable {
       case 15 -> new AskSeats();
       case 16 -> new CheckedFollow(Follow.read(in), in.id(), in.maybe(Bookmark::read));
       case 17 -> new AskFollowers(in.id());
+      case 18 -> new AskPostings(in.list(AskPostings.MAX_COUNT, AskPostings.After::read));
+      case 19 -> new Upgrade(true);
       default -> throw new Malformed("unknown request");
     };
   }
@@ -147,11 +149,15 @@ public sealed interface Request extends Writable {
     }
   }
 
-  /** The rules in force after an upgrade. Only the replica's own identity may send it. */
-  record Upgrade() implements Request {
+  /**
+   * The rules in force after an upgrade. Only the replica's own identity may send it.
+   *
+   * @param withoutAbsent whether to go on although listed nodes have not shown their release
+   */
+  record Upgrade(boolean withoutAbsent) implements Request {
     @Override
     public void write(Out out) {
-      out.u8(10);
+      out.u8(withoutAbsent ? 19 : 10);
     }
   }
 
@@ -179,10 +185,32 @@ public sealed interface Request extends Writable {
     }
   }
 
+  /** A list of postings for each of as many of these accounts as fit, and at least the first. */
+  record AskPostings(List<After> accounts) implements Request {
+    public static final int MAX_COUNT = 4096;
+
+    /** An account's postings in the blocks after this one. */
+    public record After(int account, long height) implements Writable {
+      private static After read(In in) {
+        return new After(in.id(), in.count());
+      }
+
+      @Override
+      public void write(Out out) {
+        out.count(account).count(height);
+      }
+    }
+
+    @Override
+    public void write(Out out) {
+      out.u8(18).list(accounts);
+    }
+  }
+
   /** Only replicas may send these. */
   sealed interface AmongReplicas extends Request {}
 
-  /** The names of some of the replica's followers that cannot read this edition. */
+  /** Which of the replica's followers can read this edition, and which cannot. */
   record AskFollowers(int edition) implements AmongReplicas {
     @Override
     public void write(Out out) {

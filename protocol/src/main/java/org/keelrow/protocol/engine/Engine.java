@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.message.CreditMessage;
@@ -77,11 +78,20 @@ public final class Engine {
 
   /** Every block, in order, with the statuses that concern each account. */
   public void onBlock(long height, Map<Integer, List<Status>> byAccount) {
+    onBlock(height, byAccount, Map.of());
+  }
+
+  /** The same for a snapshot, with the postings that each account has missed. */
+  public void onBlock(
+      long height, Map<Integer, List<Status>> byAccount, Map<Integer, List<Posting>> missed) {
     this.height = height;
     credits.onBlock(height);
 
     for (Hosted hosted : parties.values()) {
-      hosted.party.onBlock(height, byAccount.getOrDefault(hosted.account, List.of()));
+      hosted.party.onBlock(
+          height,
+          byAccount.getOrDefault(hosted.account, List.of()),
+          missed.getOrDefault(hosted.account, List.of()));
 
       queueIfWork(hosted);
     }

@@ -3,6 +3,7 @@ package org.keelrow.protocol.party;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -13,6 +14,7 @@ import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.core.Credit;
+import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.party.core.LedgerTime;
 import org.keelrow.protocol.party.core.MachineContext;
 import org.keelrow.protocol.store.Write;
@@ -64,17 +66,36 @@ public final class Party {
 
   /** Every block, in order, with the statuses whose accounts include this party. */
   public void onBlock(long height, List<Status> statuses) {
+    onBlock(height, statuses, List.of());
+  }
 
+  /**
+   * The same for a snapshot.
+   *
+   * @param missed its postings after the last block that it was given or, if this is the first,
+   *     after {@link Journal#lastHeight}
+   */
+  public void onBlock(long height, List<Status> statuses, List<Posting> missed) {
+    boolean inStep = !machines.channels.hasStatusesWaiting();
+    machines.leases.endBlock(inStep);
     if (time.onBlock(height)) {
-
       sweep.start(c);
+    }
+    for (Status status : statuses) {
+      switch (status) {
+        case Status.Lease lease -> machines.leases.onStatus(lease);
+        case Status.Contract contract -> machines.contracts.onStatus(contract);
+        default -> {}
+      }
+    }
+    if (inStep && !missed.isEmpty()) {
+      List<Posting> past = missed.stream().filter(posting -> posting.height() <= height).toList();
+      MissedBlocks.book(machines, c.journal, past, statuses);
     }
     for (Status status : statuses) {
       switch (status) {
         case Status.Balance balance -> machines.account.onStatus(balance, statuses);
         case Status.Channel channel -> machines.channels.onStatus(channel);
-        case Status.Lease lease -> machines.leases.onStatus(lease);
-        case Status.Contract contract -> machines.contracts.onStatus(contract);
         default -> {}
       }
     }

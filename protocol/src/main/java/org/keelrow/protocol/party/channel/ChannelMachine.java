@@ -85,6 +85,22 @@ public final class ChannelMachine {
     unseen.put(status.id(), status);
   }
 
+  /**
+   * Takes a missed block's status at once if it moved money. Those sums only grow, so it is then
+   * later than the one in the record.
+   */
+  public void onMissed(Status.Channel status) {
+    ChannelState channel = c.channels.get(status.id());
+    Status.Channel held = channel == null ? null : channel.status();
+    if (held == null
+        ? c.isChosen(status)
+        : (status.closed() && !held.closed())
+            || status.deposited().total() > held.deposited().total()
+            || status.withdrawn().total() > held.withdrawn().total()) {
+      take(status);
+    }
+  }
+
   public boolean hasStatusesWaiting() {
     return !unseen.isEmpty();
   }

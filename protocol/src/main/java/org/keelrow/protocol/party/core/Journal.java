@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
@@ -27,6 +28,7 @@ public final class Journal {
 
   private final List<Event> fresh = new ArrayList<>();
   private long last;
+  private OptionalLong backdated = OptionalLong.empty();
 
   Journal(PartyState self, LedgerTime time) {
     this.self = self;
@@ -108,6 +110,33 @@ public final class Journal {
         });
   }
 
+  /** The block of a party's last saved event, unless it has none or that is lost. */
+  public static OptionalLong lastHeight(Store store, int account) {
+    long noted = PartyState.load(store, account).eventsNoted();
+    long[] height = {-1};
+    Predicate<Event> note =
+        event -> {
+          height[0] = event.height();
+          return true;
+        };
+    readKept(store, account, noted, note);
+    if (height[0] < 0 && noted > 0) {
+      readKept(store, account, noted - 1, note);
+    }
+    return height[0] < 0 ? OptionalLong.empty() : OptionalLong.of(height[0]);
+  }
+
+  /** Dates the events of some work by an earlier block, which is not before the last event's. */
+  public void dating(long height, Runnable work) {
+    backdated = OptionalLong.of(height);
+    work.run();
+    backdated = OptionalLong.empty();
+  }
+
+  private long height() {
+    return backdated.orElse(time.height());
+  }
+
   public long last() {
     return last;
   }
@@ -140,23 +169,12 @@ public final class Journal {
       @Nullable Booking booking) {
     add(
         new Event(
-            last + 1,
-            time.height(),
-            kind,
-            subject,
-            channel,
-            change,
-            interest,
-            amount,
-            text,
-            booking));
+            last + 1, height(), kind, subject, channel, change, interest, amount, text, booking));
   }
 
   public void note(
       Event.Kind kind, Hash subject, long amount, String text, @Nullable Booking booking) {
-    add(
-        new Event(
-            last + 1, time.height(), kind, subject, Event.LEDGER, 0, 0, amount, text, booking));
+    add(new Event(last + 1, height(), kind, subject, Event.LEDGER, 0, 0, amount, text, booking));
   }
 
   public void noteCount() {

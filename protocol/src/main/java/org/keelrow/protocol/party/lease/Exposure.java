@@ -4,12 +4,14 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
 
 /**
  * The money that a party has in one lease, which is what the lease adds to its totals.
  *
  * @param placed the part of the principal that proxies hold, while the lease is being installed
+ * @param reserve after a verdict, its unspent reserve and the interest that it is still owed
  * @param hops a bit for each hop whose channel carries it, or is about to
  * @param coversNoFee whether a hub's interest by the end of the term would not pay for a hand-off
  */
@@ -97,10 +99,13 @@ record Exposure(
 
   private static Exposure after(LeaseState lease, Verdict verdict) {
     long owed = 0;
+    long withInterest = 0;
     int hops = 0;
     for (int hop : lease.hops()) {
-      if (lease.proxy(hop) != null) {
+      Proxy proxy = lease.proxy(hop);
+      if (proxy != null) {
         hops |= 1 << hop;
+        withInterest += proxy.pays(lease.terms, hop, verdict).of(lease.sideOn(hop));
         owed += verdict.principalOn(lease.terms, hop).of(lease.sideOn(hop));
       }
     }
@@ -110,7 +115,8 @@ record Exposure(
             ? lease.terms.stakes().of(lease.endSide())
             : 0;
     if (hops != 0) {
-      return new Exposure(LeaseView.Stage.RECOVERING, owed, 0, 0, false, inPot, hops, false);
+      return new Exposure(
+          LeaseView.Stage.RECOVERING, owed, withInterest - owed, 0, false, inPot, hops, false);
     }
     return unpaidEnd ? new Exposure(LeaseView.Stage.ENDED, 0, 0, 0, false, inPot, 0, false) : NONE;
   }

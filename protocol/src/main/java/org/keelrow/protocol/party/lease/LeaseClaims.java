@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
@@ -104,6 +105,25 @@ final class LeaseClaims {
           null,
           lease.terms.armBy() + (lease.isHub() ? 1 : c.margins.window() / 3),
           repeat);
+    }
+  }
+
+  /** What a stale close really paid depends on more than the payout, so that waits its turn. */
+  static void book(LeaseContext c, LeaseState lease, Posting.Payout payout) {
+    Verdict verdict = lease.verdict();
+    if (verdict == null) {
+      return;
+    }
+    for (int hop : lease.hops()) {
+      if (payout.hasPaid(hop) && lease.proxy(hop) != null) {
+        ChannelFacts channel = c.channelOf(lease, hop);
+        if (channel.status().closed() && !channel.closedStale()) {
+          collect(c, lease, channel, hop, false);
+        }
+      }
+    }
+    if (payout.pot() && !lease.isHub() && !lease.isCollected()) {
+      Pots.advance(c, lease, verdict, false);
     }
   }
 

@@ -2,10 +2,12 @@ package org.keelrow.protocol.party.lease;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
@@ -37,6 +39,11 @@ public final class LeaseMachine extends Machine<LeaseState> {
   private static final int MOST_READY = 8192;
 
   private final LeaseContext c;
+
+  /** Those of the last block, of the leases of which this party is an end. */
+  private List<Posting.Payout> payouts = new ArrayList<>();
+
+  private Set<Hash> potsToCome = Set.of();
 
   public LeaseMachine(MachineContext shared, Setup setup, LeasePort port) {
     this(new LeaseContext(shared, setup, port));
@@ -78,6 +85,33 @@ public final class LeaseMachine extends Machine<LeaseState> {
   /** Keeps a status for later, but no later than the next use of its lease. */
   public void onStatus(Status.Lease status) {
     c.unseen.add(status);
+    List<Integer> path = status.accounts();
+    if ((path.getFirst() == c.account || path.getLast() == c.account)
+        && Posting.Payout.in(status) instanceof Posting.Payout payout) {
+      payouts.add(payout);
+    }
+  }
+
+  /**
+   * An end books a block's payouts before the next one, even if its view has been too stale for
+   * other work.
+   *
+   * @param inStep whether the channels and the account have taken that block
+   */
+  public void endBlock(boolean inStep) {
+    if (inStep) {
+      payouts.forEach(this::book);
+    }
+    payouts = payouts.isEmpty() ? payouts : new ArrayList<>();
+  }
+
+  /** Books what the ledger has paid out of a lease, unless that has been booked. */
+  public void book(Posting.Payout payout) {
+    LeaseState lease = c.leases.get(payout.lease());
+    if (lease != null) {
+      LeaseClaims.takeStatus(c, payout.lease());
+      LeaseClaims.book(c, lease, payout);
+    }
   }
 
   @Override
@@ -250,7 +284,12 @@ public final class LeaseMachine extends Machine<LeaseState> {
     return lease != null
         && !lease.isHub()
         && !lease.isCollected()
-        && (status == null || status.potPaid() == null);
+        && (status == null || status.potPaid() == null || potsToCome.contains(address));
+  }
+
+  /** While missed blocks are booked, these leases may take their statuses ahead of their pots. */
+  public void awaitPots(Set<Hash> leases) {
+    potsToCome = leases;
   }
 
   public long feeReserve() {

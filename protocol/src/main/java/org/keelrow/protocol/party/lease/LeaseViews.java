@@ -138,14 +138,18 @@ public final class LeaseViews implements SavedProxies {
     };
   }
 
+  /** A party locks its money before it signs, and may then sign any term until arm-by. */
+  private long latestDeadline(LeaseState lease) {
+    long signed = lease.round.greatestDeadline();
+    return signed > 0 ? signed : lease.terms.armBy() + params.lease();
+  }
+
   /** At worst: the lease's verdict, then a silent neighbour, then a claim on its channel. */
   private long backBy(LeaseState lease) {
     Status.Window window = lease.window();
     long decided =
         switch (lease.inFlight.counted.stage()) {
-          case INSTALLING ->
-              Math.max(lease.terms.armBy(), lease.round.greatestDeadline()) + 2L * params.window();
-          case ACTIVE, LEAVING -> lease.round.greatestDeadline() + 3L * params.window();
+          case INSTALLING, ACTIVE, LEAVING -> latestDeadline(lease) + 3L * params.window();
           case RECOVERING, ENDED ->
               Math.max(window == null ? lease.since() : window.end(), lease.terms.armBy());
         };

@@ -1,0 +1,54 @@
+package org.keelrow.node;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.wire.Request.AskPostings.After;
+import org.keelrow.protocol.chain.Posting;
+import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Journal;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+
+/** Asks the ledger in which blocks the money moved that a snapshot shows. */
+record MissedPostings(LedgerClient ledger) {
+  private static final long RETRY_MS = 50;
+
+  /**
+   * Waits for as long as the ledger is out of reach. A replica of an earlier release has none.
+   *
+   * @param running the accounts of the parties that have been given the block at {@code height}
+   */
+  Map<Integer, List<Posting>> of(
+      Collection<Integer> running, long height, Collection<Setup> starting)
+      throws InterruptedException, ExecutionException {
+    List<After> wanted = new ArrayList<>();
+    running.forEach(account -> wanted.add(new After(account, height)));
+    for (Setup party : starting) {
+      Journal.lastHeight(party.store(), party.account())
+          .ifPresent(last -> wanted.add(new After(party.account(), last)));
+    }
+    Map<Integer, List<Posting>> found = new HashMap<>();
+    int next = 0;
+    while (next < wanted.size()) {
+      try {
+        for (List<Posting> own : ledger.postings(wanted.subList(next, wanted.size())).get()) {
+          found.put(wanted.get(next++).account(), own);
+        }
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof Refused why)) {
+          throw e;
+        }
+        if (why.code() != Refusal.OVERLOADED) {
+          break;
+        }
+        Thread.sleep(RETRY_MS);
+      }
+    }
+    return found;
+  }
+}
