@@ -16,6 +16,9 @@ No rule can be exact here. A keeper cannot tell "saved with the absent one" from
 confirmed payment if the entry is held back. The second, if it is shown, costs a version that the node really signed and may not know of. It needs a
 later start that only the absent keeper remembers. With both peers away nothing more is shown, since the keeper may then be the one that is cut off.
 
+That cost was looked at again, and stands. The keeper gets the same bytes in both cases, so it can only choose between them, and the node's
+[note of its last save](read-4.md) is out of its reach while the node is down.
+
 **Test.** `SimulationTest.theLastSaveIsDefendedAfterAPowerCutWithOneKeeperDead`,
 `WatchTest.theLastSaveIsShownAfterARestartThoughItsOtherHolderStaysDead` and `VaultTest.theNewsThatTheLastEntryIsSavedOutlastsARestart`.
 

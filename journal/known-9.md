@@ -15,3 +15,10 @@ that is killed cannot do that. It may have saved with the absent one and lost it
 
 **Still open.** `KeeperServerTest.aKeeperThatWasKilledCountsAgainThoughItsNodeAndTheThirdAreDown` is marked as expected to fail. It stops the second keeper
 without its last pledge, and that keeper does not count 3 s after its restart.
+
+With today's pledge it may not count. Say that A is absent, B was killed and C remains. In one history A is dead. In another B could not reach A, but
+the node could, and saved with A and B while C lagged; B then came back on an old disk. B and C see the same in both, and so does a node on an old disk.
+To count in the first is to lose a save in the second, with only one keeper's disk at fault.
+
+A stronger pledge would end that: B confirms only what C holds too. But then B cannot save with A until C has let it off, so a node would stop when A
+comes back just as C goes, which it now survives. That trades one wait for another, and was not tried.

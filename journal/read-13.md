@@ -33,6 +33,12 @@ long away, or had an empty disk, followed whatever it found.
 Any client could then have stopped the ledger with a made-up bookmark. The cost is about 40 bytes at each replica for each election and snapshot, and a
 small save at the keepers for each block that concerns a node's parties.
 
-**What is left.** With the identity lost, an old copy of a cleanly stopped disk still passes, since the new identity cannot ask the keepers
-where the old log ends. A test that is expected to fail shows that:
-`ProceduresTest.aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing`. `BookmarkFileTest` covers the file in which a node keeps its bookmark.
+**An old copy of a cleanly stopped disk.** With the identity lost, such a copy still passed at first. The node now asks its keepers for the last epoch
+that they promised to each of its earlier identities (`Succession.hasRunElsewhere`). Any later run has signed a later epoch than the disk's, and two
+keepers hold it. The signature can be checked by the fingerprint alone, so one liar can neither block the change nor, while the others answer, hide the
+run. The records themselves stay unreadable, so the node refuses, and the operator brings the right disk or accepts the loss. The change now needs two
+keepers of 0.6.0, and `accept-loss` if a thief has run a copy.
+
+`ProceduresTest.aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing` was expected to fail. It asked for a start on the old copy with all records,
+which no fix can give. It now asks for the refusal, and then for all records on the right disk. `NodeStartTest.aLostIdentitysKeepersSayWhetherItHasRunOnAnotherDisk`
+is new. `BookmarkFileTest` covers the file in which a node keeps its bookmark.

@@ -15,5 +15,8 @@ keepers of 0.5.0 answer it.
 **Test.** `NodeStartTest.aCopyKnowsItselfToBeTheLatestOnlyOnTheWordOfTwoKeepers` and
 `ResultsTest.aNodeThatMayHaveBeenReplacedAnswersNoQueryAboutAParty`.
 
+Commands need no such call. A party saves a final refusal before it gives it, so a replaced copy gives none.
+`WaitingNodeOnNetworkTest.aNodeThatIsCutOffFromItsKeepersRefusesNoCommandForGood` pins that.
+
 **Cost.** A query about a party takes a round trip to the keepers more, and is `NOT_READY` while two of them are away. `GetNode`, `/metrics` and what
 is public on the ledger are as before.

@@ -5,19 +5,25 @@
 **How it showed.** A node ran once on an empty disk and its keepers' old ones. When the keepers got their good disks back, the node refilled all
 three with its short log, and no copy of a contract was left.
 
-**Cause.** `CatchUp` compared only the origins of the two logs, and a fork has the same origin.
+**Cause.** `CatchUp` compared only the origins of the two logs, and a fork has the same origin. A first fix compared the copy's last position with the
+keeper's, which missed a fork that had grown longer. It also missed any fork at a keeper whose last entry had left its retained log.
 
-**Fix, in part.** A keeper now applies the node's test (`Lineage`) to a refill, to a peer's copy, and to the entries that would take it back to an
-earlier copy. It refuses a signed position with a later epoch and a number that is not beyond what it knows to be saved, and logs why. It does not
-compare with its committed position alone, because a liar can have made it copy a state that was never saved, and it must find its way back from that.
-`Vault.saved` is the committed position if the keeper still has that entry, and otherwise what the node signed as saved in the seal.
+**Fix.** The first entry of each run now writes a `Junction`, which is a record that says from which position that epoch went on. It is under the seal
+like any record, so it travels with every copy and refill, survives the loss of the node's disk, and needs nothing of a keeper of 0.5.0. A junction from
+before a position to an epoch after it proves that the log lacks that position, however long it has grown. Keepers and nodes apply this one test (`Lineage`).
 
-**Still open.** A copy shows only its last position. If the forked log has grown past the number that the keeper knows to be saved, it looks like a
-continuation, and still replaces the good one. So does any fork at a keeper that knows of nothing saved, because its last entry is the first of a run
-or came in a refill, and is not in its retained log. A fix needs a copy to name the epochs that led to it, or the keeper to keep the records that it
-replaces. Either changes a format, and the round had no time left for that.
+A keeper refuses a log that lacks what it knows to be saved. It now remembers whether its records came in a copy, since only those may never have been
+saved, and otherwise trusts its committed position. It must still find its way back from such a copy, which a liar can have given it. It then first
+links its records into `data/replaced`.
 
-**Test.** `LastCopyTest.aNodeThatRanOnOldKeepersDoesNotRefillTheirGoodDisks` and `aGoodDiskDoesNotCopyFromKeepersThatHaveForked` failed without the
-fix. `norDoesOneWhoseLogHasGrownLongerThanTheirs` is expected to fail.
+A fork that 0.5.0 made has no junction, and is caught only while it is the shorter log.
 
-**Cost.** The node with the forked log waits until its operator chooses a log. No format changed.
+**Test.** `LastCopyTest.norDoesOneWhoseLogHasGrownLongerThanTheirs` was expected to fail before. `aGoodDiskDoesNotCopyFromKeepersThatHaveForked` now has a
+long fork too. `aGoodDiskIsKeptThoughItsLastEntryIsTheFirstOfARunAndHasLeftItsLog` and `aCopyThatMayNotBeSavedIsKeptAsideWhenAnotherLogReplacesIt` are new.
+
+`NodeStartTest.aDiskThatALaterLogMayNotContinueIsSetAside` used a disk that a junction now shows to be continued. It became two tests, one for that disk
+and one for a disk that is really passed by.
+
+**Cost.** The node with the forked log waits until its operator chooses a log. Each start adds a record of about 50 bytes for good. A keeper's checkpoint has one more flag.
+
+**Options that lost.** A list of epochs in the seal would grow every entry, and a keeper of 0.5.0 could not read it.

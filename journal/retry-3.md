@@ -9,7 +9,10 @@ From then on the node died at each start, saying that its disk may be another no
 keepers meanwhile copied the new log from the first. `Restore.requireAdoptable` then saw a disk of another identity that was ahead of keepers with
 records.
 
-**Still open.** No fix was tried, as it was found in the round's last half hour. The node has to tell keepers that hold only its own first refill from
-keepers that hold entries of the new identity, and their positions alone do not show that.
+**Fix.** The disk's [junctions](retry-2.md) show where its log has stood. A keeper whose log ends at such a place, or with the first entry of a start
+from there, holds only this disk's own refill, and no longer counts against it. The keeper still checks the origin and its own saves before it takes a refill.
 
-**Test.** `LastCopyTest.aChangeOfIdentityGoesOnAfterAStartThatOnlyRefilledTheKeepers` fails with that refusal, and is expected to.
+**Test.** `LastCopyTest.aChangeOfIdentityGoesOnAfterAStartThatOnlyRefilledTheKeepers` was expected to fail before. It now also has the case in which the
+keepers got the start's first entry.
+
+**Cost.** None.

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
@@ -32,7 +31,9 @@ import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
+import org.keelrow.drill.run.Threads;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;
@@ -56,9 +57,6 @@ class ProceduresTest extends OnAMachineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "read-13: a new identity cannot ask the keepers where the old one's log ends",
-      withExceptions = AssertionError.class)
   void aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing() throws Exception {
     Home alice = Layout.write(blueprint(), folder).home("alice");
     keelrow("up").done();
@@ -70,9 +68,20 @@ class ProceduresTest extends OnAMachineTestBase {
 
     Files.delete(alice.identityFile());
     keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
-    swapDisk(alice, oldDisk);
-    awaitStatus(0, "ready");
+    Path lastDisk = swapDisk(alice, oldDisk);
+    assertThat(
+            Threads.await(PATIENCE, () -> PlainFiles.read(alice.log()).contains("is an old copy")))
+        .as("it refuses")
+        .isTrue();
 
+    Files.move(alice.configFile(), folder.resolve("held.toml"));
+    assertThat(Threads.await(PATIENCE, () -> RunLock.process(new Site(folder), alice).isEmpty()))
+        .as("it is down")
+        .isTrue();
+    Files.move(alice.data(), folder.resolve("refused"));
+    Files.move(lastDisk, alice.data());
+    Files.move(folder.resolve("held.toml"), alice.configFile());
+    awaitStatus(0, "ready");
     assertThat(keelrow("policy --as alice").done())
         .as("the policy of a node that says it is ready")
         .isEqualTo(confirmed);

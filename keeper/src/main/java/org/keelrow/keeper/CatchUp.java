@@ -1,5 +1,7 @@
 package org.keelrow.keeper;
 
+import static org.keelrow.keeper.quorum.Position.START;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +58,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
       return false;
     }
     if (first.position().isSealed()) {
-      requireSameLog(proofs().sealOf(first), List.of(first.position()));
+      requireSameOrigin(proofs().sealOf(first));
     }
     return download(first, List.of());
   }
@@ -80,7 +82,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
     if (!loop.call(() -> replica().isPassedBy(offered.position(), after))) {
       return false;
     }
-    requireSameLog(proofs.sealOf(after.getLast()), after.stream().map(Entry::position).toList());
+    requireSameOrigin(proofs.sealOf(after.getLast()));
     return peer.fetch(List.of()) instanceof Message.Copy first
         && first.position().equals(offered.position())
         && download(first, after);
@@ -88,14 +90,37 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
 
   private boolean download(Message.Copy first, List<Entry> after)
       throws IOException, InterruptedException {
+    boolean holdsRecords = holdsRecords();
+    Lineage ofSaved = new Lineage(holdsRecords ? loop.call(() -> vault.saved(node)) : START);
+    Lineage ofHeld = new Lineage(holdsRecords ? loop.call(() -> replica().committed()) : START);
+    ofSaved.see(first.position());
+    after.forEach(ofSaved::see);
+    after.forEach(ofHeld::see);
+    requireNoFork(ofSaved);
     LOG.info("Copying all records of node {}", node.brief());
     try (IncomingCopy copy = vault.beginCopy()) {
       if (!first.position().isSealed() && loop.call(() -> replica().takesUnsealed())) {
         peer.readCopy(first, run -> add(copy, run));
       } else {
-        proofs().readCopy(peer, first, records -> add(copy, Writes.encode(records)));
+        proofs()
+            .readCopy(
+                peer,
+                first,
+                records -> {
+                  ofSaved.see(records);
+                  ofHeld.see(records);
+                  requireNoFork(ofSaved);
+                  add(copy, Writes.encode(records));
+                });
       }
       copy.finish();
+      if (ofHeld.isForked()) {
+        LOG.warn(
+            "The copy of node {} lacks records that this keeper had copied, and that are not known"
+                + " to be saved. They are kept in {}",
+            node.brief(),
+            vault.keepRecordsAside());
+      }
       return loop.call(() -> vault.install(node, copy, first.position(), after));
     }
   }
@@ -126,24 +151,34 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
   }
 
   /** A node that once ran on empty or old disks has two logs, and only its operator can choose. */
-  private void requireSameLog(@Nullable Seal theirs, List<Position> proven) throws IOException {
-    Seal ours = loop.call(() -> Optional.ofNullable(vault.seal(node))).orElse(null);
-    Position committed = loop.call(() -> replica().committed());
-    boolean holdsRecords =
-        ours == null
-            ? !committed.isSealed() && !committed.equals(Position.START)
-            : ours.state().records() > 0;
-    if (theirs != null && holdsRecords && theirs.origin() != (ours == null ? 0 : ours.origin())) {
+  private void requireSameOrigin(@Nullable Seal theirs) throws IOException {
+    Seal ours = ourSeal();
+    if (theirs != null && holdsRecords() && theirs.origin() != (ours == null ? 0 : ours.origin())) {
       throw new IOException(
           "that log was begun without the records that this keeper holds, so they are kept. To"
               + " give them up, move this keeper's data away");
     }
-    if (holdsRecords && Lineage.of(loop.call(() -> vault.saved(node)), proven) == Lineage.FORKED) {
+  }
+
+  private static void requireNoFork(Lineage ofSaved) throws IOException {
+    if (ofSaved.isForked()) {
       throw new IOException(
           "that log lacks saves that this keeper holds, as when the node has run on keepers with"
               + " old disks, so they are kept. To go on from them, move away the data that holds"
               + " that log. To give them up, move this keeper's data away");
     }
+  }
+
+  private boolean holdsRecords() {
+    Seal ours = ourSeal();
+    Position committed = loop.call(() -> replica().committed());
+    return ours == null
+        ? !committed.isSealed() && !committed.equals(START)
+        : ours.state().records() > 0;
+  }
+
+  private @Nullable Seal ourSeal() {
+    return loop.call(() -> Optional.ofNullable(vault.seal(node))).orElse(null);
   }
 
   private static void add(IncomingCopy copy, byte[] run) throws InterruptedException {

@@ -8,6 +8,7 @@ import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.seal.Proofs;
+import org.keelrow.keeper.seal.Seal;
 import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Fingerprint;
@@ -94,6 +95,8 @@ final class Requests implements FrameHandler {
         Upload upload = vault.upload(from, node, fetch.after());
         loop.afterSync(() -> uploads.begin(from, node, upload));
       }
+      case Message.LastEpoch(long origin) when roster.serves(from.peer()) ->
+          from.send(new Packet(node, new Message.Fence(0, lastPromise(node, origin))).encode());
       case Message.NextPart _ when isNode || isPeer -> uploads.next(from, node);
       default -> {
         WARNINGS.warn(
@@ -104,6 +107,11 @@ final class Requests implements FrameHandler {
         from.close();
       }
     }
+  }
+
+  private Promise lastPromise(Fingerprint node, long origin) {
+    Seal seal = vault.nodes().contains(node) ? vault.seal(node) : null;
+    return seal != null && seal.origin() == origin ? vault.replica(node).promise() : Promise.NONE;
   }
 
   /** A promise must be one that its peers will believe. This also stops a node of release 0.4. */

@@ -22,11 +22,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.client.Succession;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.disk.IncomingCopy;
+import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.Notary;
 import org.keelrow.keeper.seal.RecordCipher;
@@ -67,16 +69,20 @@ class LastCopyTest {
   }
 
   @Test
-  @ExpectedToFail("retry-2: a copy does not show where a log that has grown longer forked")
   void norDoesOneWhoseLogHasGrownLongerThanTheirs() throws Exception {
     restartOn(fork(12));
     tryToStart(forked, 4);
     assertKeepersHaveTheGoodLog();
   }
 
-  @Test
-  void aGoodDiskDoesNotCopyFromKeepersThatHaveForked() throws Exception {
-    keepers.rollBack(0, fork(0).getFirst());
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void aGoodDiskDoesNotCopyFromKeepersThatHaveForked(int saves) throws Exception {
+    List<Path> good = fork(saves);
+    keepers.start(0, 1, 2);
+    run(keepers.node, new MapCache(), saves); // A later run, which knows nothing of the fork.
+    keepers.stop(0, 1, 2);
+    keepers.rollBack(0, good.getFirst());
     keepers.start(0, 1, 2);
 
     KeeperServer kept = keepers.get(0);
@@ -89,6 +95,47 @@ class LastCopyTest {
           () -> String.valueOf(catchThrowable(catchUp::run)).contains("lacks saves"));
     }
     assertThat(keepers.committed(0).epoch()).isEqualTo(endOf(disk).epoch());
+  }
+
+  @Test
+  void aGoodDiskIsKeptThoughItsLastEntryIsTheFirstOfARunAndHasLeftItsLog() throws Exception {
+    List<Path> old = stopAndBackUp();
+    keepers.start(0, 1, 2);
+    run(keepers.node, disk, 1);
+    try (var _ = new TestNode(keepers.node, keepers.endpoints(), disk)) {
+      awaitCommitted(disk);
+    }
+    run(keepers.otherNode, new MapCache(), 400);
+    List<Path> good = stopAndBackUp();
+    restartOn(old);
+    run(keepers.node, forked, 12);
+    keepers.stop(0, 1, 2);
+    restartOn(good);
+    tryToStart(forked, 2);
+    assertKeepersHaveTheGoodLog();
+  }
+
+  @Test
+  void aCopyThatMayNotBeSavedIsKeptAsideWhenAnotherLogReplacesIt() throws Exception {
+    MapCache good = disk.copy();
+    List<Path> old = stopAndBackUp();
+    keepers.start(0, 1, 2);
+    run(keepers.node, good, 3);
+    keepers.stop(0, 1, 2);
+    restartOn(old);
+    run(keepers.node, forked, 12);
+    keepers.stop(0, 1, 2);
+    keepers.wipe(0);
+    keepers.start(0);
+    refill(0, keepers.node, good);
+    keepers.stop(0);
+
+    keepers.start(0, 1, 2);
+    keepers.awaitCounting(0);
+    try (Stream<Path> sets = Files.list(keepers.data(0).resolve("replaced"));
+        Vault kept = new Vault(sets.findAny().orElseThrow(), Keepers.SMALL)) {
+      assertThat(kept.replica(keepers.node.fingerprint()).committed()).isEqualTo(endOf(good));
+    }
   }
 
   @Test
@@ -173,22 +220,16 @@ class LastCopyTest {
     assertThat(keepers.data(0).resolve("damaged")).doesNotExist();
   }
 
-  @Test
-  @ExpectedToFail("retry-3: a second catch-up makes the node's own disk look like another node's")
-  void aChangeOfIdentityGoesOnAfterAStartThatOnlyRefilledTheKeepers() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeOfIdentityGoesOnAfterAStartThatOnlyRefilledTheKeepers(boolean sentItsFirstEntry)
+      throws Exception {
     Identity next = keepers.otherNode;
-    Restore first = new Restore(next, disk.copy());
-    RecordCipher cipher = new RecordCipher(next);
-    List<Write> sealed = new ArrayList<>();
-    sealed.add(new Notary(next).copy(first.reached(), first.originOr(0), first.digest()));
-    disk.scan(
-        new byte[0], new byte[0], (key, value) -> sealed.add(cipher.seal(new Write(key, value))));
-    for (int keeper = 0; keeper < 3; keeper++) {
-      KeeperServer server = keepers.get(keeper);
-      try (IncomingCopy copy = server.vault().beginCopy()) {
-        copy.add(Writes.encode(sealed));
-        copy.finish();
-        server.loop().call(() -> server.vault().install(next.fingerprint(), copy, first.reached()));
+    if (sentItsFirstEntry) {
+      run(next, disk.copy(), 0);
+    } else {
+      for (int keeper = 0; keeper < 3; keeper++) {
+        refill(keeper, next, disk);
       }
     }
     run(keepers.node, disk, 1);
@@ -197,6 +238,22 @@ class LastCopyTest {
     }
 
     assertThatCode(() -> run(next, disk, 1)).doesNotThrowAnyException();
+  }
+
+  /** Gives a keeper a disk's records, as a start does that then dies. */
+  private void refill(int keeper, Identity node, MapCache from) {
+    Restore state = new Restore(node, from.copy());
+    RecordCipher cipher = new RecordCipher(node);
+    List<Write> sealed = new ArrayList<>();
+    sealed.add(new Notary(node).copy(state.reached(), state.originOr(0), state.digest()));
+    from.scan(
+        new byte[0], new byte[0], (key, value) -> sealed.add(cipher.seal(new Write(key, value))));
+    KeeperServer server = keepers.get(keeper);
+    try (IncomingCopy copy = server.vault().beginCopy()) {
+      copy.add(Writes.encode(sealed));
+      copy.finish();
+      server.loop().call(() -> server.vault().install(node.fingerprint(), copy, state.reached()));
+    }
   }
 
   /** Runs the node on an empty disk and old keepers, stops those, and returns their good disks. */
@@ -274,11 +331,15 @@ class LastCopyTest {
         node.save(1);
       }
       if (saves > 0 && identity.equals(keepers.node)) {
-        Position end = endOf(cache);
-        for (int keeper : List.of(0, 1, 2)) {
-          Keepers.await("it is committed", () -> !end.isAfter(keepers.committed(keeper)));
-        }
+        awaitCommitted(cache);
       }
+    }
+  }
+
+  private void awaitCommitted(MapCache cache) throws InterruptedException {
+    Position end = endOf(cache);
+    for (int keeper : List.of(0, 1, 2)) {
+      Keepers.await("it is committed", () -> !end.isAfter(keepers.committed(keeper)));
     }
   }
 }

@@ -7,12 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.Cache;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Write;
 
@@ -20,19 +22,26 @@ import org.keelrow.protocol.store.Write;
 final class MapCache implements Cache {
   final NavigableMap<Blob, Blob> records =
       new ConcurrentSkipListMap<>(Comparator.comparing(Blob::bytes, Arrays::compareUnsigned));
+
+  /** Apart from the parties' records, since each start adds one. */
+  final NavigableMap<Blob, Blob> junctions = new ConcurrentSkipListMap<>(records.comparator());
+
   private final Path spareFile =
       Path.of(System.getProperty("java.io.tmpdir"), "copy-" + UUID.randomUUID());
   int fullCopies;
   volatile boolean acceptsUnsealed;
   final AtomicInteger askedAboutUnsealed = new AtomicInteger();
   private boolean damaged;
+  private @Nullable MapCache synced;
   final List<Map<Blob, Blob>> setAside = new ArrayList<>();
   private volatile long epoch;
+  private volatile byte @Nullable [] lastSave;
   private byte @Nullable [] watermark;
 
   MapCache copy() {
     MapCache copy = new MapCache();
     copy.records.putAll(records);
+    copy.junctions.putAll(junctions);
     copy.watermark = watermark;
     return copy;
   }
@@ -55,28 +64,43 @@ final class MapCache implements Cache {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Blob value = records.get(new Blob(key));
+    Blob value = mapOf(key).get(new Blob(key));
     return value == null ? null : value.bytes();
   }
 
-  /** The log only ever scans all records. */
+  /** The log only ever scans all records, or its junctions. */
   @Override
   public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-    for (Map.Entry<Blob, Blob> record : records.entrySet()) {
-      if (!visitor.test(record.getKey().bytes(), record.getValue().bytes())) {
-        return;
+    for (var map : prefix.length == 0 ? List.of(records, junctions) : List.of(junctions)) {
+      for (Map.Entry<Blob, Blob> record : map.entrySet()) {
+        if (!visitor.test(record.getKey().bytes(), record.getValue().bytes())) {
+          return;
+        }
       }
     }
   }
 
   @Override
-  public void sync() {}
+  public void sync() {
+    synced = copy();
+  }
+
+  /** Takes back all that was applied since the last sync. */
+  void losePower() {
+    MapCache kept = Objects.requireNonNull(synced);
+    records.clear();
+    records.putAll(kept.records);
+    junctions.clear();
+    junctions.putAll(kept.junctions);
+    watermark = kept.watermark;
+  }
 
   @Override
   public void setAside(@Nullable String damage) {
     setAside.add(Map.copyOf(records));
     damaged |= damage != null;
     records.clear();
+    junctions.clear();
     watermark = null;
   }
 
@@ -91,6 +115,16 @@ final class MapCache implements Cache {
   }
 
   @Override
+  public byte @Nullable [] lastSave() {
+    return lastSave;
+  }
+
+  @Override
+  public void noteLastSave(byte[] mark) {
+    lastSave = mark;
+  }
+
+  @Override
   public void noteEpoch(long next) {
     epoch = next;
   }
@@ -99,6 +133,7 @@ final class MapCache implements Cache {
   public void clear() {
     fullCopies++;
     records.clear();
+    junctions.clear();
     watermark = null;
   }
 
@@ -106,13 +141,17 @@ final class MapCache implements Cache {
   public void apply(List<Write> writes, byte @Nullable [] watermark) {
     for (Write write : writes) {
       if (write.value() == null) {
-        records.remove(new Blob(write.key()));
+        mapOf(write.key()).remove(new Blob(write.key()));
       } else {
-        records.put(new Blob(write.key()), new Blob(write.value()));
+        mapOf(write.key()).put(new Blob(write.key()), new Blob(write.value()));
       }
     }
     if (watermark != null) {
       this.watermark = watermark;
     }
+  }
+
+  private Map<Blob, Blob> mapOf(byte[] key) {
+    return Junction.of(key) == null ? records : junctions;
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.client.Succession;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
@@ -74,9 +77,51 @@ class NodeStartTest {
   }
 
   @Test
-  void aDiskThatALaterLogMayNotContinueIsSetAside() throws Exception {
+  void aDiskThatALaterLogDoesNotContinueIsSetAside() throws Exception {
+    keepers.stop(0, 1, 2);
+    List<Path> old = List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
+    keepers.start(0, 1, 2);
+    run(keepers.node, disk);
+    MapCache read = new MapCache();
+    Position end = new Restore(keepers.node, disk).reached();
+    Keepers.await("it is committed", () -> keepers.committed(0).epoch() == end.epoch());
+    try (Transport transport = new Transport(keepers.node, null, 1);
+        Download from =
+            new Download(transport, keepers.endpoints().getFirst(), keepers.node.fingerprint())) {
+      new Restore(keepers.node, read).from(from, keepers.committed(0));
+    }
+    MapCache before = read.copy();
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.rollBack(keeper, old.get(keeper));
+    }
+    keepers.start(0, 1, 2);
+    MapCache later = new MapCache();
+    run(keepers.node, later);
+
+    node(keepers.node, read).close();
+    assertThat(read.records).isEqualTo(later.records);
+    assertThat(read.setAside).containsExactly(before.records);
+  }
+
+  @Test
+  void aLostIdentitysKeepersSayWhetherItHasRunOnAnotherDisk() throws Exception {
     MapCache old = disk.copy();
-    MapCache before = disk.copy();
+    run(keepers.node, disk);
+    for (int keeper : List.of(0, 1)) {
+      Keepers.await("it is committed", () -> keepers.committed(keeper).isSealed());
+    }
+    keepers.stop(2);
+    try (Transport next = new Transport(keepers.otherNode, null, 1)) {
+      assertThat(new Succession(keepers::endpoints, old).hasRunElsewhere(next, Set.of())).isTrue();
+      assertThat(new Succession(keepers::endpoints, disk).hasRunElsewhere(next, Set.of()))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void aDiskThatIsOlderThanTheKeepersRetainedLogIsStillKnownToBeContinued() throws Exception {
+    MapCache old = disk.copy();
     try (TestNode node = node(keepers.node, disk)) {
       for (int keeper = 0; keeper < 3; keeper++) {
         while (Files.exists(keepers.data(keeper).resolve("log/0000000002.log"))) {
@@ -87,7 +132,7 @@ class NodeStartTest {
 
     node(keepers.node, old).close();
     assertThat(old.records).isEqualTo(disk.records);
-    assertThat(old.setAside).containsExactly(before.records);
+    assertThat(old.setAside).isEmpty();
   }
 
   @Test

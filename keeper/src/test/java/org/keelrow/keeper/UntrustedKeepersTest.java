@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,7 @@ import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
@@ -135,6 +137,52 @@ class UntrustedKeepersTest {
     var _ = catchThrowable(() -> start.get(1, TimeUnit.MINUTES));
     keepers.start(1);
     assertThat(start.get()).isNull();
+  }
+
+  @Test
+  void aLiarCannotHideASaveFromANodeThatLostItInACrash() throws Exception {
+    Path holding = leaveTheLastSaveOnlyAtKeeperOne();
+    keepers.stop(1);
+    keepers.rollBack(1, holding);
+    Map<Blob, Blob> confirmed = Map.copyOf(disk.records);
+    disk.losePower();
+
+    var start =
+        CompletableFuture.supplyAsync(
+            () -> catchThrowable(() -> node(disk).close()), Thread::startVirtualThread);
+    var _ = catchThrowable(() -> start.get(6, TimeUnit.SECONDS));
+    keepers.start(1);
+    assertThat(start.get()).isNull();
+    assertThat(Map.copyOf(disk.records)).isEqualTo(confirmed);
+  }
+
+  @Test
+  void aNodeDoesNotStartWithoutASaveThatItRemembersConfirming() throws Exception {
+    var _ = leaveTheLastSaveOnlyAtKeeperOne();
+    disk.losePower();
+    assertThat(catchThrowable(() -> node(disk).close())).hasMessageContaining("data/last-save");
+  }
+
+  /** The keepers then run on disks from before that save. Returns keeper 1's disk that has it. */
+  private Path leaveTheLastSaveOnlyAtKeeperOne() throws Exception {
+    List<Path> without;
+    try (TestNode node = node(disk)) {
+      node.save(1);
+      keepers.stop(0, 1, 2);
+      without = List.of(keepers.backUp(0), keepers.backUp(1), keepers.backUp(2));
+      keepers.start(0, 1, 2);
+      keepers.awaitCounting(0, 1, 2);
+      keepers.stop(2);
+      node.save(1);
+    }
+    keepers.stop(0, 1);
+    Path holding = keepers.backUp(1);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.rollBack(keeper, without.get(keeper));
+    }
+    keepers.start(0, 1, 2);
+    keepers.awaitCounting(0, 1, 2);
+    return holding;
   }
 
   @Test

@@ -32,8 +32,18 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
           "has no records, and only the old identity can read those at the keepers. Restore this"
               + " folder, or the old identity as "
               + files().previous());
-    } else {
+    } else if (!Files.exists(files().acceptLoss())) {
       new CleanStop(config).requireOrWaived();
+      if (succession.hasRunElsewhere(transport, files().earlier())) {
+        throw new ConfigException(
+            config.data(),
+            "is an old copy: the keepers show that the node has run on another disk since. Restore"
+                + " that disk, or the old identity as "
+                + files().previous()
+                + ". To go on without the later records, and"
+                + " risk signing from old versions, create the file "
+                + files().acceptLoss());
+      }
     }
   }
 

@@ -12,6 +12,7 @@ final class NodeDisk implements Cache {
   Disk records = new Disk();
   private byte @Nullable [] watermark;
   private long epoch;
+  private volatile byte @Nullable [] lastSave;
 
   @Override
   public byte @Nullable [] watermark() {
@@ -40,6 +41,16 @@ final class NodeDisk implements Cache {
   @Override
   public long lastEpoch() {
     return epoch;
+  }
+
+  @Override
+  public byte @Nullable [] lastSave() {
+    return lastSave;
+  }
+
+  @Override
+  public void noteLastSave(byte[] mark) {
+    lastSave = mark;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.keelrow.deploy.whole;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.deploy.whole.OneJvmNetwork.ALICE;
 import static org.keelrow.deploy.whole.OneJvmNetwork.BOB;
 import static org.keelrow.deploy.whole.OneJvmNetwork.FAR_HUB;
@@ -11,6 +12,8 @@ import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +27,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
@@ -54,6 +58,23 @@ class WaitingNodeOnNetworkTest {
           start.join();
         }
       }
+    }
+  }
+
+  /** A newer copy of the node may have that contract, and may have made that payment. */
+  @Test
+  void aNodeThatIsCutOffFromItsKeepersRefusesNoCommandForGood(@TempDir Path folder)
+      throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      var pay = new Command.Update(Hash.ZERO, new BalancePayment(9).toBlob());
+      assertThat(network.submit("alice", ALICE, "first", pay).get())
+          .isInstanceOfSatisfying(
+              Reply.Failed.class, failed -> assertThat(failed.code().isTransient()).isFalse());
+
+      network.stopKeepers();
+      var reply = network.submit("alice", ALICE, "second", pay);
+      assertThatThrownBy(() -> reply.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
   }
 

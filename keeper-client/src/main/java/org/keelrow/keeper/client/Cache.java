@@ -45,6 +45,12 @@ public interface Cache extends Store {
   /** Returns once a power cut cannot make it forget this epoch. */
   void noteEpoch(long epoch);
 
+  /** What {@link #noteLastSave} was last given, or null. It outlasts the records. */
+  byte @Nullable [] lastSave();
+
+  /** Returns once a power cut cannot make it forget these few bytes. It need sync nothing else. */
+  void noteLastSave(byte[] mark);
+
   /** Applies the writes in order, then stores the watermark if there is one. */
   void apply(List<Write> writes, byte @Nullable [] watermark);
 

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Writer;
 import org.keelrow.keeper.quorum.Writer.Phase;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.keeper.seal.Notary;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.seal.RecordCipher;
@@ -70,7 +72,7 @@ final class ReplicatedLog implements KeeperLog {
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
 
   private record Unsaved(
-      long lastTicket, Watermark after, List<Sealer.Batch> batches, long sentNanos) {}
+      long lastTicket, Watermark after, List<Sealer.Batch> batches, int bytes, long sentNanos) {}
 
   private final Transport transport;
   private final Supplier<List<Endpoint>> wanted;
@@ -80,6 +82,7 @@ final class ReplicatedLog implements KeeperLog {
   private final GroupCommit commits;
   private final Notary notary;
   private final Sealer sealer;
+  private final LastSave lastSave;
 
   // All that follows is guarded by this.
   private final Writer writer;
@@ -91,6 +94,9 @@ final class ReplicatedLog implements KeeperLog {
   private @Nullable Future<?> ticker;
   private boolean closed;
 
+  /** The writes of this epoch's first entry. */
+  private List<Write> opening = List.of();
+
   /** For the readers that came after the roll call under way began. */
   private @Nullable CompletableFuture<Boolean> nextRollCall;
 
@@ -99,7 +105,7 @@ final class ReplicatedLog implements KeeperLog {
   // Once the log is open, used by one commit at a time.
   private StateDigest digest = new StateDigest();
   private long origin;
-  private volatile long unsavedBytes;
+  private final AtomicLong unsavedBytes = new AtomicLong();
   private volatile boolean fenced;
 
   ReplicatedLog(
@@ -117,6 +123,7 @@ final class ReplicatedLog implements KeeperLog {
     this.thrift = new Thrift(HOLD, System.nanoTime());
     this.notary = new Notary(transport.identity());
     this.sealer = new Sealer(transport.identity(), saved);
+    this.lastSave = new LastSave(cache, transport.identity().fingerprint(), this::confirm);
     this.writer =
         new Writer(
             this::send,
@@ -130,8 +137,10 @@ final class ReplicatedLog implements KeeperLog {
     connect(KeeperLog.checked(wanted.get()));
     new Start(this, writer, transport, this::endpoints, cache, restore).run(this::adopt);
     synchronized (this) {
-      restore.reach(new Watermark(self(), writer.saved(), origin, digest.copy(), true), List.of());
+      restore.reach(new Watermark(self(), writer.saved(), origin, digest.copy(), true), opening);
     }
+    cache.sync(); // It may have read saves from the only honest keeper that holds them.
+    lastSave.start();
   }
 
   @Override
@@ -147,7 +156,7 @@ final class ReplicatedLog implements KeeperLog {
 
   @Override
   public boolean isFull() {
-    return fenced || unsavedBytes + commits.waitingBytes() > FULL_BYTES;
+    return fenced || unsavedBytes.get() + commits.waitingBytes() > FULL_BYTES;
   }
 
   @Override
@@ -195,8 +204,14 @@ final class ReplicatedLog implements KeeperLog {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    lastSave.finish();
+    stop();
+  }
+
+  private synchronized void stop() {
     closed = true;
+    lastSave.stop();
     keepers.forEach(keeper -> keeper.link.close());
     if (ticker != null) {
       ticker.cancel(false);
@@ -288,7 +303,13 @@ final class ReplicatedLog implements KeeperLog {
   private void adopt(Restore restore) {
     digest = restore.digest();
     origin = restore.originOr(writer.epoch());
-    writer.adopt(notary.entry(writer, origin, new byte[0], digest));
+    opening =
+        writer.head().equals(Position.START)
+            ? List.of()
+            : List.of(new Junction(writer.head(), writer.epoch()).write());
+    Sealer.Batch sealed = new Sealer(transport.identity(), cache).seal(opening);
+    digest.add(sealed.change());
+    writer.adopt(notary.entry(writer, origin, sealed.run(), digest));
   }
 
   private Fingerprint self() {
@@ -338,8 +359,9 @@ final class ReplicatedLog implements KeeperLog {
             group.lastTicket(),
             new Watermark(self(), writer.head(), origin, after, true),
             group.batches(),
+            entry.length,
             now));
-    unsavedBytes = writer.unsavedBytes();
+    unsavedBytes.addAndGet(entry.length);
     if (spared != Writer.NOBODY) {
       var _ = transport.scheduler().schedule(() -> hedge(seq), HEDGE_MILLIS, MILLISECONDS);
     }
@@ -377,22 +399,30 @@ final class ReplicatedLog implements KeeperLog {
       notifyAll();
     }
     if (writer.phase() == Phase.FENCED) {
-      close();
+      stop();
       fenced = true;
       listener.onFenced();
       return;
     }
+    confirm(writer.heldByAll());
+    if (!unsaved.isEmpty() && !unsaved.element().after().position().isAfter(writer.saved())) {
+      lastSave.note(writer.saved());
+    }
+    goOnWithRollCalls();
+  }
+
+  /** Tells the listener of saves that no one keeper can hide any more. */
+  private synchronized void confirm(Position upTo) {
     List<Unsaved> done = new ArrayList<>();
-    while (!unsaved.isEmpty() && !unsaved.element().after().position().isAfter(writer.saved())) {
+    while (!closed && !unsaved.isEmpty() && !unsaved.element().after().position().isAfter(upTo)) {
       done.add(unsaved.remove());
     }
     if (!done.isEmpty()) {
-      unsavedBytes = writer.unsavedBytes();
+      done.forEach(entry -> unsavedBytes.addAndGet(-entry.bytes()));
       commits.onSaved(System.nanoTime() - done.getLast().sentNanos());
       listener.onSaved(done.getLast().lastTicket(), done.getLast().after().encode());
       done.forEach(entry -> entry.batches().forEach(sealer::onStored));
     }
-    goOnWithRollCalls();
   }
 
   private final class KeeperLink implements FrameHandler {

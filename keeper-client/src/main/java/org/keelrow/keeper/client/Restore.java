@@ -9,6 +9,7 @@ import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.Junction;
 import org.keelrow.keeper.seal.Notary;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.seal.RecordCipher;
@@ -141,9 +142,16 @@ public final class Restore {
               + " to begin with nothing, move away "
               + Spool.givenUp(cache));
     }
+    if (LastSave.read(cache, node.fingerprint()).isAfter(reached())) {
+      throw new IllegalStateException(
+          "this node has confirmed saves that neither its disk nor any of its keepers holds."
+              + " Nothing was changed. Restore the keepers' disks. To go on without those saves, and"
+              + " risk signing from old versions, delete this node's data/last-save");
+    }
     if (foreign
         && claims.stream()
                 .filter(end -> !end.equals(Position.START) && reached().isAfter(end))
+                .filter(end -> !isRefillFromThisDisk(end))
                 .count()
             > 1) {
       throw new IllegalStateException(
@@ -151,6 +159,25 @@ public final class Restore {
               + " so it may be another node's. Nothing was changed. "
               + CHOICE);
     }
+  }
+
+  /**
+   * Whether a keeper's log ends where this disk's once stood, or with the first entry of a start
+   * from there. A start under a new identity that was cut short leaves that.
+   */
+  private boolean isRefillFromThisDisk(Position end) {
+    boolean[] found = {false};
+    cache.scan(
+        Junction.prefix(),
+        Junction.prefix(),
+        (key, _) -> {
+          Junction own = Junction.of(key);
+          found[0] =
+              own != null
+                  && (own.follows(end) || (own.passesBy(end) && end.seq() == own.from().seq() + 1));
+          return !found[0];
+        });
+    return found[0];
   }
 
   Watermark watermark() {
@@ -164,14 +191,14 @@ public final class Restore {
   }
 
   /** Sets the cache's records aside, unless the copy is known to have all that they were. */
-  void replace(Spool copy, Watermark next, Lineage lineage) throws IOException {
+  void replace(Spool copy, Watermark next, boolean continues) throws IOException {
     if (damaged && !next.position().isSealed()) {
       throw new IOException(lessThanDamaged());
     }
     copy.replaceCache(
         next,
         () -> {
-          if (damaged || (lineage != Lineage.CONTINUES && !reached().equals(Position.START))) {
+          if (damaged || (!continues && !reached().equals(Position.START))) {
             cache.setAside(damaged ? DAMAGE : null);
           }
         });
@@ -250,14 +277,25 @@ public final class Restore {
     }
     LOG.info("A keeper cannot go on from this node's disk, so all records are copied from it");
     try (Spool spool = new Spool(cache)) {
-      StateDigest digest = proofs.readCopy(keeper, first, part -> spool.add(open(part)));
+      Lineage lineage = new Lineage(at.position());
+      StateDigest digest =
+          proofs.readCopy(
+              keeper,
+              first,
+              part -> {
+                lineage.see(part);
+                spool.add(open(part));
+              });
       List<Entry> entries = keeper.entriesAfter(first, leastToReplace());
       for (Entry entry : entries) {
         origin = sealOf(entry).origin();
       }
-      Lineage lineage = lineageOf(keeper, first, entries);
-      requireSameLog(origin, lineage);
-      replace(spool, at.movedTo(first.position(), origin, digest), lineage);
+      boolean sealed = at.position().isSealed();
+      if (sealed) {
+        trace(lineage, keeper, first, entries);
+      }
+      requireSameLog(origin, sealed && lineage.isForked());
+      replace(spool, at.movedTo(first.position(), origin, digest), sealed && lineage.continues());
       if (!entries.isEmpty() && !apply(entries)) {
         throw new IOException("the copy changed on this node's disk");
       }
@@ -273,24 +311,21 @@ public final class Restore {
     return new Position(ours.epoch(), ours.seq() + 1);
   }
 
-  private Lineage lineageOf(Source keeper, Copy first, List<Entry> after)
+  private void trace(Lineage lineage, Source keeper, Copy first, List<Entry> after)
       throws IOException, InterruptedException {
-    Position ours = at.position();
-    if (!ours.isSealed()) {
-      return Lineage.UNKNOWN;
-    }
-    List<Position> theirs = new ArrayList<>(List.of(first.position()));
-    after.forEach(entry -> theirs.add(entry.position()));
-    if (Lineage.of(ours, theirs) == Lineage.UNKNOWN
-        && keeper.fetch(List.of(Position.anyAt(ours.seq() - 1))) instanceof Entries retained
+    lineage.see(first.position());
+    after.forEach(lineage::see);
+    if (!lineage.isForked()
+        && !lineage.continues()
+        && keeper.fetch(List.of(Position.anyAt(at.position().seq() - 1)))
+            instanceof Entries retained
         && !retained.entries().isEmpty()) {
       var _ = sealOf(retained.entries().getFirst());
-      theirs.add(retained.entries().getFirst().position());
+      lineage.see(retained.entries().getFirst());
     }
-    return Lineage.of(ours, theirs);
   }
 
-  private void requireSameLog(long origin, Lineage lineage) {
+  private void requireSameLog(long origin, boolean forked) {
     if (at.position().isSealed() && at.digest().bytes() == 0) {
       return;
     }
@@ -301,7 +336,7 @@ public final class Restore {
               + " than this disk's. Nothing was changed. "
               + CHOICE);
     }
-    if (lineage == Lineage.FORKED && at.saved()) {
+    if (forked && at.saved()) {
       throw new IllegalStateException(
           "a keeper holds a later log of this node that lacks this disk's last saves, as when the"
               + " node has run on keepers with old disks. Nothing was changed. "

@@ -44,6 +44,7 @@ final class Start {
   private final Cache cache;
   private final Restore restore;
   private final Unsealed unsealed;
+  private final Position confirmed;
   private final Map<Integer, Thread> refills = new HashMap<>();
   private long complainAt = System.nanoTime() + COMPLAIN_NANOS;
   private int pairings;
@@ -66,6 +67,10 @@ final class Start {
     this.cache = cache;
     this.restore = restore;
     this.unsealed = new Unsealed(transport.identity(), cache, restore);
+    this.confirmed = LastSave.read(cache, transport.identity().fingerprint());
+    synchronized (lock) {
+      writer.expect(confirmed);
+    }
   }
 
   /**
@@ -189,7 +194,10 @@ final class Start {
   private void complain() {
     if (System.nanoTime() - complainAt >= 0) {
       complainAt = System.nanoTime() + COMPLAIN_NANOS;
-      LOG.warn("Waiting for two keepers that are up and have caught up, of {}", keepers.get());
+      LOG.warn(
+          "Waiting for two keepers that are up and have caught up{}, of {}",
+          confirmed.isAfter(restore.reached()) ? ", and for one with this node's last saves" : "",
+          keepers.get());
     }
   }
 

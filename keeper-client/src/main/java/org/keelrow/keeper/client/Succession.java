@@ -1,10 +1,17 @@
 package org.keelrow.keeper.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.quorum.Promise;
+import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -47,6 +54,25 @@ public record Succession(Supplier<List<Endpoint>> keepers, Cache cache) {
     }
   }
 
+  /**
+   * Whether the node has started on another disk since it left this one. It waits for two keepers,
+   * and believes only an epoch that one of these identities, or the disk's, has signed.
+   */
+  public boolean hasRunElsewhere(Transport transport, Set<Fingerprint> earlier)
+      throws InterruptedException {
+    Watermark at =
+        Watermark.decode(transport.identity().fingerprint(), requireNonNull(cache.watermark()));
+    Set<Fingerprint> identities = new HashSet<>(earlier);
+    identities.add(at.node());
+    for (Fingerprint old : identities) {
+      if (lastEpochOf(old, at.origin(), transport)
+          > Math.max(cache.lastEpoch(), at.position().epoch())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Fences every copy that has the old identity, and brings the disk up to date under it. */
   public void catchUp(Transport underOldIdentity) throws InterruptedException {
     KeeperLog.Listener deaf =
@@ -59,5 +85,26 @@ public record Succession(Supplier<List<Endpoint>> keepers, Cache cache) {
         };
     KeeperLog.open(underOldIdentity, keepers, cache, cache, deaf).close();
     cache.sync();
+  }
+
+  private long lastEpochOf(Fingerprint old, long origin, Transport transport)
+      throws InterruptedException {
+    while (true) {
+      List<Promise> answers = new ArrayList<>();
+      for (Endpoint keeper : keepers.get()) {
+        try (Download from = new Download(transport, keeper, old)) {
+          if (from.ask(new Message.LastEpoch(origin)) instanceof Message.Fence last
+              && new Proofs(old).isGenuine(last.promise())) {
+            answers.add(last.promise());
+          }
+        } catch (IOException e) {
+          LOG.warn("Keeper {} is away, or is of an earlier release", keeper);
+        }
+      }
+      if (answers.size() > 1) {
+        return answers.stream().mapToLong(Promise::epoch).max().orElseThrow();
+      }
+      Thread.sleep(PAUSE_MILLIS);
+    }
   }
 }

@@ -99,7 +99,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
     }
     try (Spool spool = new Spool(cache)) {
       requireAlike(download(one, head, spool).equals(expected));
-      restore.replace(spool, Watermark.unsealed(node.fingerprint(), head), Lineage.CONTINUES);
+      restore.replace(spool, Watermark.unsealed(node.fingerprint(), head), true);
     }
   }
 

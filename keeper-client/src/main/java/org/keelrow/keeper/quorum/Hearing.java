@@ -22,6 +22,12 @@ final class Hearing {
   private final int[] failures = new int[Writer.KEEPERS];
   private final int[] waited = new int[Writer.KEEPERS];
   private int lastAsked;
+  private Position confirmed = Position.START;
+
+  /** Until the node has read this far, it gives up on no keeper. */
+  void expect(Position saved) {
+    confirmed = saved;
+  }
 
   /** A keeper has promised the node's epoch. What it said still stands if it then goes away. */
   void onHead(int keeper, Position head) {
@@ -65,6 +71,9 @@ final class Hearing {
   }
 
   boolean isOver(Position held) {
+    if (confirmed.isAfter(held)) {
+      return Arrays.stream(heads).allMatch(head -> head != null && !head.isAfter(held));
+    }
     for (int keeper = 0; keeper < Writer.KEEPERS; keeper++) {
       Position head = heads[keeper];
       boolean done =

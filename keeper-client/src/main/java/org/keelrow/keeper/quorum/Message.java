@@ -83,6 +83,12 @@ public sealed interface Message {
   /** Node to a keeper that does not count, when it needs it: the last entry sent to any keeper. */
   record Sent(Position last) implements Message {}
 
+  /**
+   * Node to keeper, about an identity that it has lost: asks for a {@link Fence} with the last
+   * promise to that one. To know the origin of its log shows that the asker has its disk.
+   */
+  record LastEpoch(long origin) implements Message {}
+
   /** Keeper to node: once a second while the node has stored too much. */
   record OverQuota(String reason) implements Message {}
 

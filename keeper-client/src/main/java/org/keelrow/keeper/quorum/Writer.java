@@ -102,6 +102,11 @@ public final class Writer {
     this.promise = epochAbove.apply(onDisk.epoch());
   }
 
+  /** An earlier run knew its log to be saved up to here, so some keeper should show that much. */
+  public void expect(Position saved) {
+    hearing.expect(saved);
+  }
+
   public long epoch() {
     return promise.epoch();
   }
@@ -168,6 +173,15 @@ public final class Writer {
   /** The last position that is saved, once the phase has been {@link Phase#WRITING}. */
   public Position saved() {
     return new Position(epoch(), saved);
+  }
+
+  /** The last saved position that all three keepers hold, so that no one of them can hide it. */
+  public Position heldByAll() {
+    return new Position(
+        epoch(),
+        Arrays.stream(keepers)
+            .mapToLong(keeper -> keeper.state.matched())
+            .reduce(saved, Math::min));
   }
 
   public long unsavedBytes() {

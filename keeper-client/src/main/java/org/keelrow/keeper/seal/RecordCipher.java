@@ -29,8 +29,8 @@ import org.keelrow.protocol.store.Write;
  * lose with a disk, and the same record always seals to the same bytes, which the {@link
  * StateDigest} relies on.
  *
- * <p>A record key that a watchtower does not look up is replaced by its account and its AES key
- * wrap (RFC 5649).
+ * <p>A record key that a keeper has no use for is replaced by its account and its AES key wrap (RFC
+ * 5649).
  */
 public final class RecordCipher {
   /** The most that sealing adds to a write. */
@@ -102,7 +102,9 @@ public final class RecordCipher {
       throw new IllegalArgumentException("not the key of a record: " + Arrays.toString(key));
     }
     // A party's own record has no id to hide.
-    if (Records.mayHoldAnswer(key) || (key.length == KIND_AT + 1 && key[KIND_AT] != HIDDEN)) {
+    if (Records.mayHoldAnswer(key)
+        || Junction.of(key) != null
+        || (key.length == KIND_AT + 1 && key[KIND_AT] != HIDDEN)) {
       return key;
     }
     byte[] wrapped = wrap.doFinal(key);

@@ -138,6 +138,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
       case Copy copy ->
           put(out.u8(8), copy.position()).count(copy.part()).flag(copy.last()).bytes(copy.writes());
       case NextPart _ -> out.u8(9);
+      case Message.LastEpoch asked -> out.u8(14).count(asked.origin());
     }
   }
 
@@ -161,6 +162,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
         Position at = readPosition(in);
         yield at.epoch() == 0 ? new Message.Room(at.seq()) : new Sent(at);
       }
+      case 14 -> new Message.LastEpoch(in.count());
       default -> throw new Malformed("unknown message");
     };
   }

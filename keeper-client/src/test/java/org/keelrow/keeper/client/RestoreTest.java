@@ -171,6 +171,7 @@ class RestoreTest {
     boolean failing;
     private boolean synced;
     private long epoch;
+    private volatile byte @Nullable [] lastSave;
     private byte @Nullable [] watermark;
 
     @Override
@@ -208,6 +209,16 @@ class RestoreTest {
     @Override
     public long lastEpoch() {
       return epoch;
+    }
+
+    @Override
+    public byte @Nullable [] lastSave() {
+      return lastSave;
+    }
+
+    @Override
+    public void noteLastSave(byte[] mark) {
+      lastSave = mark;
     }
 
     @Override

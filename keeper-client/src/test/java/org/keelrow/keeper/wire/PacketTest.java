@@ -37,6 +37,7 @@ class PacketTest {
           new Message.Probe(-9, AT, Message.Pledge.KEEP, 0),
           new Message.Probe(-9, AT, Message.Pledge.GIVE, -3),
           new Message.OverQuota("full"),
+          new Message.LastEpoch(7),
           new Message.Room(7),
           new Message.Summary(Promise.unproven(4), AT, Position.START, false, false, false, 0),
           new Message.Summary(PROVEN, AT, AT, true, false, false, -3),

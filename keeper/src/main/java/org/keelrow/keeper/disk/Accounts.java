@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.ledger.wire.Request;
+import org.keelrow.protocol.store.Records;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +55,7 @@ final class Accounts {
   synchronized void note(Shelf shelf, int account) {
     // The ledger gives no negative id.
     if (account >= 0
+        && account != Records.LOG_ACCOUNT
         && counts.getOrDefault(shelf, 0) < MOST_PER_NODE
         && holders.computeIfAbsent(account, _ -> new CopyOnWriteArraySet<>()).add(shelf)
         && counts.merge(shelf, 1, Integer::sum) == MOST_PER_NODE) {

@@ -16,10 +16,14 @@ import org.keelrow.protocol.codec.Writable;
  * records of its committed entries.
  *
  * @param space the prefix of the node's records
+ * @param asCopied whether those came in a copy, and no entry has been committed since
  */
-record Checkpoint(Fingerprint node, long address, int space, Replica.Stored replica)
+record Checkpoint(
+    Fingerprint node, long address, int space, Replica.Stored replica, boolean asCopied)
     implements Writable {
-  /** Format 2 adds the replica's {@code fencedAt}, and is used once it has one. */
+  /**
+   * Format 2 adds the replica's {@code fencedAt} and {@code asCopied}, and is used for them only.
+   */
   private static final int FORMAT = 2;
 
   static Checkpoint decode(byte[] value) {
@@ -29,9 +33,10 @@ record Checkpoint(Fingerprint node, long address, int space, Replica.Stored repl
           int format = in.u8();
           Malformed.unless(format == 1 || format == FORMAT, "a checkpoint of another release");
           Position fencedAt = format == 1 ? Position.START : Packet.readPosition(in);
-          Malformed.unless(format == formatFor(fencedAt), "a checkpoint is too long");
+          boolean asCopied = format == FORMAT && in.flag();
+          Malformed.unless(format == formatFor(fencedAt, asCopied), "a checkpoint is too long");
           return new Checkpoint(
-              Packet.readNode(in), in.count(), in.id(), readReplica(in, fencedAt));
+              Packet.readNode(in), in.count(), in.id(), readReplica(in, fencedAt), asCopied);
         });
   }
 
@@ -42,16 +47,16 @@ record Checkpoint(Fingerprint node, long address, int space, Replica.Stored repl
     return new Replica.Stored(Packet.readProof(in, epoch), committed, tail, fencedAt);
   }
 
-  private static int formatFor(Position fencedAt) {
-    return fencedAt.equals(Position.START) ? 1 : FORMAT;
+  private static int formatFor(Position fencedAt, boolean asCopied) {
+    return fencedAt.equals(Position.START) && !asCopied ? 1 : FORMAT;
   }
 
   @Override
   public void write(Out out) {
-    int format = formatFor(replica.fencedAt());
+    int format = formatFor(replica.fencedAt(), asCopied);
     out.u8(format);
     if (format == FORMAT) {
-      Packet.put(out, replica.fencedAt());
+      Packet.put(out, replica.fencedAt()).flag(asCopied);
     }
     out.raw(node.bytes()).count(address).count(space).count(replica.promise().epoch());
     Packet.put(Packet.put(out, replica.committed()), replica.tail());

@@ -193,6 +193,13 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Makes a database of the same files in a new folder. No {@link #commit} comes in between. */
+  synchronized void linkInto(Path other) {
+    try (var files = org.rocksdb.Checkpoint.create(db)) {
+      Rocks.run(() -> files.createCheckpoint(other.toString()));
+    }
+  }
+
   byte @Nullable [] get(int space, byte[] key) {
     return Rocks.call(() -> db.get(families.get(Family.of(key, 0, key.length)), key(space, key)));
   }

@@ -21,6 +21,7 @@ final class Shelf implements Replica.Storage {
   private final Vault vault;
   private final long checkpointed;
   private boolean changed;
+  private boolean asCopied;
   private List<Entry> shared = List.of();
   private volatile Map<Blob, byte[]> sharedValues = Map.of();
   private volatile int space;
@@ -30,11 +31,17 @@ final class Shelf implements Replica.Storage {
     this.node = start.node();
     this.space = start.space();
     this.checkpointed = start.address();
+    this.asCopied = start.asCopied();
     this.replica = new Replica(incarnation, start.replica(), this);
   }
 
   int space() {
     return space;
+  }
+
+  /** Whether its records came in a copy, and no entry has been committed since. */
+  boolean isAsCopied() {
+    return asCopied;
   }
 
   /** A key's value in the part of the tail that is {@link Replica#shown}. From any thread. */
@@ -77,6 +84,7 @@ final class Shelf implements Replica.Storage {
   @Override
   public void commit(Entry entry) {
     changed = true;
+    asCopied = false;
     vault.onCommitted(this, entry);
   }
 
@@ -88,6 +96,7 @@ final class Shelf implements Replica.Storage {
   /** Takes the records in another space as its own. The replica has already agreed. */
   void install(int newSpace, Position position) {
     changed = true;
+    asCopied = position.isSealed();
     vault.log(new Change.Installed(node, newSpace, position));
     if (newSpace != space) {
       vault.drop(space);
@@ -114,7 +123,8 @@ final class Shelf implements Replica.Storage {
 
   /** The replica as it is now, unless the last checkpoint still describes it. */
   @Nullable Checkpoint takeCheckpoint(long logEnd) {
-    Checkpoint checkpoint = changed ? new Checkpoint(node, logEnd, space, replica.stored()) : null;
+    Checkpoint checkpoint =
+        changed ? new Checkpoint(node, logEnd, space, replica.stored(), asCopied) : null;
     changed = false;
     return checkpoint;
   }

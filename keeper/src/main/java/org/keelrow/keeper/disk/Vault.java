@@ -3,6 +3,7 @@ package org.keelrow.keeper.disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Scrubber;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message;
@@ -64,6 +66,7 @@ public final class Vault implements AutoCloseable {
   /** Where in the log each one that is catching up will go on. */
   private final Map<Object, Long> readers = new HashMap<>();
 
+  private final Path folder;
   private final Limits limits;
   private boolean replaying = true;
   private boolean checkpointWanted;
@@ -71,6 +74,7 @@ public final class Vault implements AutoCloseable {
   private long nextFreshCopy = System.nanoTime();
 
   public Vault(Path folder, Limits limits) throws IOException {
+    this.folder = folder;
     this.limits = limits;
     intake = new Intake(limits);
     database = new Database(PlainFiles.createFolder(folder.resolve("records")), limits);
@@ -210,18 +214,27 @@ public final class Vault implements AutoCloseable {
 
   /**
    * The last of a node's committed positions that is known to be saved. A copy may be of a state
-   * that never was, so without the entry itself only the node's word in the seal counts.
+   * that never was, so until an entry follows it only the node's word in the seal counts.
    */
   public Position saved(Fingerprint node) {
     Shelf shelf = shelf(node);
     Seal seal = seal(node);
-    if (seal == null) {
+    if (seal == null || (shelf.isAsCopied() && seal.saved() == 0)) {
       return Position.START;
     }
-    Position committed = shelf.replica.committed();
-    return shelf.index.holds(committed) && shelf.index.addressAfter(seal.previous()) >= 0
-        ? committed
-        : new Position(seal.epoch(), seal.saved());
+    return shelf.isAsCopied()
+        ? new Position(seal.epoch(), seal.saved())
+        : shelf.replica.committed();
+  }
+
+  /**
+   * Links the stored records of all nodes into a folder of their own, on which a keeper can start.
+   * Any thread may call it.
+   */
+  public synchronized Path keepRecordsAside() throws IOException {
+    Path set = new Aside(folder, "replaced").take(Instant.now(), List.of());
+    database.linkInto(set.resolve("records"));
+    return set;
   }
 
   /** About how much disk a node's records take. Any thread may call it. */
@@ -397,7 +410,7 @@ public final class Vault implements AutoCloseable {
 
   private Shelf addShelf(Fingerprint node, int space) {
     Shelf shelf =
-        new Shelf(this, incarnation, new Checkpoint(node, 0, space, Replica.Stored.EMPTY));
+        new Shelf(this, incarnation, new Checkpoint(node, 0, space, Replica.Stored.EMPTY, false));
     shelves.put(node, shelf);
     return shelf;
   }

@@ -41,7 +41,8 @@ class OldLayoutsTest {
       Stage stage = new Stage();
       stage.add(SPACE, Writes.encode(List.of(new Write(key(Records.Kind.CHANNEL, 5), NEW))));
       database.add(stage, _ -> {});
-      database.commit(List.of(new Checkpoint(NODE, 0, SPACE, Replica.Stored.EMPTY)), List.of());
+      database.commit(
+          List.of(new Checkpoint(NODE, 0, SPACE, Replica.Stored.EMPTY, false)), List.of());
     }
     try (Database database = new Database(folder, LIMITS);
         Cursor copy = requireNonNull(database.read(NODE)).records()) {

@@ -64,6 +64,7 @@ public final class RocksCache implements Cache, AutoCloseable {
   private final SstFileManager deletions = gradualDeletions();
   private final Options options;
   private final Damage damage;
+  private final LastSaveFile lastSave;
   private volatile Scrubber scrubber;
 
   // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
@@ -94,6 +95,7 @@ public final class RocksCache implements Cache, AutoCloseable {
             .setTableFormatConfig(
                 new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
     this.damage = new Damage(folder.toAbsolutePath().resolveSibling(".").normalize());
+    this.lastSave = new LastSaveFile(folder.resolveSibling("last-save"));
     RocksDB opened = openUndamaged();
     this.db = opened;
     this.scrubber = scrub(opened);
@@ -246,8 +248,19 @@ public final class RocksCache implements Cache, AutoCloseable {
   }
 
   @Override
+  public byte @Nullable [] lastSave() {
+    return lastSave.read();
+  }
+
+  @Override
+  public void noteLastSave(byte[] mark) {
+    lastSave.write(mark);
+  }
+
+  @Override
   public void close() {
     scrubber.close();
+    lastSave.close();
     lock.writeLock().lock();
     try {
       if (db != null) {

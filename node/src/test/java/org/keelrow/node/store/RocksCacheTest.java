@@ -47,6 +47,24 @@ class RocksCacheTest {
   }
 
   @Test
+  void theLastSaveOutlastsTheRecordsAndIsNotBelievedOnceItIsDamaged() throws Exception {
+    Path records = running.resolve("records");
+    try (RocksCache cache = new RocksCache(records)) {
+      assertThat(cache.lastSave()).isNull();
+      cache.noteLastSave(new byte[] {1, 2});
+      cache.noteLastSave(new byte[] {1, 3});
+      cache.setAside("a flipped bit");
+    }
+    try (RocksCache cache = new RocksCache(records)) {
+      assertThat(cache.lastSave()).containsExactly(1, 3);
+      byte[] stored = Files.readAllBytes(running.resolve("last-save"));
+      stored[stored.length - 1] ^= 4;
+      Files.write(running.resolve("last-save"), stored);
+      assertThat(cache.lastSave()).isNull();
+    }
+  }
+
+  @Test
   void keepsNothingThatFollowsALostWrite() throws Exception {
     try (Options options = RocksCache.stoppingAtAGap().setCreateIfMissing(true);
         FlushOptions switchLog =

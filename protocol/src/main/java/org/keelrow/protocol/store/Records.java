@@ -28,6 +28,9 @@ public final class Records {
   /** The longest key. */
   public static final int MAX_KEY = 256;
 
+  /** No party has this number. It is for the records of a node's log itself. */
+  public static final int LOG_ACCOUNT = Integer.MAX_VALUE - 1;
+
   /** Most records are shorter. */
   private static final int USUAL_BYTES = 640;
 
@@ -82,6 +85,7 @@ public final class Records {
         break;
       }
     }
+    found.remove(Integer.valueOf(LOG_ACCOUNT));
     return found;
   }
 

@@ -29,30 +29,40 @@ class JournalTest {
         .hasMessageStartingWith("events 1 to 6 ");
   }
 
-  /** Reads from a store whose scans see these events, in turn. */
-  private static List<Long> read(List<List<Integer>> scans) {
-    Iterator<List<Integer>> seen = scans.iterator();
-    Store store =
-        new Store() {
-          @Override
-          public byte @Nullable [] get(byte[] key) {
-            return null;
-          }
-
-          @Override
-          public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-            for (long number : seen.next()) {
-              byte[] key = Records.key(0, Records.Kind.EVENTS, number);
-              Event event = new Event(number, 1, Event.Kind.DEPOSITED, Hash.ZERO, 0, 1, 0, 1, "");
-              if (Arrays.compareUnsigned(key, from) >= 0
-                  && !visitor.test(key, Records.begin(null).list(List.of(event)).toBytes())) {
-                return;
-              }
-            }
-          }
-        };
+  @Test
+  void aReaderOfWhatIsKeptStepsOverAGapThatASecondScanFindsToo() {
     List<Long> numbers = new ArrayList<>();
-    Journal.read(store, 0, 0, event -> numbers.add(event.number()));
+    Store store = storeOf(List.of(List.of(7, 8), List.of(7, 8)));
+    Journal.readKept(store, 0, 0, event -> numbers.add(event.number()));
+    assertThat(numbers).containsExactly(7L, 8L);
+  }
+
+  private static List<Long> read(List<List<Integer>> scans) {
+    List<Long> numbers = new ArrayList<>();
+    Journal.read(storeOf(scans), 0, 0, event -> numbers.add(event.number()));
     return numbers;
+  }
+
+  /** A store whose scans see these events, in turn. */
+  private static Store storeOf(List<List<Integer>> scans) {
+    Iterator<List<Integer>> seen = scans.iterator();
+    return new Store() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return null;
+      }
+
+      @Override
+      public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+        for (long number : seen.next()) {
+          byte[] key = Records.key(0, Records.Kind.EVENTS, number);
+          Event event = new Event(number, 1, Event.Kind.DEPOSITED, Hash.ZERO, 0, 1, 0, 1, "");
+          if (Arrays.compareUnsigned(key, from) >= 0
+              && !visitor.test(key, Records.begin(null).list(List.of(event)).toBytes())) {
+            return;
+          }
+        }
+      }
+    };
   }
 }
