@@ -7,6 +7,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.core.Breaches;
 import org.keelrow.protocol.party.core.Credit;
+import org.keelrow.protocol.party.core.InvitationRoom;
 import org.keelrow.protocol.rules.RuleBook;
 import org.keelrow.protocol.store.Store;
 
@@ -16,6 +17,7 @@ import org.keelrow.protocol.store.Store;
  * @param store has every write of a batch by the time the party hears that the batch is saved
  * @param policy applies until the party has saved one of its own
  * @param overQuota whether its records take too much room, so that it should take on nothing new
+ * @param invitations the room that its node has for requests to open
  * @param credit what its peers have room for
  */
 public record Setup(
@@ -27,6 +29,7 @@ public record Setup(
     Store store,
     Policy policy,
     BooleanSupplier overQuota,
+    InvitationRoom invitations,
     Credit credit,
     Breaches.Listener onBreach) {
 
@@ -49,17 +52,23 @@ public record Setup(
         store,
         policy,
         overQuota,
+        new InvitationRoom(() -> Long.MAX_VALUE),
         Credit.UNLIMITED,
         Breaches.Listener.FAIL);
   }
 
   public Setup with(Credit other) {
     return new Setup(
-        account, signer, network, directory, rules, store, policy, overQuota, other, onBreach);
+        account, signer, network, directory, rules, store, policy, overQuota, invitations, other, onBreach);
+  }
+
+  public Setup with(InvitationRoom other) {
+    return new Setup(
+        account, signer, network, directory, rules, store, policy, overQuota, other, credit, onBreach);
   }
 
   public Setup reportingTo(Breaches.Listener other) {
     return new Setup(
-        account, signer, network, directory, rules, store, policy, overQuota, credit, other);
+        account, signer, network, directory, rules, store, policy, overQuota, invitations, credit, other);
   }
 }

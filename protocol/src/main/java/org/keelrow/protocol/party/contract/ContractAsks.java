@@ -342,6 +342,9 @@ final class ContractAsks {
             && c.totals.failedInvitations.hasRoomFor(sender, MOST_FAILED, FAILED_FOR_ANYONE),
         "too many invitations");
     Refusal.NO_CAPACITY.unless(!c.overQuota.getAsBoolean(), "over the keepers' quota");
+    Refusal.OVERLOADED.unless(
+        c.policy().trading().trusted().contains(sender) || c.totals.nodeHasRoomFor(sender),
+        "the keepers have no room for more invitations");
     return ContractState.unopened(request.terms(), Side.SECOND, request.reference(), false);
   }
 
@@ -373,6 +376,10 @@ final class ContractAsks {
       grant(c, contract, ask);
       ask = ask.at(Ask.Stage.GRANTED);
     } else {
+      if (!contract.isOpened()) {
+        // The next in this batch must find it counted.
+        c.totals.update(contract);
+      }
       AskBases.shown(c, contract, step.id());
       c.journal.note(Event.Kind.APPROVAL_NEEDED, contract.address, step.id(), contract.reference);
     }

@@ -24,7 +24,7 @@ import org.keelrow.protocol.store.Store;
 final class ContractContext extends MachineContext {
   final Table<Hash, ContractState> contracts;
   final Agenda agenda = new Agenda();
-  final ContractTotals totals = new ContractTotals();
+  final ContractTotals totals;
   final AskLimits askLimits = new AskLimits();
   final PathFailures pathFailures = new PathFailures();
   final ContractPort port;
@@ -37,6 +37,7 @@ final class ContractContext extends MachineContext {
     super(shared);
     this.port = port;
 
+    totals = new ContractTotals(setup.invitations());
     overQuota = setup.overQuota();
     rules = setup.rules();
     store = setup.store();

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.contract;
 
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.core.InvitationRoom;
 
 /** Running totals over a party's contracts, so that nothing has to scan them. */
 final class ContractTotals {
@@ -9,10 +10,20 @@ final class ContractTotals {
   final SenderQuota failedInvitations = new SenderQuota();
   final References references = new References();
 
+  private final InvitationRoom room;
   private int live;
 
   /** What approvals by trust have at stake, which {@link Trust} keeps up as it changes. */
   long trustStakes;
+
+  ContractTotals(InvitationRoom room) {
+    this.room = room;
+  }
+
+  /** Whether the node's keepers have room for another invitation from this sender. */
+  boolean nodeHasRoomFor(int sender) {
+    return room.admitsAnother(invitations.takenBy(sender) + failedInvitations.takenBy(sender));
+  }
 
   int live() {
     return live;
@@ -36,8 +47,10 @@ final class ContractTotals {
     live += phase == ContractView.Phase.LIVE ? sign : 0;
     if (phase == ContractView.Phase.INVITED) {
       invitations.add(contract.peer(), sign);
+      room.add(sign);
     } else if (phase == ContractView.Phase.FAILED && contract.side == Side.SECOND) {
       failedInvitations.add(contract.peer(), sign);
+      room.add(sign);
     }
   }
 }

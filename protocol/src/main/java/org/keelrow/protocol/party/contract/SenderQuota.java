@@ -18,8 +18,12 @@ final class SenderQuota {
     return taken;
   }
 
+  int takenBy(int sender) {
+    return bySender.getOrDefault(sender, 0);
+  }
+
   /** Each sender may have a quarter of the places that are left, and a few even if none are. */
   boolean hasRoomFor(int sender, int places, int few) {
-    return bySender.getOrDefault(sender, 0) < Math.max(few, (places - taken) / 4);
+    return takenBy(sender) < Math.max(few, (places - taken) / 4);
   }
 }
