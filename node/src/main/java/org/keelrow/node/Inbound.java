@@ -14,6 +14,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.message.Message;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ final class Inbound implements FrameHandler {
   private final Hash network;
   private final Directory directory;
   private final Map<Integer, Shard> hosted;
+  private final Credits credits;
   private final Tally tally;
   private final Runnable whenDelivered;
 
@@ -41,12 +43,14 @@ final class Inbound implements FrameHandler {
       Hash network,
       Directory directory,
       Map<Integer, Shard> hosted,
+      Credits credits,
       Tally tally,
       Runnable whenDelivered) {
     this.whenDelivered = whenDelivered;
     this.network = network;
     this.directory = directory;
     this.hosted = hosted;
+    this.credits = credits;
     this.tally = tally;
   }
 
@@ -63,6 +67,7 @@ final class Inbound implements FrameHandler {
         if (hosted.containsKey(mail.to())
             && sender != null
             && sender.profile().node().equals(sendingNode)) {
+          credits.onHeard(mail.from(), sendingNode);
           reading.mail.add(mail);
         } else {
           tally.messagesDropped.increment();

@@ -40,6 +40,7 @@ import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.InvitationRoom;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -91,6 +92,9 @@ public final class Node implements Host, AutoCloseable {
   /** As of the last tick, so that parties take no lock for it. */
   private volatile boolean overQuota;
 
+  private volatile long room = Long.MAX_VALUE;
+  private final InvitationRoom invitations = new InvitationRoom(() -> room);
+
   /** Reads the node's files and opens its disk. It answers {@code OVERLOADED} until started. */
   public Node(ProcessConfig config) {
     this.config = config;
@@ -112,10 +116,11 @@ public final class Node implements Host, AutoCloseable {
     this.crew = new Crew(config.threads(), this::afterTurn);
     this.ledger = new LedgerClient(transport, config.ledger(), network);
 
-    Inbound inbound = new Inbound(network.id(), directory, hosted, tally, saver::expectWrites);
+    Credits credits = new Credits(network.params(), directory, System::nanoTime);
+    Inbound inbound =
+        new Inbound(network.id(), directory, hosted, credits, tally, saver::expectWrites);
     this.peers = new Peers(transport, config.proxy() == null, inbound);
     Outbound outbound = new Outbound(peers, directory, tally);
-    Credits credits = new Credits(network.params(), directory, System::nanoTime);
     var outlets = new Shard.Outlets(saver, outbound, this::toLedger, lastEvents);
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));
@@ -146,6 +151,7 @@ public final class Node implements Host, AutoCloseable {
                         books,
                         policy,
                         () -> overQuota)
+                    .with(invitations)
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant)));
   }
 
@@ -355,6 +361,7 @@ public final class Node implements Host, AutoCloseable {
   /** Bounds the wait of work that was held back, or is behind a long turn. */
   private void tick() {
     overQuota = saver.isOverQuota();
+    room = saver.room();
     shards.forEach(Shard::onTick);
     if (crew.isAtWork()) {
       crew.call();

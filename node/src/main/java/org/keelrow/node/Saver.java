@@ -118,6 +118,11 @@ final class Saver implements KeeperLog.Listener, AutoCloseable {
     return open != null && open.isLatestCopy();
   }
 
+  long room() {
+    KeeperLog open = log;
+    return open == null ? Long.MAX_VALUE : open.room();
+  }
+
   boolean isOverQuota() {
     KeeperLog open = log;
     return open != null && open.isOverQuota();

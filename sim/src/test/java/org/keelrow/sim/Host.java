@@ -34,6 +34,9 @@ final class Host {
 
   Policy policy;
   boolean overQuota;
+
+  /** How many bytes its keepers say that it may still store. */
+  long room = Long.MAX_VALUE;
   RuleBook rules = StandardRules.BOOK;
   Breaches.Listener onBreach = Breaches.Listener.FAIL;
   Instalments instalments = Instalments.STANDARD;

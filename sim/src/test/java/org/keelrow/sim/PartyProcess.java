@@ -23,6 +23,7 @@ import org.keelrow.protocol.engine.Sentry;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.InvitationRoom;
 import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
@@ -44,6 +45,7 @@ final class PartyProcess {
   private final World world;
   private final Host host;
   private final Dice dice;
+  private final Credits credits;
   private final Engine engine;
   private final Sentry sentry;
 
@@ -95,11 +97,8 @@ final class PartyProcess {
           }
         };
     Signer key = Stamps.keyOf(host.account);
-    engine =
-        new Engine(
-            world.plan.params(),
-            new Credits(world.plan.params(), directory, this::nanos),
-            new SimulatedPorts());
+    credits = new Credits(world.plan.params(), directory, this::nanos);
+    engine = new Engine(world.plan.params(), credits, new SimulatedPorts());
     sentry = new Sentry(store, this::submit);
     engine.load(
         new Setup(
@@ -111,6 +110,7 @@ final class PartyProcess {
                 store,
                 host.policy,
                 () -> host.overQuota)
+            .with(new InvitationRoom(() -> host.room))
             .reportingTo(host.onBreach));
     show(snapshot, Journal.lastHeight(store, host.account).orElse(snapshot.height()));
   }
@@ -146,6 +146,10 @@ final class PartyProcess {
   }
 
   void receive(int from, Message message) {
+    var sender = directory.listing(from);
+    if (sender != null) {
+      credits.onHeard(from, sender.profile().node());
+    }
     give(_ -> engine.onMessage(from, host.account, message, nanos()));
   }
 

@@ -16,7 +16,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -180,14 +179,34 @@ class SafeDefaultsTest {
   }
 
   @Test
-  @ExpectedToFail("known-12: they are kept for 90 days, and count against the node's quota")
-  void aStrangersInvitationsThatExpireUnansweredTakeNoRoom() {
+  void aStrangersInvitationsTakeOnlyAShareOfTheNodesRoom() {
     setTrusted(BOB, List.of());
+    world.host(BOB).room = 4_000_000;
     for (int i = 0; i < 1000; i++) {
       invite(ALICE, i);
     }
     world.run(2L * LEASE);
-    assertThat(world.host(BOB).contracts()).hasSizeLessThanOrEqualTo(256);
+    assertThat(world.host(BOB).contracts()).hasSizeBetween(100, 256);
+
+    int held = world.host(BOB).contracts().size();
+    scene.restart(BOB);
+    invite(ALICE, 1000);
+    world.run(1);
+    assertThat(world.host(BOB).contracts()).hasSize(held);
+  }
+
+  @Test
+  void manyStrangersCannotTakeMoreRoomThanThereIsNorKeepATrustedSenderOut() {
+    setTrusted(BOB, List.of(ALICE));
+    world.host(BOB).room = 100_000;
+    for (int sender = HUB; sender < 500; sender++) {
+      invite(sender, 0);
+    }
+    world.run(1);
+    assertThat(world.host(BOB).contracts()).hasSizeBetween(1, 25);
+    Hash trusted = invite(ALICE, 0);
+    world.run(1);
+    assertThat(world.host(BOB).views().contract(trusted)).isNotNull();
   }
 
   @Test

@@ -20,7 +20,7 @@ final class CreditLine {
   private static final int GRANT_BLOCKS = 3;
 
   /**
-   * @param peer a hub's account or a node's identity
+   * @param peer an account or a node's identity
    */
   record Key(Role role, boolean bulk, Object peer) {}
 

@@ -1,6 +1,11 @@
 package org.keelrow.protocol.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.keelrow.protocol.crypto.Hash;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -86,6 +91,9 @@ public final class Credits {
   private final Directory directory;
   private final LongSupplier nanos;
 
+  /** For each account, the node from which its mail last came. */
+  private final Map<Integer, Hash> heardFrom = new ConcurrentHashMap<>();
+
   // Guarded by this.
   private final Map<CreditLine.Key, CreditLine> lines = new LinkedHashMap<>();
   private final SequencedSet<Round> underWay = new LinkedHashSet<>();
@@ -140,6 +148,13 @@ public final class Credits {
     }
   }
 
+  /** Mail of this account has come from a node that has proved this identity. */
+  public void onHeard(int account, Hash node) {
+    if (!node.equals(heardFrom.get(account))) {
+      heardFrom.put(account, node);
+    }
+  }
+
   synchronized Account open(int account, Owner owner) {
     own.add(account);
     return new Account(owner);
@@ -169,10 +184,19 @@ public final class Credits {
   }
 
   synchronized void onGrant(int from, CreditMessage.Grant grant) {
-    CreditLine line = lines.get(keyOf(grant.role(), grant.bulk(), from));
-    if (line == null || (grant.role() == Role.FIRST_END && !own.contains(from))) {
+    if (grant.role() == Role.FIRST_END && !own.contains(from)) {
       return;
     }
+    // An end may have been asked on a line of its own, before it was first heard.
+    Stream.of(
+            new CreditLine.Key(grant.role(), grant.bulk(), from),
+            keyOf(grant.role(), grant.bulk(), from))
+        .distinct()
+        .filter(lines::containsKey)
+        .forEach(key -> onGrant(requireNonNull(lines.get(key)), grant));
+  }
+
+  private void onGrant(CreditLine line, CreditMessage.Grant grant) {
     line.onGrant(grant);
     if (line.allowsRepeat(height)) {
       line.repeatsWaiting.values().forEach(Runnable::run);
@@ -292,10 +316,15 @@ public final class Credits {
     return crossed;
   }
 
-  /** A hub has a line of its own. Ends are many, and those of one node share its queues. */
+  /**
+   * A hub has a line of its own. Ends are many, and those of one node share its queues. Anyone can
+   * list a node's identity, so an end has its own line until its mail has come from that node.
+   */
   private CreditLine.Key keyOf(Role role, boolean bulk, int peer) {
     Status.Listing listing = role == Role.OTHER_END ? directory.listing(peer) : null;
-    Object id = listing != null ? listing.profile().node() : role == Role.FIRST_END ? role : peer;
+    Hash node = listing == null ? null : listing.profile().node();
+    boolean shares = node != null && (own.contains(peer) || node.equals(heardFrom.get(peer)));
+    Object id = shares ? requireNonNull(node) : role == Role.FIRST_END ? role : peer;
     return new CreditLine.Key(role, bulk, id);
   }
 }

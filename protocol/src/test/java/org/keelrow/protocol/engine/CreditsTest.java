@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Params;
@@ -21,19 +20,24 @@ class CreditsTest {
   private static final int SILENT = 1;
   private static final int HONEST = 2;
   private static final long LATEST = 100;
+  private static final Hash ELSEWHERE = new Hash(0, 0, 0, 1);
 
   @Test
   void aSilentEndOnAnotherNodeHoldsUpNoOtherEnd() {
-    assertThat(mayBeginBesideASilentEndListedAt(new Hash(0, 0, 0, 1))).isTrue();
+    assertThat(mayBeginBesideASilentEndListedAt(ELSEWHERE, ELSEWHERE)).isTrue();
   }
 
   @Test
-  @ExpectedToFail("read-11: ends share their credit by the identity that each says it has")
   void anAccountThatListsAnotherNodesIdentityHoldsUpNoEndOfThatNode() {
-    assertThat(mayBeginBesideASilentEndListedAt(Hash.ZERO)).isTrue();
+    assertThat(mayBeginBesideASilentEndListedAt(Hash.ZERO, ELSEWHERE)).isTrue();
   }
 
-  private static boolean mayBeginBesideASilentEndListedAt(Hash node) {
+  @Test
+  void endsThatWereHeardFromOneNodeShareItsCredit() {
+    assertThat(mayBeginBesideASilentEndListedAt(Hash.ZERO, Hash.ZERO)).isFalse();
+  }
+
+  private static boolean mayBeginBesideASilentEndListedAt(Hash node, Hash heardFrom) {
     Directory directory = new Directory(SCHEME);
     directory.apply(
         new Block(
@@ -47,6 +51,8 @@ class CreditsTest {
     Credits credits = new Credits(Params.DEFAULT, directory, () -> 0);
     Credits.Account account = credits.open(SELF, new Idle());
     credits.onBlock(1);
+    credits.onHeard(SILENT, heardFrom);
+    credits.onHeard(HONEST, Hash.ZERO);
     for (long ticket = 1; ticket <= CreditLine.UNASKED; ticket++) {
       account.mayBegin(ticket, List.of(SELF, SILENT), LATEST);
     }
