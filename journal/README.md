@@ -233,7 +233,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [known-9](known-9.md): A keeper that was stopped beside an absent one stranded its node.
 - [known-10](known-10.md): A trade id with a combining accent did not match its twin, or opened twice.
 - [known-11](known-11.md): Replicas with slow disks or links elected nobody.
-- [known-12](known-12.md): A stranger's free requests to open put a node over its quota (open).
+- [known-12](known-12.md): A stranger's free requests to open put a node over its quota.
 - [last-1](last-1.md): One failed read of a table made keepers set their files aside.
 - [last-2](last-2.md): Trust settled a forward at values that it could never count.
 - [last-3](last-3.md): An expired duplicate stood for a row that had been cancelled.
@@ -274,7 +274,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [read-9](read-9.md): A proxy written off twice, and a settled contract that showed a stale version.
 - [read-9-torn-rate](read-9-torn-rate.md): The rate of a torn renewal was not in the API.
 - [read-10](read-10.md): A large strip opened, and then refused an unwind.
-- [read-11](read-11.md): An account that lists another node's identity holds up that node's ends (open).
+- [read-11](read-11.md): An account that listed another node's identity held up that node's ends.
 - [read-12](read-12.md): One dead replica and one restart stop a ledger of three.
 - [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (narrowed, open).
 - [read-13](read-13.md): Two ways out of a double fault dropped confirmed data with no word.

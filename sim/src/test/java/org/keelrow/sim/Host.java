@@ -37,6 +37,7 @@ final class Host {
 
   /** How many bytes its keepers say that it may still store. */
   long room = Long.MAX_VALUE;
+
   RuleBook rules = StandardRules.BOOK;
   Breaches.Listener onBreach = Breaches.Listener.FAIL;
   Instalments instalments = Instalments.STANDARD;

@@ -59,16 +59,37 @@ public record Setup(
 
   public Setup with(Credit other) {
     return new Setup(
-        account, signer, network, directory, rules, store, policy, overQuota, invitations, other, onBreach);
+        account,
+        signer,
+        network,
+        directory,
+        rules,
+        store,
+        policy,
+        overQuota,
+        invitations,
+        other,
+        onBreach);
   }
 
   public Setup with(InvitationRoom other) {
     return new Setup(
-        account, signer, network, directory, rules, store, policy, overQuota, other, credit, onBreach);
+        account, signer, network, directory, rules, store, policy, overQuota, other, credit,
+        onBreach);
   }
 
   public Setup reportingTo(Breaches.Listener other) {
     return new Setup(
-        account, signer, network, directory, rules, store, policy, overQuota, invitations, credit, other);
+        account,
+        signer,
+        network,
+        directory,
+        rules,
+        store,
+        policy,
+        overQuota,
+        invitations,
+        credit,
+        other);
   }
 }
