@@ -7,9 +7,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +44,8 @@ final class AuditLog {
   private long dropped;
   private @Nullable Path file;
   private long begunMs;
+  private long synced;
+  private boolean failed;
 
   AuditLog(Path folder) {
     this.folder = folder;
@@ -74,7 +76,8 @@ final class AuditLog {
   }
 
   /**
-   * Blocks until what was added is on the disk. After a failure it is tried again in a new file.
+   * Blocks until what was added is on the disk. After a failure it is written again in the same
+   * place, since some of it may have got there.
    */
   void sync() throws IOException {
     synchronized (disk) {
@@ -83,12 +86,14 @@ final class AuditLog {
         return;
       }
       Path current = currentFile();
-      file = null;
-      try (FileOutputStream out = new FileOutputStream(current.toFile(), true)) {
+      failed = true;
+      try (RandomAccessFile out = new RandomAccessFile(current.toFile(), "rw")) {
+        out.seek(synced);
         out.write(bytes);
         out.getFD().sync();
       }
-      file = current;
+      failed = false;
+      synced += bytes.length;
       discard(bytes.length);
     }
   }
@@ -167,7 +172,7 @@ final class AuditLog {
 
   private Path currentFile() throws IOException {
     long now = System.currentTimeMillis();
-    if (file != null && now / DAY_MS == begunMs / DAY_MS && Files.exists(file)) {
+    if (file != null && (failed || now / DAY_MS == begunMs / DAY_MS) && holdsWhatWasSynced(file)) {
       return file;
     }
     PlainFiles.createFolder(
@@ -177,7 +182,14 @@ final class AuditLog {
     Path next = folder.resolve(name + ".log");
     PrivateFiles.write(next, HEADER);
     begunMs = now;
+    synced = HEADER.length;
+    file = next;
     return next;
+  }
+
+  /** An operator who makes room may have removed or emptied it. */
+  private boolean holdsWhatWasSynced(Path path) {
+    return path.toFile().length() >= synced;
   }
 
   private synchronized byte[] peek() {

@@ -1,10 +1,12 @@
 package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,6 +59,26 @@ class AuditLogTest {
     assertThat(log.isBehind()).isFalse();
     assertThat(log.takeDropped()).isEqualTo(3);
     assertThat(entries().size()).isEqualTo(2 + 8);
+  }
+
+  @Test
+  void whatAFailedWriteLeftOnTheDiskIsNotShownTwice(@TempDir Path aside) throws IOException {
+    Files.delete(file());
+    AuditLog log = new AuditLog(folder);
+    log.add(FIRST);
+    log.sync();
+    Path file = file();
+    Path kept = Files.move(file, aside.resolve("kept"));
+    Files.createSymbolicLink(file, aside);
+    log.add(LAST);
+    log.add(FIRST);
+    assertThatIOException().isThrownBy(log::sync);
+    Files.move(kept, file, StandardCopyOption.REPLACE_EXISTING);
+    try (var out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+      LAST.writeDelimitedTo(out);
+    }
+    log.sync();
+    assertThat(entries()).containsExactly(FIRST, LAST, FIRST);
   }
 
   private List<AuditEntry> entries() {
