@@ -195,6 +195,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [deal-2](deal-2.md): Trust settled a month that the publisher had passed over at later values.
 - [deal-3](deal-3.md): A strip's matured month was still valued at today's index.
 - [deal-4](deal-4.md): Three ways of writing a cancellation were passed over.
+- [deal-7](deal-7.md): A row could open for three days after its month had ended.
+- [deal-9](deal-9.md): A token could use up the blotter's own request ids.
 - [desk-1](desk-1.md): An unwind's collateral stayed locked.
 - [desk-2](desk-2.md): Posting an unchanged value again restarted its correction time.
 - [desk-3](desk-3.md): An expired blotter row opened if its node was off when it expired.
@@ -239,6 +241,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [last-3](last-3.md): An expired duplicate stood for a row that had been cancelled.
 - [last-4](last-4.md): A cancellation on amended terms did not stop a live line with those terms.
 - [lead-replicas](lead-replicas.md): Lead-replicas: `plan` printed a stack trace for a wrong number of replicas.
+- [oper-5](oper-5.md): The audit trail repeated entries after its disk was full.
 - [ops-1](ops-1.md): A change of identity rolled a node back.
 - [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.
 - [ops-3](ops-3.md): A node whose parties were listed under another identity said that it was ready.

@@ -15,7 +15,11 @@ public final class Maturity {
   private Maturity() {}
 
   public static Instant usualFor(YearMonth month) {
-    return month.plusMonths(1).atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().plus(GRACE);
+    return endOf(month).plus(GRACE);
+  }
+
+  public static Instant endOf(YearMonth month) {
+    return month.plusMonths(1).atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant();
   }
 
   /** The usual cut-offs of a period's later months, given its first month's. */

@@ -35,6 +35,10 @@ import org.keelrow.rules.StripTerms;
  */
 final class Blotter {
   private static final String NOT_OFFERED = "not offered, since ";
+
+  /** No client's request id has a control character, so none can use up one of these. */
+  private static final String OWN_ID = "\tblotter/";
+
   private static final int NOTES_PER_SAVE = 2000;
   private static final int COMMANDS_PER_PASS = 5000;
 
@@ -295,13 +299,13 @@ final class Blotter {
   }
 
   private static String idOf(Command.Once decision, long height) {
-    return "blotter-decision/" + height + "/" + Hash.of(decision.encode());
+    return OWN_ID + "decision/" + height + "/" + Hash.of(decision.encode());
   }
 
   private void giveNotice(TradeNote note, TradeMatching matching) {
     long height = matching.clock().height();
     var notice = SaleNotices.notice(note, matching.terms(note.trade()), height);
-    host.submit(account, "blotter-notice/" + height + "/" + note.id(), notice, _ -> {});
+    host.submit(account, OWN_ID + "notice/" + height + "/" + note.id(), notice, _ -> {});
     noticesOpen = true;
   }
 
@@ -365,9 +369,10 @@ final class Blotter {
       return note.with(State.RETRYING, Hash.ZERO, NOT_OFFERED + doubt);
     }
     var scope =
-        new Ask.Scope(0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt(), note.lastHeight());
+        new Ask.Scope(
+            0, Ask.Scope.LONGEST.lifetimeMs(), null, note.pricedAt(), matching.lastToSign(note));
     var open = new Command.Open(trade.peer(), strip.rules(), terms, note.id(), Route.ANY, scope);
-    String requestId = "blotter/" + height + "/" + note.id();
+    String requestId = OWN_ID + "offer/" + height + "/" + note.id();
     host.submit(
         account,
         requestId,

@@ -131,7 +131,17 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   }
 
   boolean isOver(Trade trade) {
-    return !clock.isDisputed() && cutOff(trade) <= clock.height();
+    return !clock.isDisputed() && monthEnd(trade) <= clock.height();
+  }
+
+  /** The last height at which a new offer or approval may let the row open. */
+  long lastToSign(TradeNote note) {
+    return Math.min(note.lastHeight(), monthEnd(note.trade()) - 1);
+  }
+
+  /** From then on the other side could know all of the month's values. */
+  private long monthEnd(Trade trade) {
+    return clock.heightAt(Maturity.endOf(trade.period().first()));
   }
 
   long cutOff(Trade trade) {
@@ -166,7 +176,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     if (contract.pending()) {
       return Move.to(note.with(State.OPENING, address, ""));
     }
-    if (hasLapsed(note) || outlasts(contract, note)) {
+    if (hasLapsed(note) || isOver(note.trade()) || outlasts(contract, note)) {
       return withdraw(waiting(note, address), contract);
     }
     if (!differences(note.trade(), contract).isEmpty()) {
@@ -231,7 +241,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
             new Command.Decide(offer.address(), ask, false, objection(note.trade(), offer)));
         next = matched ? next : differs(note, note.contract(), String.join("; ", differences));
       } else if (free && !matched) {
-        decisions.add(new Command.Decide(offer.address(), ask, true, "", note.lastHeight()));
+        decisions.add(new Command.Decide(offer.address(), ask, true, "", lastToSign(note)));
         next = note.with(State.OPENING, offer.address(), "");
         matched = true;
       }

@@ -2,6 +2,7 @@ package org.keelrow.node.api;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.node.api.ScriptedHost.ALICE;
 import static org.keelrow.node.api.ScriptedHost.BOB;
 
@@ -104,6 +105,19 @@ class BlotterPassTest {
     TradeNote row = requireNonNull(new SavedTrades(host, ALICE).find("e\u0301"));
     assertThat(row.state()).isEqualTo(State.CANCELLED);
     assertThat(row.stopped()).map(Trade::lots).containsExactlyInAnyOrder(5L, 6L);
+  }
+
+  @Test
+  void noClientCanUseUpTheIdOfAnOffer() throws Exception {
+    save("T1", 1);
+    pass();
+    assertThat(scripted.submitted)
+        .filteredOn(sent -> sent.command() instanceof Command.Open)
+        .isNotEmpty()
+        .allSatisfy(
+            sent ->
+                assertThatThrownBy(() -> Inputs.text("request_id", sent.requestId(), 100))
+                    .hasMessageContaining("not text"));
   }
 
   private void pass() throws InterruptedException {

@@ -45,6 +45,15 @@ class TradeMatchingTest {
   private int made;
 
   @Test
+  void aRowExpiresAsItsMonthEndsAndNothingIsSignedForItAfterThat() {
+    TradeMatching before = at("2030-03-31T23:00:00Z");
+    assertThat(before.next(buy, List.of()).offer()).isTrue();
+    assertThat(before.lastToSign(buy)).isEqualTo(before.clock().height() + BLOCKS_AN_HOUR - 1);
+    assertThat(at("2030-04-01T00:00:00Z").next(buy, List.of()).note().state())
+        .isEqualTo(State.EXPIRED);
+  }
+
+  @Test
   void onlyTheBuyerOffersAndOnlyOneOfferAtATime() {
     assertThat(matching.next(buy, List.of()).offer()).isTrue();
     assertThat(matching.next(sell, List.of()).offer()).isFalse();
@@ -95,7 +104,8 @@ class TradeMatchingTest {
     ContractView one = invitation(agreed);
     ContractView other = invitation(agreed);
     assertThat(matching.next(sell, List.of(one, other)).decisions())
-        .containsExactly(new Command.Decide(one.address(), ASK, true));
+        .containsExactly(
+            new Command.Decide(one.address(), ASK, true, "", matching.lastToSign(sell)));
     for (Phase taken : List.of(Phase.OPENING, Phase.LIVE)) {
       ContractView first = contract(Side.SECOND, taken, agreed);
       assertThat(matching.next(sell, List.of(other, first)).decisions()).isEmpty();
