@@ -15,7 +15,7 @@ The report asked to normalise where text enters. We keep the spelling, unless it
 0.5.0 that has the same file, and would change what a repeated open asks for.
 
 Index names are matched by the ledger, and signed contracts must pay as they did. So a row takes the publisher's form of the name if it has posted one.
-That has no test of its own. Before the publisher has posted, two forms still differ, and both desks are told so.
+That has no test of its own.
 
 **Test.** `BlottersOnNetworkTest.anIdIsTheSameHoweverItsAccentsAreWritten`, `BlotterPassTest.ofRowsThatWereSavedInSeveralSpellingsOnlyTheLatestStands` and
 `ReferencesTest.aReferenceIsTheSameHoweverItsAccentsAreWritten`.
@@ -24,9 +24,12 @@ That has no test of its own. Before the publisher has posted, two forms still di
 
 **Wrong guesses.** Letting the seller accept either form of an index looked harmless. By reading, a buyer could then choose the form that has no fixings.
 
-**Still open.** A forward that names its index in one form never gets values that are posted in the other. An open by hand is refused if the publisher has
-posted anything, but not if it is confirmed or comes first. The party cannot know which form the publisher will take, so a fix needs new rules on the ledger.
-`MaturityTest.itPaysByThemHoweverThePublisherWritesAnAccent` is marked as expected to fail: the contract has not paid, where its twin with one form has.
+**Index names.** A forward that named its index in one form never got values that were posted in the other, if it opened before the first post. I first
+wrote that this needs new rules on the ledger. It does not: the composed form can be made the one that always works. A publisher's node now posts a new name
+that is not composed in both forms, an open in another form is doubted unless that form is posted, and a blotter's row takes the composed form. Posting the
+composed form alone would have starved forwards that 0.5.0 opened in the other, and starting a twin for an old index would have left out its earlier dates.
+Such a publisher pays for each value twice, and sees it listed twice. A publisher still on 0.5.0 posts one form.
+`MaturityTest.itPaysByThemHoweverThePublisherWritesAnAccent` had been expected to fail, and now passes.
 
 **Found beside it.** A publisher could change to the other form with no question asked, and its contracts then got no more values. `FixingPosts` now takes that
 for a new spelling, which must be confirmed. `MaturityTest.aPostThatWritesAnAccentAnotherWayMustBeConfirmed` failed without it.

@@ -10,6 +10,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
 
 /**
  * A fully collateralised freight forward, settled in cash on the average of an index. Its two
@@ -104,12 +105,12 @@ public final class ForwardRules implements ContractRules {
                 some(missing.stream().map(date -> LocalDate.ofEpochDay(date).toString()).toList()));
   }
 
-  /** A publisher that has posted nothing yet gives nothing to go by. */
+  /** A publisher that has posted nothing yet gives little to go by. */
   @Override
   public String doubt(Blob params, Fixings fixings) {
     ForwardTerms terms = terms(params);
     List<Fixings.Series> posted = fixings.series(terms.publisher());
-    if (terms.waits() == null || posted.isEmpty()) {
+    if (terms.waits() == null) {
       return "";
     }
     String key = IndexNames.key(terms.index());
@@ -119,6 +120,17 @@ public final class ForwardRules implements ContractRules {
             .map(Fixings.Series::unit)
             .toList();
     if (units.isEmpty()) {
+      String plain = IndexNames.key(Labels.key(terms.index()));
+      if (posted.stream().anyMatch(one -> IndexNames.key(Labels.key(one.index())).equals(plain))) {
+        return "the publisher writes the accents of %s another way; copy the name from its fixings"
+            .formatted(terms.index());
+      }
+      if (posted.isEmpty()) {
+        return plain.equals(key)
+            ? ""
+            : "an accent in %s follows its letter; write the two as one character, which is how it will be posted"
+                .formatted(terms.index());
+      }
       return "the publisher does not post %s; it posts %s"
           .formatted(
               terms.index(), some(posted.stream().map(Fixings.Series::index).distinct().toList()));

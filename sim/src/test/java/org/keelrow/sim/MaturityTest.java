@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
@@ -194,9 +193,15 @@ class MaturityTest {
   }
 
   @Test
-  @ExpectedToFail("known-10: the ledger tells apart the two ways to write an accent in an index")
   void itPaysByThemHoweverThePublisherWritesAnAccent() {
     assertPaysByValuesPostedAs(DECOMPOSED);
+  }
+
+  @Test
+  void anOpenThatWritesAnAccentAsNoPublisherNeedIsRefused() {
+    assertRefused(ask(terms(DECOMPOSED, LotUnit.DAY).with(WAITS), false), "as one character");
+    scene.done(post(false, new Value(COMPOSED, 100, PRICE, "day", false)));
+    assertRefused(ask(terms(DECOMPOSED, LotUnit.DAY).with(WAITS), false), "another way");
   }
 
   private void assertPaysByValuesPostedAs(String index) {

@@ -101,7 +101,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     }
   }
 
-  /** The ledger tells the ways to write an accent apart, so the publisher's way is taken. */
+  /** The ledger tells the ways to write an accent apart, so both desks take the same. */
   private String index(Row row, int publisher) {
     String index = Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES);
     if (Labels.spellings(index).size() == 1) {
@@ -112,8 +112,9 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
             .map(Fixings.Series::index)
             .filter(name -> IndexNames.match(Labels.key(name), Labels.key(index)))
             .toList();
-    return posted.isEmpty() || posted.stream().anyMatch(name -> IndexNames.match(name, index))
-        ? index
+    String composed = Labels.key(index);
+    return posted.isEmpty() || posted.stream().anyMatch(name -> IndexNames.match(name, composed))
+        ? composed
         : posted.getFirst();
   }
 

@@ -1,15 +1,19 @@
 package org.keelrow.protocol.party.account;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.command.Command.CheckFixings;
@@ -18,6 +22,7 @@ import org.keelrow.protocol.command.Command.PostFixings.Value;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Fixings.Series;
 import org.keelrow.protocol.rules.IndexNames;
+import org.keelrow.protocol.rules.Labels;
 import org.keelrow.protocol.rules.Refusal;
 
 /** Looks for a publisher's slips, in values that it is about to post. */
@@ -55,7 +60,30 @@ final class FixingPosts {
           .forEach(value -> posts.look(value, post.today()));
       posts.refuseDoubts();
     }
-    return values;
+    Set<String> posted = new HashSet<>();
+    posts
+        .fixings
+        .seriesOfAnyForm(publisher)
+        .forEach(one -> posted.add(IndexNames.key(one.index())));
+    return values.stream().flatMap(value -> alsoComposed(value, posted)).toList();
+  }
+
+  /**
+   * The ledger tells apart the ways to write an accent, and a forward that opens before the first
+   * post has each as part of its letter. An index that began the other way alone goes on so, since
+   * its twin would lack the earlier dates.
+   */
+  private static Stream<Value> alsoComposed(Value value, Set<String> posted) {
+    String composed = Labels.key(value.index());
+    boolean alone =
+        composed.equals(value.index())
+            || composed.getBytes(UTF_8).length > value.index().getBytes(UTF_8).length
+            || (posted.contains(IndexNames.key(value.index()))
+                && !posted.contains(IndexNames.key(composed)));
+    return alone
+        ? Stream.of(value)
+        : Stream.of(
+            value, new Value(composed, value.date(), value.value(), value.unit(), value.holiday()));
   }
 
   /** The first edition has only {@code forward.1}, which reads no unit. */
