@@ -29,7 +29,7 @@ final class LogFolder {
     this.damaged = folder.resolve("damaged");
     this.blank = folder.resolve("blank");
     refuseOtherLogs(folder);
-    if (!Files.exists(storage.resolve("current"))) {
+    if (!Files.exists(storage.resolve("current")) && !isMending()) {
       PlainFiles.write(blank, new byte[0]);
     }
     prepare(folder, alone);

@@ -1,5 +1,7 @@
 package org.keelrow.ledger.raft;
 
+import org.keelrow.net.PlainFiles;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.apache.ratis.statemachine.impl.SimpleStateMachineStorage.SNAPSHOT_REGEX;
 
 import java.io.IOException;
@@ -33,6 +35,9 @@ record StoredLog(Path storage) {
   private static final Logger LOG = LoggerFactory.getLogger(StoredLog.class);
   private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
   private static final long OPEN = Long.MAX_VALUE;
+
+  /** Far more elections than are held in a row with no entry. */
+  private static final long TERMS_TO_SKIP = 1000;
 
   /** Something is missing or changed that the replica may have acknowledged. */
   static class Damage extends Exception {
@@ -75,9 +80,6 @@ record StoredLog(Path storage) {
   void prepare() throws IOException, Damage {
     List<Segment> segments = segments();
     List<Path> snapshots = snapshots();
-    if (!segments.isEmpty() || !snapshots.isEmpty() || Files.exists(current("raft-meta"))) {
-      checkTermAndVote();
-    }
     List<String> notes = new ArrayList<>();
     List<Path> needless = new ArrayList<>(list(storage.resolve(SNAPSHOTS)));
     Map<Path, Integer> wholeBytes = new HashMap<>();
@@ -92,12 +94,18 @@ record StoredLog(Path storage) {
         notes.add(snapshot + " does not match its checksum");
       }
     }
-    long reach = follow(base, segments, wholeBytes, needless, notes);
+    TermIndex last = follow(base, segments, wholeBytes, needless, notes);
+    long reach = last.getIndex();
     long had = LastAgreed.read(storage).index();
     had = snapshots.isEmpty() ? had : Math.max(had, position(snapshots.getFirst()).getIndex());
     if (reach < had) {
       notes.add(endsEarly(reach, had));
       throw new Damage(String.join("; ", notes));
+    }
+    if (reach >= 0) {
+      mendTermAndVote(last);
+    } else if (!segments.isEmpty() || Files.exists(current("raft-meta"))) {
+      checkTermAndVote();
     }
     notes.forEach(note -> LOG.warn("{}, but the other files hold the same", note));
     // The list of replicas has no checksum there, and is fixed anyway.
@@ -119,20 +127,21 @@ record StoredLog(Path storage) {
   }
 
   /**
-   * Returns the last index that the segments reach from a snapshot.
+   * Returns the last entry that the segments reach from a snapshot.
    *
    * @param wholeBytes gets the length of the open file without any torn end
    */
-  private static long follow(
+  private static TermIndex follow(
       TermIndex base,
       List<Segment> segments,
       Map<Path, Integer> wholeBytes,
       List<Path> needless,
       List<String> notes)
       throws Damage {
-    long reach = base.getIndex();
+    TermIndex last = base;
     boolean superseded = false;
     for (Segment segment : segments) {
+      long reach = last.getIndex();
       if (superseded || segment.end <= base.getIndex()) {
         needless.add(segment.file);
         continue;
@@ -148,13 +157,13 @@ record StoredLog(Path storage) {
       if (superseded || entries.isEmpty()) {
         needless.add(segment.file);
       } else {
-        reach = segment.start + entries.size() - 1;
+        last = TermIndex.valueOf(entries.getLast().getTerm(), segment.start + entries.size() - 1);
         if (segment.end == OPEN) {
           wholeBytes.put(segment.file, whole.bytes());
         }
       }
     }
-    return reach;
+    return last;
   }
 
   /**
@@ -176,7 +185,7 @@ record StoredLog(Path storage) {
     }
     long enough = Math.max(had, base.getIndex());
     List<Segment> written = segments().stream().filter(file -> file.start <= enough).toList();
-    long reach = follow(base, written, new HashMap<>(), new ArrayList<>(), new ArrayList<>());
+    long reach = follow(base, written, new HashMap<>(), new ArrayList<>(), new ArrayList<>()).getIndex();
     if (reach < had) {
       // Ratis stops if a new term finds no open file to close.
       boolean closable = segments().stream().anyMatch(file -> file.end == OPEN);
@@ -195,6 +204,20 @@ record StoredLog(Path storage) {
         Files.deleteIfExists(snapshot);
         Files.deleteIfExists(checksumOf(snapshot));
       }
+    }
+  }
+
+  /**
+   * Ratis empties that file if the disk is full when a term begins. No entry is lost with it, and
+   * every start distrusts it, so the replica goes on in a term in which it has not voted.
+   */
+  private void mendTermAndVote(TermIndex last) {
+    try {
+      checkTermAndVote();
+    } catch (Damage lost) {
+      LOG.warn("{}, so it is written again", lost.getMessage());
+      String fresh = "term=" + (last.getTerm() + TERMS_TO_SKIP) + "\nvotedFor=\n";
+      PlainFiles.write(current("raft-meta"), fresh.getBytes(US_ASCII));
     }
   }
 

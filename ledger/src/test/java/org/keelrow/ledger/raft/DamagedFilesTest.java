@@ -1,5 +1,6 @@
 package org.keelrow.ledger.raft;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -62,6 +63,28 @@ class DamagedFilesTest {
 
       assertThat(group.answers(0) || group.answers(1)).isFalse();
       assertThat(group.cause(1)).isEqualTo("mending");
+    }
+  }
+
+  @ParameterizedTest(name = "an earlier release had set the files aside: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoReplicasWhoseFullDisksEmptiedTheirTermsKeepTheirLogs(boolean setAside) throws Exception {
+    try (var group = new LogGroup(folder, 3, ENTRIES_PER_SNAPSHOT)) {
+      fillUntilPurged(group);
+      group.cut(0);
+      group.write(1, "only the full ones had this");
+      group.stop(group.all());
+      for (int replica = 1; replica < 3; replica++) {
+        Files.write(group.storage(replica).resolve("current/raft-meta"), new byte[0]);
+        if (setAside) {
+          Files.move(group.storage(replica), group.data(replica).resolve("damaged"));
+        }
+      }
+      group.heal();
+
+      group.start(group.all());
+
+      assertThat(group.read(0)).endsWith("only the full ones had this");
     }
   }
 
