@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
@@ -50,29 +51,53 @@ record Release(String waitingFor, long backBy) {
   /** For an end's stake in a lease that has been handed off. */
   static Release ofPot(LeaseView lease, Views views, Params params, long height) {
     ContractView contract = unsettled(lease, views);
+    LeaseView backing = contract == null ? null : views.lease(contract.version().lease());
+    return ofPot(lease, contract, backing, views::judgedBy, params, height);
+  }
+
+  /**
+   * @param contract its contract, unless that is settled
+   * @param backing the lease that the contract names now
+   */
+  static Release ofPot(
+      LeaseView lease,
+      @Nullable ContractView contract,
+      @Nullable LeaseView backing,
+      LongUnaryOperator judgedBy,
+      Params params,
+      long height) {
     if (contract != null && lacksRules(contract)) {
       return UNKNOWN;
     }
     Margins margins = new Margins(params);
     Status.Lease status = lease.status();
     boolean unjudged = status != null && status.unjudged() != null;
-    long since = unjudged ? views.judgedBy(lease.waitsFrom()) : lease.waitsFrom();
+    long since = unjudged ? judgedBy.applyAsLong(lease.waitsFrom()) : lease.waitsFrom();
     if (status != null && status.window() != null) {
       since = Math.max(since, status.window().end());
     }
     boolean backs = contract != null && contract.version().lease().equals(lease.address());
+    // A move to a later lease may be half signed, or on its way here.
+    boolean mayComeToBack =
+        contract != null
+            && !backs
+            && contract.phase() != ContractView.Phase.FROZEN
+            && (backing == null || backing.terms().armBy() <= lease.terms().armBy());
     long claimBy =
-        contract == null
-            ? since + margins.patience()
-            : backs
-                ? Math.max(since, settledBy(contract, margins)) + margins.patience()
-                : since + Math.max(margins.patience(), margins.stakeWait());
+        since
+            + (contract == null || backs
+                ? margins.patience()
+                : Math.max(margins.patience(), margins.stakeWait()));
+    if (contract != null && (backs || mayComeToBack)) {
+      claimBy = Math.max(claimBy, settledBy(contract, margins) + margins.patience());
+    }
     long due = aloneFrom(claimBy, params);
     return new Release(
         backs
             ? MATURITY
             : (unjudged ? "the unjudged pot to be judged, and then " : "")
-                + "both ends' release of the pot, or else a claim",
+                + "both ends' release of the pot, or else a claim"
+                + (mayComeToBack ? "; or maturity, if the contract moves to this lease" : ""),
         // It is overdue only if this node was away, or the ledger had no room.
         height <= due ? due : aloneFrom(height + params.window(), params));
   }
