@@ -163,6 +163,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [again-2](again-2.md): An upgrade told of a strip's waiting month twice.
 - [audit-4](audit-4.md): A hub was promised its loan back too early while the lease was installed.
 - [audit-5](audit-5.md): The totals left out the reserve of a lease that was being recovered.
+- [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
@@ -242,6 +243,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [last-4](last-4.md): A cancellation on amended terms did not stop a live line with those terms.
 - [lead-replicas](lead-replicas.md): Lead-replicas: `plan` printed a stack trace for a wrong number of replicas.
 - [oper-5](oper-5.md): The audit trail repeated entries after its disk was full.
+- [oper-6](oper-6.md): An election on a full disk made a replica set its whole log aside.
 - [ops-1](ops-1.md): A change of identity rolled a node back.
 - [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.
 - [ops-3](ops-3.md): A node whose parties were listed under another identity said that it was ready.
@@ -269,7 +271,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
 - [read-2](read-2.md): A richer party's claims hold up everyone else's (open, and no ceiling is possible).
 - [read-3](read-3.md): A node that never ran 0.4 took made-up records.
-- [read-4](read-4.md): One lying keeper hides a save while its honest holder is away.
+- [read-4](read-4.md): One lying keeper hides a save while its honest holder is away (partly open).
 - [read-5](read-5.md): The names of the ledger's log files were not synced.
 - [read-6](read-6.md): Leases that never arm keep newcomers out, and a restart forgets what a neighbour has cost (open).
 - [read-7](read-7.md): The ledger was upgraded under an old node.

@@ -1,6 +1,5 @@
 package org.keelrow.ledger.raft;
 
-import org.keelrow.net.PlainFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.apache.ratis.statemachine.impl.SimpleStateMachineStorage.SNAPSHOT_REGEX;
 
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
+import org.keelrow.net.PlainFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -185,7 +185,8 @@ record StoredLog(Path storage) {
     }
     long enough = Math.max(had, base.getIndex());
     List<Segment> written = segments().stream().filter(file -> file.start <= enough).toList();
-    long reach = follow(base, written, new HashMap<>(), new ArrayList<>(), new ArrayList<>()).getIndex();
+    long reach =
+        follow(base, written, new HashMap<>(), new ArrayList<>(), new ArrayList<>()).getIndex();
     if (reach < had) {
       // Ratis stops if a new term finds no open file to close.
       boolean closable = segments().stream().anyMatch(file -> file.end == OPEN);
