@@ -251,7 +251,7 @@ final class ContractMoves {
               .filter(path -> c.publishedRate(path) <= limit)
               .findFirst()
               .or(() -> MovePaths.find(c, contract, stakes).findFirst())
-              .orElse(List.of());
+              .orElseGet(() -> MovePaths.lastResort(c, contract, stakes));
     }
     if (failed != null
         && busy

@@ -3,11 +3,14 @@ package org.keelrow.protocol.party.contract;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 
@@ -35,7 +38,8 @@ final class MovePaths {
         backing != null
             && (resize || isCheaperAfresh(c, contract, backing))
             && contract.routing.attempts() == 0
-            && !backing.isHandedOff();
+            && !backing.isHandedOff()
+            && isOpen(c, contract, old, stakes);
     List<List<Integer>> shunned = new ArrayList<>();
     if (backing != null && !resize && contract.routing.declinedBy().isEmpty()) {
       shunned.add(old);
@@ -48,6 +52,38 @@ final class MovePaths {
         shunned.stream().flatMap(shun -> without(c, contract, stakes, barred.or(shun::contains)));
     return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
         .filter(hubs -> !hubs.isEmpty());
+  }
+
+  /**
+   * For a resize that has found no path. Trying its own once more may yet work, and otherwise says
+   * what is wrong with that one.
+   */
+  static List<Integer> lastResort(ContractContext c, ContractState contract, Amounts stakes) {
+    LeaseFacts backing = contract.isOpened() ? c.backing(contract) : null;
+    return backing != null
+            && !backing.isHandedOff()
+            && contract.routing.attempts() == 0
+            && !stakes.equals(contract.funding.stakes())
+        ? backing.hubs()
+        : List.of();
+  }
+
+  /**
+   * Whether the old path is one that a search could give. A lease that this party itself refuses
+   * ends its move, and no other path is tried.
+   */
+  private static boolean isOpen(
+      ContractContext c, ContractState contract, List<Integer> hubs, Amounts stakes) {
+    for (int at = 0; at < hubs.size(); at++) {
+      int hub = hubs.get(at);
+      int next = at + 1 < hubs.size() ? hubs.get(at + 1) : contract.peer();
+      if (!Paths.lends(c.directory.offer(hub), stakes, c.policy().trading().maxRatePpm())
+          || contract.routing.declinedBy().contains(hub)
+          || !c.directory.neighbours(hub).containsKey(next)) {
+        return false;
+      }
+    }
+    return hasRoomFor(c, hubs, stakes);
   }
 
   /** That is so when one of its hubs has raised its rate and another has lowered its own. */
@@ -64,16 +100,31 @@ final class MovePaths {
     return c.pathFailures.untried(
         c,
         contract.address,
-        doubts ->
-            Paths.cheapest(
-                c.directory,
-                c.account,
-                contract.peer(),
-                stakes,
-                c.policy().trading().maxRatePpm(),
-                hub -> shunned.test(hub) || contract.routing.declinedBy().contains(hub),
-                hub -> hasRoomWith(c, hub, stakes),
-                doubts));
+        doubts -> {
+          // The reserve is known only with the whole path.
+          Set<Integer> tooTight = new HashSet<>();
+          List<Integer> hubs;
+          do {
+            hubs =
+                Paths.cheapest(
+                    c.directory,
+                    c.account,
+                    contract.peer(),
+                    stakes,
+                    c.policy().trading().maxRatePpm(),
+                    hub -> shunned.test(hub) || contract.routing.declinedBy().contains(hub),
+                    hub -> !tooTight.contains(hub) && hasRoomWith(c, hub, stakes),
+                    doubts);
+          } while (!hubs.isEmpty() && !hasRoomFor(c, hubs, stakes) && tooTight.add(hubs.getFirst()));
+          return hubs;
+        });
+  }
+
+  /** The first end also locks the hubs' interest for a term. */
+  private static boolean hasRoomFor(ContractContext c, List<Integer> hubs, Amounts stakes) {
+    long reserve =
+        Interest.cents(stakes.total(), c.publishedRate(hubs), c.params.lease(), c.params.blockMs());
+    return hasRoomWith(c, hubs.getFirst(), stakes.plus(new Amounts(reserve, 0)));
   }
 
   private static boolean hasRoomWith(ContractContext c, int hub, Amounts stakes) {

@@ -98,8 +98,7 @@ public final class Paths {
         Status.Channel channel = holding(directory, link.getValue(), stakes);
         if (offer != null
             && channel != null
-            && offer.lends(stakes.total())
-            && offer.ratePpm() <= maxRatePpm
+            && lends(offer, stakes, maxRatePpm)
             && !avoid.test(hub)
             && (last != from || mayBeFirst.test(hub))) {
           boolean funded =
@@ -116,6 +115,10 @@ public final class Paths {
       }
     }
     return List.of();
+  }
+
+  static boolean lends(Profile.@Nullable Offer offer, Amounts stakes, long maxRatePpm) {
+    return offer != null && offer.lends(stakes.total()) && offer.ratePpm() <= maxRatePpm;
   }
 
   /** A dearer way to a hub counts if it is shorter, since it may go on where others cannot. */

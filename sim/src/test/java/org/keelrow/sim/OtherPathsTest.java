@@ -1,0 +1,107 @@
+package org.keelrow.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.LEASE;
+import static org.keelrow.sim.Scene.PATH;
+import static org.keelrow.sim.Scene.PRICE;
+import static org.keelrow.sim.Scene.SPARE_HUB;
+import static org.keelrow.sim.Scene.STAKE;
+import static org.keelrow.sim.Scene.WINDOW;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.rules.ForwardOperation;
+
+/** A path that the first end's own node would refuse does not keep a move from the others. */
+class OtherPathsTest {
+  private static final int HUB = PATH.getFirst();
+  private static final long CHEAP = 10_000;
+
+  private final Scene scene = new Scene(1, 40, false, 4 * LEASE);
+  private final World world = scene.world;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aResizeLeavesAChannelThatHasNoRoomForBothLeases(boolean topUp) {
+    Hash contract = openWithACheaperPathBeside();
+    leaveFree(HUB, STAKE / 4);
+    scene.done(topUp ? topUp(contract) : update(contract, new ForwardOperation.Unwind(5, PRICE)));
+    world.run(WINDOW);
+    assertThat(scene.view(ALICE, contract).stakes().first())
+        .isEqualTo(topUp ? 2 * STAKE : STAKE / 2);
+  }
+
+  @Test
+  void aResizeLeavesAHubThatHasWithdrawnItsOffer() {
+    Hash contract = openWithACheaperPathBeside();
+    publish(PATH.getLast(), null);
+    scene.done(topUp(contract));
+    assertThat(partiesOf(contract)).doesNotContain(PATH.getLast());
+  }
+
+  @Test
+  void aResizeWithNoOtherPathSaysWhatIsWrongWithItsOwn() {
+    Hash contract = openWithACheaperPathBeside();
+    publish(PATH.getLast(), null);
+    publish(SPARE_HUB, null);
+    leaveFree(HUB, STAKE / 4);
+    assertThat(scene.ended(topUp(contract)).outcome)
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.DECLINED));
+  }
+
+  @Test
+  void anOpenPassesOverAHubWithRoomForItsStakeButNotItsInterest() {
+    publish(SPARE_HUB, CHEAP);
+    leaveFree(SPARE_HUB, STAKE + 1);
+    Amounts stakes = new Amounts(STAKE, STAKE);
+    Hash contract = scene.done(scene.askToOpen(ALICE, Route.ANY, stakes, LEASE)).contract();
+    assertThat(partiesOf(contract).get(1)).isNotEqualTo(SPARE_HUB);
+  }
+
+  private Hash openWithACheaperPathBeside() {
+    Hash contract = scene.openForward(8 * LEASE);
+    publish(SPARE_HUB, CHEAP);
+    return contract;
+  }
+
+  private void leaveFree(int hub, long cents) {
+    int channel = scene.channel(ALICE, hub).id();
+    long free = requireNonNull(world.host(ALICE).views().channel(channel)).free();
+    scene.done(scene.clients.ask(ALICE, new Command.Withdraw(channel, free - cents)));
+  }
+
+  private void publish(int hub, @Nullable Long ratePpm) {
+    Profile.Offer offer = ratePpm == null ? null : new Profile.Offer(ratePpm, 1, In.MAX_CENTS);
+    Profile profile = new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer);
+    scene.done(scene.clients.ask(hub, new Command.Publish(profile)));
+    world.run(1);
+  }
+
+  private Clients.Request topUp(Hash contract) {
+    return update(contract, new ForwardOperation.Collateral(2 * STAKE, STAKE));
+  }
+
+  private Clients.Request update(Hash contract, ForwardOperation operation) {
+    return scene.clients.ask(ALICE, new Command.Update(contract, operation.toBlob()));
+  }
+
+  private List<Integer> partiesOf(Hash contract) {
+    Hash lease = scene.view(BOB, contract).version().lease();
+    return requireNonNull(world.host(ALICE).views().lease(lease)).terms().parties();
+  }
+}
