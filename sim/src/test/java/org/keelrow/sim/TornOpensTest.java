@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Reply;
@@ -126,7 +125,6 @@ class TornOpensTest {
   }
 
   @Test
-  @ExpectedToFail("read-6: what a neighbour has cost is not saved")
   void aRestartDoesNotRenewWhatTornOpensMayCostAHub() {
     world.wires.gates.add(
         letter -> letter.to() != ALICE || !(letter.message() instanceof LeaseMessage.Signatures));

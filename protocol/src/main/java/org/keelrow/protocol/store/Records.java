@@ -46,7 +46,8 @@ public final class Records {
     TERMS,
     INSTALMENT,
     TOKEN_USE,
-    BOOKMARK
+    BOOKMARK,
+    NEIGHBOUR_COSTS
   }
 
   private Records() {}

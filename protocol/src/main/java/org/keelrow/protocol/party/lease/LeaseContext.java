@@ -41,7 +41,7 @@ final class LeaseContext extends MachineContext {
     store = setup.store();
     overQuota = setup.overQuota();
     unseen = new UnseenStatuses(account);
-    totals = new LeaseTotals(params);
+    totals = new LeaseTotals(params, store);
     potClaims = new PotClaims(account);
     leases = new Table<>(batches, this::load, lease -> lease.address);
   }

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.lease;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.party.core.Counts;
 
@@ -29,10 +30,10 @@ final class LeaseTotals {
 
   long renewals;
 
-  LeaseTotals(Params params) {
+  LeaseTotals(Params params, Store store) {
     window = params.window();
     reserve = new FeeReserve(params);
-    unpaid = new UnpaidWork(params);
+    unpaid = new UnpaidWork(params, store);
   }
 
   /** Replaces what the lease added to the totals by what it adds now. */

@@ -2,6 +2,10 @@ package org.keelrow.protocol.party.lease;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.Interest;
@@ -11,7 +15,8 @@ import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Limits the fees, records and reserve that a hub spends on leases which do not pay for them. Each
- * counts against the neighbour that the lease came from. A restart forgets the costs so far.
+ * counts against the neighbour that the lease came from. Each whole fee is saved, so a restart
+ * forgets less than one.
  */
 final class UnpaidWork {
   /** Costs are counted in these parts of a fee. A lease's record and events cost one. */
@@ -29,12 +34,31 @@ final class UnpaidWork {
   private static final int SMALL_FOR_ANYONE = 256;
 
   /** What one neighbour has cost in the lease length that began at {@code since}. */
-  private static final class Costs {
+  static final class Costs {
     long since;
     long parts;
+
+    static Costs load(Store store, byte[] key) {
+      byte[] value = store.get(key);
+      return value == null ? new Costs() : decode(value);
+    }
+
+    static Costs decode(byte[] value) {
+      In in = new In(value);
+      Records.answer(in);
+      Costs costs = new Costs();
+      costs.since = in.count();
+      costs.parts = in.count();
+      return costs;
+    }
+
+    byte[] encode() {
+      return Records.begin(null).count(since).count(parts).toBytes();
+    }
   }
 
   private final Params params;
+  private final Store store;
   private final long fee;
   private final Map<Integer, Costs> costs = new HashMap<>();
   private final Map<Integer, Integer> smallFrom = new HashMap<>();
@@ -46,7 +70,8 @@ final class UnpaidWork {
 
   private long small;
 
-  UnpaidWork(Params params) {
+  UnpaidWork(Params params, Store store) {
+    this.store = store;
     this.params = params;
     fee = Math.max(1, params.fee());
   }
@@ -89,19 +114,32 @@ final class UnpaidWork {
   }
 
   void admitted(LeaseContext c, LeaseState lease) {
-    costsOf(c, lease).parts++;
+    charge(c, lease, 1);
   }
 
   /** The ledger took this hub's claim or hand-off of the lease in the block at a height. */
   void paidFor(LeaseContext c, LeaseState lease, long height) {
     LeaseVersion.Active term = lease.active();
     if (params.fee() > 0 && (term == null || !earnsAFee(params, lease, term, height))) {
-      costsOf(c, lease).parts += PARTS_PER_FEE;
+      charge(c, lease, PARTS_PER_FEE);
     }
   }
 
+  private void charge(LeaseContext c, LeaseState lease, int parts) {
+    Costs so = costsOf(c, lease);
+    long fees = so.parts / PARTS_PER_FEE;
+    so.parts += parts;
+    if (so.parts / PARTS_PER_FEE > fees) {
+      c.outbox.write(new Write(keyOf(c, lease), so.encode()));
+    }
+  }
+
+  private static byte[] keyOf(LeaseContext c, LeaseState lease) {
+    return Records.key(c.account, Records.Kind.NEIGHBOUR_COSTS, neighbour(lease));
+  }
+
   private Costs costsOf(LeaseContext c, LeaseState lease) {
-    Costs so = costs.computeIfAbsent(neighbour(lease), _ -> new Costs());
+    Costs so = costs.computeIfAbsent(neighbour(lease), _ -> Costs.load(store, keyOf(c, lease)));
     if (so.parts == 0 || c.height() >= so.since + params.lease()) {
       so.since = c.height();
       so.parts = 0;

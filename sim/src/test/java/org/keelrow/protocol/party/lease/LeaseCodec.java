@@ -9,6 +9,10 @@ import org.keelrow.protocol.crypto.Hash;
 public final class LeaseCodec {
   private LeaseCodec() {}
 
+  public static byte[] recodeCosts(byte[] value) {
+    return UnpaidWork.Costs.decode(value).encode();
+  }
+
   public static byte[] recode(int account, Hash address, byte[] value, Params params) {
     return LeaseRecord.decode(account, address, value, params).encode();
   }
