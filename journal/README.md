@@ -225,6 +225,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [exit-7](exit-7.md): Many pots pay an end together, and its node never starts again.
 - [exit-8](exit-8.md): Posts of fixings that arrive together end the node.
 - [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
+- [hold-1](hold-1.md): A change of collateral tried only the old path, if its own node refused that.
 - [known-1](known-1.md): An open paid the price of a quote that nobody saw.
 - [known-2](known-2.md): A confirmed save was not defended after a power cut.
 - [known-3](known-3.md): A token got its limit back after a crash or a restore.
@@ -273,7 +274,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [read-3](read-3.md): A node that never ran 0.4 took made-up records.
 - [read-4](read-4.md): One lying keeper hides a save while its honest holder is away (partly open).
 - [read-5](read-5.md): The names of the ledger's log files were not synced.
-- [read-6](read-6.md): Leases that never arm keep newcomers out, and a restart forgets what a neighbour has cost (open).
+- [read-6](read-6.md): Leases that never armed kept newcomers out, and a restart forgot what a neighbour had cost.
 - [read-7](read-7.md): The ledger was upgraded under an old node.
 - [read-8](read-8.md): `plan`'s heaps were below what the manual asks for.
 - [read-9](read-9.md): A proxy written off twice, and a settled contract that showed a stale version.

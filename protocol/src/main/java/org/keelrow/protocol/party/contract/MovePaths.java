@@ -115,7 +115,9 @@ final class MovePaths {
                     hub -> shunned.test(hub) || contract.routing.declinedBy().contains(hub),
                     hub -> !tooTight.contains(hub) && hasRoomWith(c, hub, stakes),
                     doubts);
-          } while (!hubs.isEmpty() && !hasRoomFor(c, hubs, stakes) && tooTight.add(hubs.getFirst()));
+          } while (!hubs.isEmpty()
+              && !hasRoomFor(c, hubs, stakes)
+              && tooTight.add(hubs.getFirst()));
           return hubs;
         });
   }

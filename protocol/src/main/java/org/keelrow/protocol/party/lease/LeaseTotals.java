@@ -2,9 +2,9 @@ package org.keelrow.protocol.party.lease;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.party.core.Counts;
+import org.keelrow.protocol.store.Store;
 
 /** Running totals over a party's leases, so that nothing has to scan them. */
 final class LeaseTotals {

@@ -2,16 +2,16 @@ package org.keelrow.protocol.party.lease;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.keelrow.protocol.codec.In;
-import org.keelrow.protocol.store.Records;
-import org.keelrow.protocol.store.Store;
-import org.keelrow.protocol.store.Write;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Store;
+import org.keelrow.protocol.store.Write;
 
 /**
  * Limits the fees, records and reserve that a hub spends on leases which do not pay for them. Each
