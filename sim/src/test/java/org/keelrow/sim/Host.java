@@ -218,7 +218,7 @@ final class Host {
     return world.plan.nameOf(account);
   }
 
-  private void each(Consumer<PartyProcess> action) {
+  void each(Consumer<PartyProcess> action) {
     Stream.of(current, older).filter(Objects::nonNull).toList().forEach(action);
   }
 }

@@ -11,14 +11,19 @@ import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Ask;
@@ -71,6 +76,49 @@ class HubPriceTest {
     assertThat(hubs()).containsExactly(SPARE_HUB);
     assertThat(pricesAsked()).isEmpty();
     assertPaidAtMost(BAIT);
+  }
+
+  /** As in a node, where the ledger's feed has a thread of its own. */
+  @Test
+  void aRateThatChangesInTheMiddleOfADraftIsNeverOffered() throws InterruptedException {
+    for (int more = 0; more < 20; more++) {
+      scene.done(scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE / 20, STAKE / 20), 2 * LEASE));
+    }
+    List<Directory> directories = new ArrayList<>();
+    world.host(ALICE).each(process -> directories.add(process.directory));
+    Directory directory = directories.getFirst();
+    Status.Listing cheap = requireNonNull(directory.listing(HUB));
+    Profile was = cheap.profile();
+    var dearer =
+        new Profile(
+            was.name(), was.address(), was.node(), new Profile.Offer(DEAR, 1, In.MAX_CENTS));
+    var dear = new Status.Listing(HUB, cheap.key(), cheap.revision(), dearer);
+    Set<Long> offered = new HashSet<>();
+    world.wires.gates.add(
+        letter -> {
+          if (letter.message() instanceof LeaseMessage.Offer offer
+              && offer.draft() instanceof LeaseVersion.Active term) {
+            term.loans().forEach(loan -> offered.add(loan.ratePpm()));
+          }
+          return true;
+        });
+    Thread feed =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  while (!Thread.interrupted()) {
+                    for (Status listing : List.of(dear, cheap)) {
+                      directory.apply(new Block(0, false, List.of(), List.of(listing)));
+                    }
+                  }
+                });
+    try {
+      world.run(LEASE);
+    } finally {
+      feed.interrupt();
+      feed.join();
+    }
+    assertThat(offered).doesNotContain(DEAR);
   }
 
   @Test

@@ -222,6 +222,7 @@ public final class Party {
    * @param mostDue how many statuses, and records that are due, it may deal with of each kind
    */
   public Effects flush(boolean fresh, int mostInputs, int mostDue) {
+    c.offers.forget();
     if (!takeChannelsAndBalance()) {
       return effects();
     }

@@ -21,6 +21,7 @@ public class MachineContext {
   public final Params params;
   public final Margins margins;
   public final Directory directory;
+  public final HubOffers offers;
   public final Batches batches;
   public final Breaches breaches;
   public final Outbox outbox;
@@ -39,6 +40,7 @@ public class MachineContext {
     params = setup.network().params();
     margins = new Margins(params);
     directory = setup.directory();
+    offers = new HubOffers(directory);
     signer = setup.signer();
     defaultPolicy = setup.policy();
     batches = new Batches();
@@ -56,6 +58,7 @@ public class MachineContext {
     params = shared.params;
     margins = shared.margins;
     directory = shared.directory;
+    offers = shared.offers;
     batches = shared.batches;
     breaches = shared.breaches;
     outbox = shared.outbox;
@@ -161,7 +164,7 @@ public class MachineContext {
   public final long publishedRate(List<Integer> hubs) {
     long sum = 0;
     for (int hub : hubs) {
-      Profile.Offer offer = directory.offer(hub);
+      Profile.Offer offer = offers.of(hub);
       sum += offer == null ? 0 : offer.ratePpm();
     }
     return sum;

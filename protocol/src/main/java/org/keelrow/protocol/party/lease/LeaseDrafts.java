@@ -157,7 +157,7 @@ final class LeaseDrafts {
 
   /** A hub's published rate, or -1 if it has none that this party will pay. */
   private static long rateOf(LeaseContext c, int hub) {
-    Profile.Offer offer = c.directory.offer(hub);
+    Profile.Offer offer = c.offers.of(hub);
     return offer == null || offer.ratePpm() > c.policy().trading().maxRatePpm()
         ? -1
         : offer.ratePpm();
