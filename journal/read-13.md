@@ -37,7 +37,7 @@ small save at the keepers for each block that concerns a node's parties.
 that they promised to each of its earlier identities (`Succession.hasRunElsewhere`). Any later run has signed a later epoch than the disk's, and two
 keepers hold it. The signature can be checked by the fingerprint alone, so one liar can neither block the change nor, while the others answer, hide the
 run. The records themselves stay unreadable, so the node refuses, and the operator brings the right disk or accepts the loss. The change now needs two
-keepers of 0.6.0, and `accept-loss` if a thief has run a copy.
+keepers of 0.6.0.
 
 `ProceduresTest.aLostIdentityAndAnOldCopyOfACleanlyStoppedDiskLoseNothing` was expected to fail. It asked for a start on the old copy with all records,
 which no fix can give. It now asks for the refusal, and then for all records on the right disk. `NodeStartTest.aLostIdentitysKeepersSayWhetherItHasRunOnAnotherDisk`

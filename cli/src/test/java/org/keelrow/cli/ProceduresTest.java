@@ -1,5 +1,10 @@
 package org.keelrow.cli;
 
+import org.keelrow.keeper.client.Succession;
+import org.keelrow.node.store.RocksCache;
+import org.keelrow.net.Transport;
+import org.keelrow.net.Identity;
+import org.keelrow.node.IdentityFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
@@ -85,6 +90,50 @@ class ProceduresTest extends OnAMachineTestBase {
     assertThat(keelrow("policy --as alice").done())
         .as("the policy of a node that says it is ready")
         .isEqualTo(confirmed);
+  }
+
+  @Test
+  void aBackupOfTheNewIdentityAloneBringsBackANodeThatWasLostInMidChange() throws Exception {
+    Home alice = Layout.write(blueprint(), folder).home("alice");
+    keelrow("up").done();
+    keelrow("policy --trust bob --as alice").done();
+    String confirmed = keelrow("policy --as alice").done();
+
+    Files.createSymbolicLink(alice.pinnedJars(), folder);
+    assertThat(keelrow("keys new-identity alice").err()).contains("is pinned to another release");
+    Files.delete(alice.pinnedJars());
+
+    keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
+    assertThat(Files.readString(alice.identityFile()))
+        .as("a file that release 0.5 cannot start with")
+        .doesNotStartWith("-----BEGIN PRIVATE KEY");
+    IdentityFiles files = new IdentityFiles(alice.identityFile());
+    Files.delete(files.next());
+    Files.delete(files.previous());
+    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(0, "ready");
+    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+    assertThat(Files.readString(alice.identityFile())).startsWith("-----BEGIN PRIVATE KEY");
+  }
+
+  @Test
+  void aNodeThatAThiefHasFencedGoesOnUnderANewIdentity() throws Exception {
+    Site site = Layout.write(blueprint(), folder);
+    Home alice = site.home("alice");
+    keelrow("up").done();
+    keelrow("policy --trust bob --as alice").done();
+    String confirmed = keelrow("policy --as alice").done();
+    ProcessHandle process = RunLock.process(site, alice).orElseThrow();
+    try (var thief = new Transport(Identity.read(alice.identityFile()), null, 1);
+        var disk = new RocksCache(folder.resolve("thief/records"))) {
+      new Succession(alice.config()::keepers, disk).catchUp(thief);
+    }
+    process.onExit().join();
+
+    keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
+    Files.delete(new IdentityFiles(alice.identityFile()).previous());
+    keelrow("restart alice").done();
+    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
   }
 
   private void aNodeThatLacksTheJarIsNotReady() throws IOException {

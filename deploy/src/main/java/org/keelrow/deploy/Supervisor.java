@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import org.keelrow.node.IdentityFiles;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -141,6 +142,8 @@ public final class Supervisor {
       long lived = System.nanoTime() - startedAt;
       if (RunLock.isHurried(home)) {
         pause = FIRST_PAUSE;
+        // Under a new identity it has no rival.
+        retired &= !Files.exists(new IdentityFiles(home.identityFile()).next());
       }
       if (retired || lived < pause.toNanos()) {
         return;

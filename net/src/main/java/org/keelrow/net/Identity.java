@@ -1,5 +1,8 @@
 package org.keelrow.net;
 
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -36,6 +39,12 @@ import org.bouncycastle.util.io.pem.PemReader;
  */
 public final class Identity {
   private static final Instant NEVER = Instant.parse("9999-12-31T23:59:59Z");
+
+  /**
+   * A block that holds the file of the identity before, or a blank line if that is lost. It comes
+   * first, so that a release which knows no change of identity refuses the file.
+   */
+  private static final String PREDECESSOR = "KEELROW PREVIOUS IDENTITY";
 
   private final PrivateKey privateKey;
   private final X509Certificate certificate;
@@ -80,6 +89,9 @@ public final class Identity {
   public static Identity read(Path file) {
     try (PemReader reader = new PemReader(new StringReader(PrivateFiles.read(file)))) {
       PemObject key = reader.readPemObject();
+      if (key != null && key.getType().equals(PREDECESSOR)) {
+        key = reader.readPemObject();
+      }
       PemObject certificate = reader.readPemObject();
       if (key == null || certificate == null) {
         throw new ConfigException(file, "must hold a PEM private key and then its certificate");
@@ -92,8 +104,33 @@ public final class Identity {
     }
   }
 
+  /**
+   * The text of the identity that a file's is replacing. It is blank if that one is lost, and null
+   * if the file is of no change.
+   */
+  public static @Nullable String predecessorIn(Path file) {
+    try (PemReader reader = new PemReader(new StringReader(PrivateFiles.read(file)))) {
+      PemObject first = reader.readPemObject();
+      return first != null && first.getType().equals(PREDECESSOR)
+          ? new String(first.getContent(), US_ASCII)
+          : null;
+    } catch (IOException | IllegalStateException e) {
+      throw new ConfigException(file, "is not an identity file: " + e.getMessage());
+    }
+  }
+
   public void write(Path file) {
-    PrivateFiles.write(file, pem("PRIVATE KEY", privateKey.getEncoded()) + certificatePem());
+    PrivateFiles.write(file, text());
+  }
+
+  /** Writes it as the successor of another, which is null if it is lost. */
+  public void writeSucceeding(@Nullable Identity before, Path file) {
+    String earlier = before == null ? "\n" : before.text();
+    PrivateFiles.write(file, pem(PREDECESSOR, earlier.getBytes(US_ASCII)) + text());
+  }
+
+  private String text() {
+    return pem("PRIVATE KEY", privateKey.getEncoded()) + certificatePem();
   }
 
   public String certificatePem() {

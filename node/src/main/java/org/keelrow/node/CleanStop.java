@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,6 +15,8 @@ import org.keelrow.net.ProcessConfig;
  * may not, and only the identity that saved the rest can read that at the keepers.
  */
 public record CleanStop(ProcessConfig config) {
+  private static final String FENCED = "fenced\n";
+
   /** Throws unless the disk may begin a new log without a look at the keepers' copy. */
   public void requireOrWaived() {
     Path waiver = new IdentityFiles(config.identity()).acceptLoss();
@@ -31,6 +35,15 @@ public record CleanStop(ProcessConfig config) {
   /** The disk must be synced. */
   void note() {
     PlainFiles.write(file(), new byte[0]);
+  }
+
+  /** The same, when another copy of the node has taken its place. */
+  void noteFenced() {
+    PlainFiles.write(file(), FENCED.getBytes(US_ASCII));
+  }
+
+  boolean wasFenced() {
+    return Files.exists(file()) && PlainFiles.read(file()).equals(FENCED);
   }
 
   /** Comes before the node confirms anything. */

@@ -1,5 +1,7 @@
 package org.keelrow.node;
 
+import org.keelrow.net.PrivateFiles;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
@@ -59,12 +61,39 @@ public record IdentityFiles(Path current) {
     }
   }
 
+  /** Puts the new identity in use. Until the change ends, its file alone is a whole backup. */
+  public void useNext() {
+    Identity before = Files.exists(previous()) ? Identity.read(previous()) : null;
+    Identity.read(next()).writeSucceeding(before, current);
+  }
+
+  /** Makes the other files of a change again, if only the identity's was restored. */
+  public void recoverChange() {
+    String before =
+        Files.exists(current) && !Files.exists(next()) ? Identity.predecessorIn(current) : null;
+    if (before == null) {
+      return;
+    }
+    if (!before.isBlank()) {
+      PrivateFiles.write(previous(), before);
+      noteEarlier(List.of(Identity.read(previous()).fingerprint()));
+    }
+    Identity.read(current).write(next());
+  }
+
+  /** Whether the old identity was there when the change began, and has been moved away since. */
+  boolean isPreviousShunned() {
+    String before = Identity.predecessorIn(current);
+    return before != null && !before.isBlank() && !Files.exists(previous());
+  }
+
   boolean isChangingTo(Identity identity) {
     return Files.exists(next())
         && Identity.read(next()).fingerprint().equals(identity.fingerprint());
   }
 
   void endChange() {
+    Identity.read(next()).write(current);
     if (Files.exists(previous())) {
       retire(previous());
     }

@@ -15,6 +15,7 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
 
   /** Returns once the disk is fit to begin the new identity's log, if that has not begun. */
   void prepare() throws InterruptedException {
+    files().recoverChange();
     if (!files().isChangingTo(transport.identity()) || succession.hasBegun(transport)) {
       return;
     }
@@ -34,7 +35,8 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
               + files().previous());
     } else if (!Files.exists(files().acceptLoss())) {
       new CleanStop(config).requireOrWaived();
-      if (succession.hasRunElsewhere(transport, files().earlier())) {
+      boolean ousted = files().isPreviousShunned() && new CleanStop(config).wasFenced();
+      if (!ousted && succession.hasRunElsewhere(transport, files().earlier())) {
         throw new ConfigException(
             config.data(),
             "is an old copy: the keepers show that the node has run on another disk since. Restore"

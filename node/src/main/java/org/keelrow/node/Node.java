@@ -407,8 +407,19 @@ public final class Node implements Host, AutoCloseable {
 
   private void onFenced() {
     LOG.error("A newer copy of this node has started, so this one stops for good");
-    state.set(State.FENCED);
+    State was = state.getAndSet(State.FENCED);
     crew.stop();
-    fenced.complete(null);
+    try {
+      // The other copy may be a thief's, and this disk is then the one to go on from.
+      if (was == State.LOADING || was == State.SERVING) {
+        store.close();
+        cache.sync();
+        new CleanStop(config).noteFenced();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      fenced.complete(null);
+    }
   }
 }
