@@ -243,6 +243,9 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [last-3](last-3.md): An expired duplicate stood for a row that had been cancelled.
 - [last-4](last-4.md): A cancellation on amended terms did not stop a live line with those terms.
 - [lead-replicas](lead-replicas.md): Lead-replicas: `plan` printed a stack trace for a wrong number of replicas.
+- [oper-1](oper-1.md): A backup from the middle of a change of identity began an empty log.
+- [oper-2](oper-2.md): A node of 0.5.0 began an empty log under a new identity.
+- [oper-4](oper-4.md): A node that a thief had fenced stayed down under its new identity.
 - [oper-5](oper-5.md): The audit trail repeated entries after its disk was full.
 - [oper-6](oper-6.md): An election on a full disk made a replica set its whole log aside.
 - [ops-1](ops-1.md): A change of identity rolled a node back.

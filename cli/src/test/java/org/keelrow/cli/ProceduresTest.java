@@ -1,10 +1,5 @@
 package org.keelrow.cli;
 
-import org.keelrow.keeper.client.Succession;
-import org.keelrow.node.store.RocksCache;
-import org.keelrow.net.Transport;
-import org.keelrow.net.Identity;
-import org.keelrow.node.IdentityFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
@@ -37,8 +32,13 @@ import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.drill.run.Threads;
+import org.keelrow.keeper.client.Succession;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
+import org.keelrow.net.Transport;
+import org.keelrow.node.IdentityFiles;
+import org.keelrow.node.store.RocksCache;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Profile;

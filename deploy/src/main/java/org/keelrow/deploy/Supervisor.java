@@ -1,6 +1,5 @@
 package org.keelrow.deploy;
 
-import org.keelrow.node.IdentityFiles;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -17,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.Warnings;
+import org.keelrow.node.IdentityFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,5 @@
 package org.keelrow.node;
 
-import org.keelrow.net.PrivateFiles;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
@@ -12,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
+import org.keelrow.net.PrivateFiles;
 
 /** The files beside a node's identity that record a change of it. No identity is ever deleted. */
 public record IdentityFiles(Path current) {
