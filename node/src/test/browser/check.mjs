@@ -211,10 +211,12 @@ try {
   await step('re-route and settle', async () => {
     const accepted = async () => (await api(nodeOf.charterer, 'GetContract', { party: 'charterer', id: handedOff.contract })).accepted_rate_ppm;
     const before = await accepted();
+    const sent = desk.waitForRequest((request) => request.postData()?.includes('"reroute"'));
     await press(desk, 'Re-route');
     await fill(desk, { via: 'london athens singapore', rate: '25%' });
     await press(desk.locator('dialog'), 'Re-route');
     await see(desk, 'RATE_TOO_LOW');
+    assert.equal((await sent).postDataJSON().reroute.route.stay, false, "it passes on the contract's stay");
     assert.equal(await desk.getByText(/Re-route .*: done/).count(), 0);
     assert.equal(await accepted(), before);
     await desk.keyboard.press('Escape');

@@ -219,7 +219,7 @@ function settle(contract) {
   };
 }
 
-function reroute({ id, accepted_rate_ppm: accepted }) {
+function reroute({ id, stay, accepted_rate_ppm: accepted }) {
   const most = accepted ? [{ name: 'rate', label: 'Most to pay the hubs a year', value: percent(accepted) }] : [];
   return {
     verb: 'Re-route',
@@ -227,7 +227,7 @@ function reroute({ id, accepted_rate_ppm: accepted }) {
     fields: [VIA, ...most],
     command(read) {
       const rate = accepted ? read.changed('rate', readPercent) : undefined;
-      return { reroute: { contract: id, route: { via: read('via', readNames) }, accept_rate_ppm: rate } };
+      return { reroute: { contract: id, route: { via: read('via', readNames), stay }, accept_rate_ppm: rate } };
     },
   };
 }

@@ -61,18 +61,21 @@ function approvals(party) {
   });
 }
 
+/** Half a day's price in whole cents could be a cent off for the day. */
+const priceIn = (row, field) => (row.by_day ? price(row.by_day[field], 'DAY') : price(row[field], row.unit));
+
 async function positions(party) {
   return table((await shared('GetPositions', { party })).positions, {
     Index: ({ index, month }) => link(index, 'desk', party, { index, month }),
     Month: (row) => row.month,
     Unit: (row) => unitOf(row.unit),
     '>Bought': (row) => size(row.lots_bought, row.unit),
-    '>Bought at': (row) => row.average_bought && price(row.average_bought, row.unit),
+    '>Bought at': (row) => row.average_bought && priceIn(row, 'average_bought'),
     '>Sold': (row) => size(row.lots_sold, row.unit),
-    '>Sold at': (row) => row.average_sold && price(row.average_sold, row.unit),
+    '>Sold at': (row) => row.average_sold && priceIn(row, 'average_sold'),
     '>Net': (row) => size(row.net_lots, row.unit),
-    '>Average mark': (row) => row.contracts > 0 && price(row.average_mark, row.unit),
-    '>Latest fixing': (row) => (row.latest_fixing ? price(row.latest_fixing, row.unit) : 'none'),
+    '>Average mark': (row) => row.contracts > 0 && priceIn(row, 'average_mark'),
+    '>Latest fixing': (row) => (row.latest_fixing ? priceIn(row, 'latest_fixing') : 'none'),
     '>Unrealised': (row) => gain(row.unrealised),
     '>Realised': (row) => gain(row.realised),
     '>Collateral': (row) => dollars(row.own_collateral),
