@@ -303,7 +303,14 @@ final class Commands {
     Result.Builder result =
         Result.newBuilder().setTag(accepted.request().getTag()).setId(accepted.id());
     return switch (reply) {
-      case Reply.Done done -> done(accepted, done, result);
+      case Reply.Done done -> {
+        try {
+          yield done(accepted, done, result.clone());
+        } catch (Refused stopping) {
+          // Its state cannot be read without the contract's rules, and a repeat will have them.
+          yield refused(result, new ApiError(ErrorCode.NOT_READY, "the node is stopping"));
+        }
+      }
       case Reply.Pending pending ->
           result.setOutcome(Result.Outcome.PENDING).setDetail(pending.waitingFor()).build();
       case Reply.Failed failed when failed.code().isTransient() ->
@@ -365,13 +372,9 @@ final class Commands {
     if (accepted.request().hasUpdate()) {
       return TermsMapping.rulesOf(accepted.request().getUpdate().getOperation());
     }
-    try {
-      // The record has just been written, so this does not wait for the disk.
-      ContractView view = host.views(accepted.account()).contract(version.contract());
-      return view == null ? "" : view.terms().rules();
-    } catch (Refused stopping) {
-      return "";
-    }
+    // The record has just been written, so this does not wait for the disk.
+    ContractView view = host.views(accepted.account()).contract(version.contract());
+    return view == null ? "" : view.terms().rules();
   }
 
   private void change(Accepted accepted, Summary summary, Consumer<Reply> callback) {

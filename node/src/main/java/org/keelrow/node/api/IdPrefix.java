@@ -5,6 +5,7 @@ import org.keelrow.protocol.crypto.Hash;
 /** The ids that start with some hex digits. No digits stand for every id. */
 record IdPrefix(Hash first, Hash last) {
   private static final int DIGITS = 64;
+  private static final IdPrefix ANY = of("", "");
 
   static boolean fits(String digits) {
     return digits.matches("[0-9a-fA-F]{0,64}");
@@ -17,7 +18,11 @@ record IdPrefix(Hash first, Hash last) {
         Hash.parse(digits + "0".repeat(rest)), Hash.parse(digits + "f".repeat(rest)));
   }
 
+  /** Zero stands for no id, which starts with no digit. */
   boolean has(Hash id) {
+    if (id.isZero()) {
+      return equals(ANY);
+    }
     return first.compareTo(id) <= 0 && id.compareTo(last) <= 0;
   }
 

@@ -55,6 +55,7 @@ final class ScriptedHost implements Host {
   record Submitted(int account, String requestId, Command command, Consumer<Reply> callback) {}
 
   final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
+  volatile boolean viewsClosed;
   volatile State state = State.SERVING;
   volatile boolean latest = true;
   volatile Duration lag = Duration.ZERO;
@@ -225,6 +226,7 @@ final class ScriptedHost implements Host {
 
   @Override
   public Views views(int account) {
+    Refusal.NOT_READY.unless(!viewsClosed, "the node is stopping");
     return new Views(account, network, store());
   }
 
