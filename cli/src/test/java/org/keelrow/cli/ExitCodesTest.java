@@ -177,6 +177,26 @@ class ExitCodesTest {
   }
 
   @Test
+  void aBulkSettlementsRepeatKeepsItsContractAndItsGain() throws IOException {
+    String id = open("bulk");
+    Path file = Files.writeString(folder.resolve("bulk.csv"), "contract,price\nbulk,9000000\n");
+    String settle = "bulk settle " + file + " --request-id bulk";
+    // The collateral caps this gain, so a top-up changes it as a matured month would.
+    as("shipowner", "policy --distrust charterer").done();
+    try {
+      as("charterer", settle + " --wait 1s").failed(3);
+    } finally {
+      as("shipowner", "policy --trust charterer").done();
+    }
+    as("charterer", "contract withdraw " + id).done();
+    String first = as("charterer", settle).failed(1);
+    as("charterer", "contract top-up " + id + " --to 9,000 --theirs-to 9,000").done();
+    as("charterer", "contract settle " + id + " --price 15,000").done();
+    open("bulk");
+    assertThat(as("charterer", settle).failed(1)).isEqualTo(first);
+  }
+
+  @Test
   void aChannelsNameMeansWhatItFirstMeant() {
     String deposit = "channel deposit athens 5 --request-id into";
     String open = "channel open athens 100";

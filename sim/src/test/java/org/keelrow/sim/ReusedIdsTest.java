@@ -53,6 +53,38 @@ class ReusedIdsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void aMarkKeepsItsOutcomeIfARequestElsewhereTakesItsId(int laterMarks) {
+    long number = ((Reply.Done) run("taken", mark(PRICE + 1))).number();
+    Reply transferred = run("taken", new Command.Transfer(BOB, 5));
+    for (int i = 0; i < laterMarks; i++) {
+      run("later " + i, mark(PRICE + 2));
+    }
+    scene.restart(ALICE);
+    assertThat(((Reply.Done) run("taken", mark(PRICE + 1))).number()).isEqualTo(number);
+    assertThat(run("taken", new Command.Transfer(BOB, 5))).isEqualTo(transferred);
+    assertReused(run("taken", mark(PRICE + 3)));
+  }
+
+  @Test
+  void anotherNamedPriceMakesAnotherRequestButAQuotesDoesNot() {
+    Ask.Scope dear = new Ask.Scope(0, 0, 900_000L);
+    Ask.Scope cheap = new Ask.Scope(0, 0, 1L);
+    assertThat(run("named", reroute(dear))).isInstanceOf(Reply.Done.class);
+    assertThat(run("unnamed", reroute(Ask.Scope.USUAL))).isInstanceOf(Reply.Done.class);
+    scene.restart(ALICE);
+    assertReused(run("named", reroute(cheap)));
+    assertReused(run("unnamed", reroute(cheap)));
+    assertThat(run("named", reroute(dear))).isInstanceOf(Reply.Done.class);
+    assertThat(run("unnamed", reroute(Ask.Scope.USUAL.heldToQuote(1))))
+        .isInstanceOf(Reply.Done.class);
+  }
+
+  private Command reroute(Ask.Scope scope) {
+    return new Command.Reroute(contract, Route.ANY, scope);
+  }
+
   @Test
   void alsoWhileTheMarkIsUnderWay() {
     for (Command other : others()) {
@@ -108,6 +140,8 @@ class ReusedIdsTest {
         mark(PRICE + 50),
         new Command.Update(contract, new ForwardOperation.Unwind(5, PRICE).toBlob()),
         new Command.Settle(contract, 1_000L),
+        new Command.HandOff(contract),
+        new Command.HandOff(scene.view(ALICE, contract).version().lease()),
         new Command.Reroute(contract, Route.ANY));
   }
 

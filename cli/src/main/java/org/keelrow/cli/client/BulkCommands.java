@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.keelrow.api.sheet.Lots;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.SheetException;
@@ -49,7 +50,7 @@ public final class BulkCommands {
       @Mixin Order order) {
     order.resume();
     List<Order.Part> parts = new ArrayList<>();
-    for (Priced row : prices(file, order.session(), true)) {
+    for (Priced row : prices(file, order, true)) {
       var update =
           UpdateContract.newBuilder()
               .setContract(row.contract.getId())
@@ -67,18 +68,22 @@ public final class BulkCommands {
     order.resume();
     Session session = order.session();
     List<Order.Part> parts = new ArrayList<>();
-    prices(file, session, false)
+    prices(file, order, false)
         .forEach(
             row -> {
               Contract contract = row.contract;
-              long gain = ContractText.firstsGainAt(contract, row.price);
+              long seen = order.choose("seen " + contract.getId(), () -> seen(contract));
+              long gain =
+                  order.choose(
+                      "gain %s %d %d".formatted(contract.getId(), seen, row.price),
+                      () -> ContractText.firstsGainAt(contract, row.price));
               if (contract.getState().getSettled() && contract.getState().getGain() == gain) {
                 session.print(contract, screen -> screen.say(label(contract) + ": settled"));
                 session.screen().effects().partlyDone("Some rows had been settled before.");
                 return;
               }
               var settle = SettleContract.newBuilder().setContract(contract.getId()).setGain(gain);
-              parts.add(part(row, ask.request().setSeenVersion(seen(contract)).setSettle(settle)));
+              parts.add(part(row, ask.request().setSeenVersion(seen).setSettle(settle)));
             });
     order.sendAll(parts, _ -> "settled");
   }
@@ -141,7 +146,8 @@ public final class BulkCommands {
   /** The month is empty for a whole contract, and the price is in cents a lot. */
   private record Priced(Contract contract, String month, long price) {}
 
-  private static List<Priced> prices(Path file, Session session, boolean byMonth) {
+  private static List<Priced> prices(Path file, Order order, boolean forMarks) {
+    Session session = order.session();
     Map<String, List<Contract>> named = new HashMap<>();
     for (Contract contract :
         all(session, ContractQuery.newBuilder().addAllPhases(Lookup.NOT_FAILED))
@@ -150,18 +156,23 @@ public final class BulkCommands {
         named.computeIfAbsent(name, _ -> new ArrayList<>()).add(contract);
       }
     }
+    Function<String, Contract> now =
+        name -> forward(named.getOrDefault(Labels.key(name), List.of()));
+    // Marks are too many to keep. A repeat of one whose name has become unclear sends nothing.
+    Function<String, Contract> meant =
+        forMarks
+            ? now
+            : name -> now.apply(order.chooseId("contract " + name, () -> now.apply(name).getId()));
     List<Priced> prices = new ArrayList<>();
     Set<String> listed = new HashSet<>();
     new SheetFile(file, List.of("contract", "price"), List.of("price"))
         .read(
             NOTHING,
             row -> {
-              Contract contract =
-                  row.read(
-                      "contract", name -> forward(named.getOrDefault(Labels.key(name), List.of())));
+              Contract contract = row.read("contract", meant);
               String month =
                   StripText.isStrip(contract) && !row.optional("month").isEmpty()
-                      ? row.read("month", text -> monthOf(contract, text, byMonth))
+                      ? row.read("month", text -> monthOf(contract, text, forMarks))
                       : "";
               row.read("contract", _ -> once(contract.getId() + month, listed));
               Forward.Unit unit = contract.getTerms().getForward().getUnit();

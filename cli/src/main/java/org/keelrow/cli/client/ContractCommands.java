@@ -34,6 +34,8 @@ import picocli.CommandLine.Parameters;
     description = "Open, update, move and settle contracts",
     subcommands = AcceptRateCommand.class)
 public final class ContractCommands {
+  private static final long UNQUOTED = -1;
+
   @Command(description = "Open a freight forward. You pay the hubs' interest")
   void open(
       @Mixin ForwardOptions forward,
@@ -52,17 +54,16 @@ public final class ContractCommands {
               paramLabel = "PERCENT",
               description = "The most for all its hubs together, a year. Default: as quoted")
           Optional<Percent> rate,
+      @Option(names = "--first-rate", paramLabel = "PPM", hidden = true) Optional<Long> pinnedRate,
       @Mixin RouteOptions route,
       @Mixin AskOptions ask,
       @Mixin Order order) {
     Terms terms = forward.terms(order);
     Optional<Percent> shown = DeskCommands.noteQuote(order.session(), forward.peer(), terms, route);
-    if (rate.isEmpty()) {
-      // If this try is lost, its repeat must not accept a newer price.
-      shown
-          .filter(Percent::canBeTyped)
-          .ifPresent(most -> order.pin("--accept-rate", Percent.of(most.ppm())));
-    }
+    long most =
+        rate.map(Percent::ppm)
+            .or(() -> pinnedRate)
+            .orElseGet(() -> firstRate(order, forward.peer(), shown));
     var open =
         OpenContract.newBuilder()
             .setPeer(forward.peer())
@@ -70,10 +71,23 @@ public final class ContractCommands {
             .setReference(reference)
             .setConfirm(confirm)
             .setRoute(route.choice());
-    rate.or(() -> shown).ifPresent(most -> open.setAcceptRatePpm(most.ppm()));
+    if (most != UNQUOTED) {
+      open.setAcceptRatePpm(most);
+    }
     order.send(
         ask.request().setOpen(open),
         result -> "Opened contract " + Words.id(result.getId()) + " with " + forward.peer() + ".");
+  }
+
+  /** A repeat must not name a newer price, which would make it another request. */
+  private static long firstRate(Order order, String peer, Optional<Percent> shown) {
+    long ppm = order.chooseToPin("quote " + peer, () -> shown.map(Percent::ppm).orElse(UNQUOTED));
+    if (ppm != UNQUOTED && new Percent(ppm).canBeTyped()) {
+      order.pin("--accept-rate", Percent.of(ppm));
+    } else {
+      order.pin("--first-rate", ppm);
+    }
+    return ppm;
   }
 
   @Command(description = "List contracts")

@@ -92,10 +92,14 @@ public final class Order {
 
   /** The same for the value of an option that was left out, which a printed repeat then gives. */
   long chooseOption(String option, String name, LongSupplier now) {
-    boolean onlyPrinted = choices == null && requestId.isEmpty();
-    long value = onlyPrinted ? now.getAsLong() : choose(option + " " + name, now);
+    long value = chooseToPin(option + " " + name, now);
     pin(option, value);
     return value;
+  }
+
+  /** The same for a value that the caller pins. Under a new id the node need not keep it. */
+  long chooseToPin(String name, LongSupplier now) {
+    return requestId.isEmpty() ? now.getAsLong() : choose(name, now);
   }
 
   private FirstChoices choices() {

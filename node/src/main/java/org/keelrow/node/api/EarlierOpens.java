@@ -32,6 +32,11 @@ final class EarlierOpens {
   private static Command.Open asFirstSent(Command.Open open) {
     ForwardTerms terms = ForwardTerms.of(open.params()).with(null);
     return new Command.Open(
-        open.peer(), ForwardRules.NAME, terms.toBlob(), open.reference(), open.route());
+        open.peer(),
+        ForwardRules.NAME,
+        terms.toBlob(),
+        open.reference(),
+        open.route(),
+        open.scope());
   }
 }

@@ -142,7 +142,7 @@ final class QuotedRates {
             open.params(),
             open.reference(),
             open.route(),
-            new Ask.Scope(scope.seenVersion(), scope.lifetimeMs(), ratePpm),
+            scope.heldToQuote(ratePpm),
             open.confirmed());
   }
 

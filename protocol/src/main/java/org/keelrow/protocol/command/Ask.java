@@ -26,7 +26,7 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
 
   /**
    * What an owner says of the ask that its command may make. It is no part of what is asked, so a
-   * repeat of the command may differ in it.
+   * repeat of the command may differ in it, but may not name another rate.
    *
    * @param seenVersion the version that the owner saw; 0 for the one that the party holds, or
    *     {@link #AS_OPENED}
@@ -37,9 +37,15 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
    *     contract's accepted price.
    * @param pricedAt for an open with no rate, the height whose rates the owner accepted; 0 for now
    * @param until the last height at which it may be signed, however late the command is taken
+   * @param quoted whether the rate is that of a quote, and not one that the request names
    */
   public record Scope(
-      long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt, long until) {
+      long seenVersion,
+      long lifetimeMs,
+      @Nullable Long ratePpm,
+      long pricedAt,
+      long until,
+      boolean quoted) {
     /** For an owner that has not said what it saw, and is taken to know only the terms. */
     public static final long AS_OPENED = -1;
 
@@ -52,6 +58,19 @@ public record Ask(Step step, Route route, long expiry, Stage stage, long basis)
 
     public Scope(long seenVersion, long lifetimeMs, @Nullable Long ratePpm) {
       this(seenVersion, lifetimeMs, ratePpm, 0, Long.MAX_VALUE);
+    }
+
+    public Scope(
+        long seenVersion, long lifetimeMs, @Nullable Long ratePpm, long pricedAt, long until) {
+      this(seenVersion, lifetimeMs, ratePpm, pricedAt, until, false);
+    }
+
+    public Scope heldToQuote(long quotedPpm) {
+      return new Scope(seenVersion, lifetimeMs, quotedPpm, pricedAt, until, true);
+    }
+
+    public @Nullable Long namedPpm() {
+      return quoted ? null : ratePpm;
     }
   }
 

@@ -30,6 +30,11 @@ public sealed interface Command {
     Hash contract();
   }
 
+  /** A command that may name the most that a contract's hubs are to charge. */
+  sealed interface Priced extends Once {
+    Ask.Scope scope();
+  }
+
   /** Worked out from a request and the present state, so a repeat is known by what was asked. */
   sealed interface Derived extends Once {
     Blob asked();
@@ -54,7 +59,7 @@ public sealed interface Command {
       Route route,
       Ask.Scope scope,
       boolean confirmed)
-      implements Once {
+      implements Priced {
     public static final int MAX_REFERENCE = 120;
 
     public Open(int peer, String rules, Blob params, String reference, Route route) {
@@ -135,7 +140,7 @@ public sealed interface Command {
   }
 
   /** Moves a contract, also a handed-off one, to other hubs. Done when a version names them. */
-  record Reroute(Hash contract, Route route, Ask.Scope scope) implements OnContract {
+  record Reroute(Hash contract, Route route, Ask.Scope scope) implements OnContract, Priced {
     public Reroute(Hash contract, Route route) {
       this(contract, route, Ask.Scope.USUAL);
     }

@@ -16,6 +16,7 @@ import org.keelrow.protocol.party.account.Account;
 import org.keelrow.protocol.party.core.MachineContext;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.store.Records;
@@ -132,6 +133,8 @@ final class Commands {
     }
     Hash named = handOff.leaseOrContract();
     machines.contracts.catchUp(named);
+    LeaseFacts lease = machines.leases.facts(named);
+    machines.contracts.guardMark(lease == null ? named : lease.terms().contract(), id, handOff);
     machines.leases.onHandOff(
         id, handOff, requireNonNullElse(machines.contracts.standingLease(named), named));
     return null;

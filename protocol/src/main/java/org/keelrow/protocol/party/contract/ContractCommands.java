@@ -66,6 +66,13 @@ final class ContractCommands {
     ContractState contract = find(c, update.contract());
     ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
     Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
+    Reply displaced =
+        manner == ContractRules.Manner.MARK
+            ? ContractRepeats.displaced(c, contract, id, update)
+            : null;
+    if (displaced != null) {
+      return displaced;
+    }
     RequestState request =
         manner == ContractRules.Manner.MARK
             ? c.requests.findMark(id, update)
@@ -77,7 +84,7 @@ final class ContractCommands {
         request != null
             || !contract.recent.hasOverflowed()
             || update.ageMs() <= c.margins.oldestRepeatMs(),
-        "too old to tell whether this mark was applied; read the contract, and mark it under a new id");
+        ContractRepeats.TOO_OLD);
     Refusal.TOO_OLD.unless(
         request != null
             || update.ageBy() != Command.Update.AgeBy.HOST

@@ -121,9 +121,7 @@ public final class ContractMachine extends Machine<ContractState> {
     catchUp(command.contract());
     ContractState contract = c.contracts.get(command.contract());
     SetAside.refuse(c, contract, command);
-    if (contract != null) {
-      ContractRepeats.guardMark(c, contract, id, command);
-    }
+    guardMark(command.contract(), id, command);
     TokenDeals deals = new TokenDeals(c, id, limit);
     return switch (command) {
       case Command.Update update -> ContractCommands.update(c, id, update, deals);
@@ -137,6 +135,14 @@ public final class ContractMachine extends Machine<ContractState> {
       case Command.AcceptRate accept ->
           c.requests.atOnce(id, accept, () -> ContractCommands.acceptRate(c, accept, deals));
     };
+  }
+
+  /** Sees that a command which reuses the id of one of the contract's marks is refused. */
+  public void guardMark(Hash address, long id, Command.Once command) {
+    ContractState contract = c.contracts.get(address);
+    if (contract != null) {
+      ContractRepeats.guardMark(c, contract, id, command);
+    }
   }
 
   public void onMessage(int from, ContractMessage message) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.ContractView;
@@ -116,8 +117,6 @@ final class ContractOutcomes {
 
   /** Rule 3, for the replies that wait. */
   static void confirm(ContractContext c, ContractState contract) {
-    Status.Contract status = contract.dispute().status();
-    long shown = status == null ? -1 : status.shown().number();
     contract.forgetOvertaken(c.batches);
     Iterator<ContractInFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
     while (all.hasNext()) {
@@ -125,19 +124,26 @@ final class ContractOutcomes {
       if (!c.batches.isSaved(next.batch())) {
         return;
       }
-      if (!contract.isDisputed() || shown >= next.number()) {
-        c.requests.resolve(next.id(), next.reply(), next.reply() instanceof Reply.Done);
-      } else if (!contract.isFrozen()) {
-        continue;
-      } else if (next.reply() instanceof Reply.Failed failed) {
-        c.requests.resolve(next.id(), failed);
-      } else {
-        c.requests.resolve(
-            next.id(),
-            new Reply.Failed(Refusal.DISPUTED, "the contract froze at version " + shown));
+      Reply reply = confirmed(contract, next.number(), next.reply());
+      if (reply != null) {
+        c.requests.resolve(next.id(), reply, reply instanceof Reply.Done);
+        all.remove();
       }
-      all.remove();
     }
+  }
+
+  /** What becomes of a reply that rests on a saved version. Null while a dispute is undecided. */
+  static @Nullable Reply confirmed(ContractState contract, long number, Reply reply) {
+    Status.Contract status = contract.dispute().status();
+    long shown = status == null ? -1 : status.shown().number();
+    if (!contract.isDisputed() || shown >= number) {
+      return reply;
+    } else if (!contract.isFrozen()) {
+      return null;
+    }
+    return reply instanceof Reply.Failed
+        ? reply
+        : new Reply.Failed(Refusal.DISPUTED, "the contract froze at version " + shown);
   }
 
   /** Notes one step of a complete version. */

@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.contract;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -8,6 +9,7 @@ import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Remembers the requests made on a contract, so that a repeat hears how the first try ended.
@@ -17,6 +19,9 @@ import org.keelrow.protocol.rules.ContractRules;
  * fails is kept like any other request.
  */
 final class ContractRepeats {
+  static final String TOO_OLD =
+      "too old to tell whether this mark was applied; read the contract, and mark it under a new id";
+
   private ContractRepeats() {}
 
   static boolean isMark(ContractContext c, ContractState contract, Step step) {
@@ -41,6 +46,36 @@ final class ContractRepeats {
         && Requests.digestOf(commandOf(contract, waiting)) != Requests.digestOf(command)) {
       track(c, contract, waiting);
     }
+  }
+
+  /**
+   * The reply to a mark whose id a request elsewhere has taken since, or else null. It cannot wait
+   * under that id, since the two would hear each other's replies.
+   */
+  static @Nullable Reply displaced(
+      ContractContext c, ContractState contract, long id, Command.Update mark) {
+    RequestState other = c.requests.table.get(id);
+    if (other == null || other.command == RequestState.SOME_MARK) {
+      return null;
+    }
+    long digest = Requests.digestOf(mark);
+    if (other.command == digest) {
+      return null;
+    }
+    RecentSteps.Done recent = contract.recent.get(new StepId(contract.side, id));
+    Reply.Done done =
+        recent != null && recent.mark() == digest
+            ? Reply.Done.with(recent.number())
+            : c.requests.displacedMark(id, digest);
+    if (done == null) {
+      return contract.recent.hasOverflowed() && mark.ageMs() > c.margins.oldestRepeatMs()
+          ? new Reply.Failed(Refusal.TOO_OLD, TOO_OLD)
+          : null;
+    }
+    return Objects.requireNonNullElse(
+        ContractOutcomes.confirmed(
+            contract, done.number(), new Reply.Done(contract.address, done.number(), null)),
+        new Reply.Pending("the end of a dispute"));
   }
 
   /** Whether the request has ended or is under way. Its reply is then thrown, or is to come. */

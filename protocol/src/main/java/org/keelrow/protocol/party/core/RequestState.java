@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party.core;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
@@ -18,6 +19,9 @@ public final class RequestState extends Stored {
 
   private static final int MAX_DETAIL = 1 << 16;
 
+  /** In place of the hubs' price, for a command that could have named one. */
+  private static final long UNNAMED = -1;
+
   // How the reply is written.
   private static final int NOT_DONE = 0;
   private static final int WHOLE = 1;
@@ -30,6 +34,9 @@ public final class RequestState extends Stored {
   private Reply.@Nullable Done done;
   private Reply.@Nullable Failed failed;
 
+  /** The hubs' price that its first try named. Null if it has none, or an older release took it. */
+  private @Nullable Long namedPpm;
+
   /** Whether it is a mark that is done. Those are many, and so are not kept for long. */
   private boolean brief;
 
@@ -37,6 +44,13 @@ public final class RequestState extends Stored {
     this.id = id;
     this.command = command;
     this.height = height;
+  }
+
+  RequestState(long id, Command.Once command, long height) {
+    this(id, Requests.digestOf(command), height);
+    if (command instanceof Command.Priced priced) {
+      namedPpm = Objects.requireNonNullElse(priced.scope().namedPpm(), UNNAMED);
+    }
   }
 
   public static RequestState decode(long id, byte[] value) {
@@ -53,6 +67,7 @@ public final class RequestState extends Stored {
           default -> throw new Malformed("unknown kind of reply");
         };
     request.failed = in.maybe(i -> new Reply.Failed(Refusal.read(i), i.text(MAX_DETAIL)));
+    request.namedPpm = in.isDone() ? null : in.signed();
     if (request.failed != null && isAFirstTry(request.failed)) {
       request.done = Reply.Done.with(Long.parseLong(request.failed.detail()));
       request.failed = null;
@@ -94,7 +109,9 @@ public final class RequestState extends Stored {
   }
 
   boolean isFor(Command.Once asked) {
-    return command == Requests.digestOf(asked);
+    Long named = asked instanceof Command.Priced priced ? priced.scope().namedPpm() : null;
+    return command == Requests.digestOf(asked)
+        && (named == null || namedPpm == null || named.equals(namedPpm));
   }
 
   /** Keeps it for as long as any request, since another's refusal now rests on it. */
@@ -123,6 +140,9 @@ public final class RequestState extends Stored {
     out.flag(failed != null);
     if (failed != null) {
       out.choice(failed.code()).text(failed.detail());
+    }
+    if (namedPpm != null) {
+      out.signed(namedPpm);
     }
     return out.toBytes();
   }

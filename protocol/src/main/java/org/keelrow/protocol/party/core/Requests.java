@@ -84,7 +84,7 @@ public final class Requests {
     // Only a mark is waited for with no record, and the two would hear each other's replies.
     Refusal.OVERLOADED.unless(
         known != null || !waiters.containsKey(id), "a mark with this request id is under way");
-    return known != null ? known : add(id, digestOf(command));
+    return known != null ? known : add(new RequestState(id, command, time.height()));
   }
 
   /** The same, without making one. */
@@ -104,7 +104,7 @@ public final class Requests {
   /** The id's record, whichever command's it is; a new one is this command's. */
   public RequestState track(long id, Command.Once command) {
     RequestState known = table.get(id);
-    return known != null ? known : add(id, digestOf(command));
+    return known != null ? known : add(new RequestState(id, command, time.height()));
   }
 
   /** Saves that a mark is in this version. It reads nothing, and writes as little as will do. */
@@ -121,7 +121,19 @@ public final class Requests {
     } else if (known.done() == null
         && (digest == RequestState.SOME_MARK || digest == known.command)) {
       remember(id, Reply.Done.with(number));
+    } else if (digest != RequestState.SOME_MARK && digest != known.command) {
+      add(asideOf(id), digest).succeed(Reply.Done.with(number));
     }
+  }
+
+  /** The outcome of a mark that was filed after another request had taken its id. */
+  public Reply.@Nullable Done displacedMark(long id, long digest) {
+    RequestState mark = table.get(asideOf(id));
+    return mark != null && mark.command == digest ? mark.done() : null;
+  }
+
+  private static long asideOf(long id) {
+    return idOf("displaced mark", out -> out.i64(id));
   }
 
   public static long digestOf(Command.Once command) {
@@ -201,7 +213,10 @@ public final class Requests {
   }
 
   private RequestState add(long id, long command) {
-    RequestState request = new RequestState(id, command, time.height());
+    return add(new RequestState(id, command, time.height()));
+  }
+
+  private RequestState add(RequestState request) {
     table.add(request);
     return request;
   }
