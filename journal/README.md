@@ -161,9 +161,13 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [admin-6](admin-6.md): A repeated `keeper replace` printed no `keeper serve` lines.
 - [again-1](again-1.md): Trust opened a forward whose cut-off left out most of its dates.
 - [again-2](again-2.md): An upgrade told of a strip's waiting month twice.
+- [audit-1](audit-1.md): A stopping node gave a state that read as zero.
+- [audit-2](audit-2.md): A hand-off took a mark's id, and the mark's repeat then failed.
+- [audit-3](audit-3.md): A prefix of zeros matched events with no subject.
 - [audit-4](audit-4.md): A hub was promised its loan back too early while the lease was installed.
 - [audit-5](audit-5.md): The totals left out the reserve of a lease that was being recovered.
 - [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
+- [audit-6](audit-6.md): An id that was reused with another price was not refused.
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
@@ -178,13 +182,13 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [client-3](client-3.md): A token that ended during the wait gave "refused".
 - [client-4](client-4.md): A trade number named another contract.
 - [client-5](client-5.md): A stream that was held back hung its connection.
-- [client-6](client-6.md): A command run again under its id is refused (open).
+- [client-6](client-6.md): A command run again under its id was refused.
 - [client-7](client-7.md): One change of trust undid another.
-- [client-8](client-8.md): A refused file of fixings is posted in part (open).
+- [client-8](client-8.md): A refused file of fixings was posted in part.
 - [client-9](client-9.md): A repeat after OVERLOADED was never weighed.
 - [client-10](client-10.md): A request id depended on the locale.
 - [client-11](client-11.md): `statement` never ended.
-- [client-12](client-12.md): A busy client never notices a dead connection (open).
+- [client-12](client-12.md): A busy client never noticed a dead connection.
 - [client-13](client-13.md): Unread events hung every other call.
 - [client-14](client-14.md): A blotter row escaped the count for interest.
 - [client-15](client-15.md): One `token create` made two tokens.
@@ -196,6 +200,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [deal-2](deal-2.md): Trust settled a month that the publisher had passed over at later values.
 - [deal-3](deal-3.md): A strip's matured month was still valued at today's index.
 - [deal-4](deal-4.md): Three ways of writing a cancellation were passed over.
+- [deal-5](deal-5.md): A bulk settlement's repeat failed once a strip's month had matured.
+- [deal-6](deal-6.md): A repeat under a script's own id failed once its reference was offered again.
 - [deal-7](deal-7.md): A row could open for three days after its month had ended.
 - [deal-9](deal-9.md): A token could use up the blotter's own request ids.
 - [desk-1](desk-1.md): An unwind's collateral stayed locked.
@@ -264,6 +270,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [ops-14](ops-14.md): `keelrow restart` never restarted a frozen process.
 - [ops-15](ops-15.md): `keeper serve` rewrote a config's paths.
 - [ops-16](ops-16.md): `keys encrypt` left linked keys in clear.
+- [outcome-leads](outcome-leads.md): Leads on outcomes and exit codes.
 - [price-1](price-1.md): An end that resumed from a pause joined a lease under an approval that had lapsed.
 - [price-2](price-2.md): A re-route's price overrode a lower rate that was accepted later.
 - [promise-1](promise-1.md): A mark acted twice if only its first try gave an age.
@@ -290,9 +297,9 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [recheck-1](recheck-1.md): A token whose revocation was not saved worked again after a restart.
 - [recheck-2](recheck-2.md): A row that was cancelled as a duplicate kept its offer.
 - [recheck-3](recheck-3.md): A status such as "❌ Cancelled" no longer cancelled a row.
-- [recheck-4](recheck-4.md): A trading token's freeze or hand-off is refused when it is repeated after the upgrade (open).
+- [recheck-4](recheck-4.md): A trading token's freeze or hand-off was refused when it was repeated after the upgrade.
 - [recheck-5](recheck-5.md): A cancellation written as a reversal let the live line open again.
-- [recheck-6](recheck-6.md): A mark that 0.5.0 took by reference fails when it is repeated under a reused reference (open).
+- [recheck-6](recheck-6.md): A mark that 0.5.0 took by reference failed when it was repeated under a reused reference.
 - [record-1](record-1.md): An unfinished renewal cost more than the accepted price.
 - [record-2](record-2.md): A re-route that kept its price took any.
 - [record-3](record-3.md): A replaced node answered from its old state.

@@ -6,8 +6,8 @@
 
 **Cause.** Forms outlived their page, and only its form followed a command.
 
-**Fix.** A form names its party, closes with its page, and opens only for the party that is shown. `orders.js` follows a command from before it is sent, keeps it over a reload, refuses its twin, and says "done" only after its last step. A search by contract finds its repayments. An approval no longer claims that the deal is signed. The odd cent, `Q1-30`, the double click and the monitor token are mended too. Two faults are not: a row of positions with half days can be a cent off, and one refusal gives cents with no unit.
+**Fix.** A form names its party, closes with its page, and opens only for the party that is shown. `orders.js` follows a command from before it is sent, keeps it over a reload, refuses its twin, and says "done" only after its last step. A search by contract finds its repayments. An approval no longer claims that the deal is signed. The odd cent, `Q1-30`, the double click and the monitor token are mended too. A row of positions with half days could be a cent off, since its prices were whole cents for half a day. Such a row now also has them by the day (`by_day`), which the console and the command line show. One refusal was said to give cents with no unit. The report does not say which, and a search of the party's refusals did not find it.
 
-**Test.** The browser check, and `format.test.mjs`. `HalfDayPositionsTest` shows the cent, and is expected to fail. Such a row gives its prices in whole cents for half a day, so a fix needs finer prices in the API.
+**Test.** The browser check, and `format.test.mjs`. `HalfDayPositionsTest` is for the cent.
 
 **Cost.** The same command cannot be entered twice while the first is pending.

@@ -14,9 +14,9 @@ A model listed 21 places where the manual, the schema and the changelog disagree
 | Emptying two disks, and "saved is never lost" (11, 12) | See read-13.md, read-3.md and read-4.md. |
 | What to back up (13) | The pages on the node and on sealing are mended, and changes to tokens are now at the keepers (admin-1.md). |
 | Trading during an upgrade (14) | From 0.5.0, mixed ends can do everything. The limits from 0.4.0 stay in the manual. |
-| Programs and old data (15, 16) | These describe the step from 0.4.0, and have not been looked at again. |
-| A trading token's price (17) | Not settled. An open counts for all its collateral, and its price is not limited. |
+| Programs and old data (15, 16) | They stay, and describe the step from 0.4.0. The changelog gives an upgrade step for each break that was named. 0.4.0 did not store which trade a row belongs to, so `profit` cannot show it, and says so. |
+| A trading token's price (17) | The changelog is mended. An open at any price can lose only its collateral, all of which counts against the limit. |
 | A mark under `forward.1` (18) | The page is mended. |
 | Files (19) | A blotter's file is 8 MB and its request 8 MiB, which agree. The schema's line on importing again is mended. For large files of fixings see client-8.md. |
-| The walk-through's request id (20) | Not settled. |
-| A corrupted look-up, and gaps in the audit trail (21) | Not settled. A token's count no longer depends on the trail (known-3.md). |
+| The walk-through's request id (20) | The product is mended, so the repeat needs no `--cut-off` (client-6.md). |
+| A corrupted look-up, and gaps in the audit trail (21) | The pages are mended, and the product is as it was. A majority confirms blocks but not look-ups, and the trail can lack entries after a crash or behind a slow disk. A token's count no longer depends on the trail (known-3.md). |

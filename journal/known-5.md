@@ -13,7 +13,7 @@ mark a record (`ContractRepeats.guardMark`), and is then refused like any reuse.
 
 **Cost.** A contract's record grows by up to 72 bytes, and each mark is hashed once more.
 
-If a request on another contract takes a recordless mark's id, it happens once, and a later repeat of the mark gets `REQUEST_REUSED`.
+If a request on another contract takes a recordless mark's id, it happens once. See [audit-2](audit-2.md) for the mark's repeat.
 
 A lead about ids was fixed with it. If the other end copied the id of one of this end's asks, `withdraw_ask` took back only this end's ask and left
 the approval. It now takes back both. `ReusedIdsTest.anApprovalIsWithdrawnThoughTheOtherEndCopiedTheIdOfAnAsk` shows it.

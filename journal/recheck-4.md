@@ -1,12 +1,14 @@
-# recheck-4: a trading token's freeze or hand-off is refused when it is repeated after the upgrade (open)
+# recheck-4: a trading token's freeze or hand-off was refused when it was repeated after the upgrade
 
 **Found by** a model that tried to break this round's fixes on real processes.
 
 **How it showed.** Both were `DONE` on 0.5.0. Repeated under the same ids on 0.6.0 they were `FAILED` with `FORBIDDEN`.
 
-**Cause.** The fix of known-4 made these need `ADMIN`, and the role is checked before the party sees the id.
+**Cause.** The fix of known-4 made these need `ADMIN`, and the role was checked before the party saw the id.
 
-**Fix.** None yet. The party should refuse them for a limited token, after it has looked for a known outcome. Letting any known id pass the role was
-weighed and dropped, since a token can make an id known.
+**Fix.** The party refuses them for a limited token, unless it already has that very request under the id. The refusal is saved like any other, so a
+token that makes an id known gains nothing.
 
-**Test.** `TokenCountOnNetworkTest.aRepeatOfAHandOffThatWasDoneIsDone`, which is expected to fail.
+**Test.** `TokenCountOnNetworkTest.aRepeatOfAHandOffThatWasDoneIsDone` and `aRefusedHandOffStaysRefusedThoughItsIdIsNowKnown`.
+
+**Cost.** Such a refusal takes a save, and uses up its id.
