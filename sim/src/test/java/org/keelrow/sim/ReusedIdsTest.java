@@ -22,6 +22,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
@@ -65,6 +66,37 @@ class ReusedIdsTest {
     assertThat(((Reply.Done) run("taken", mark(PRICE + 1))).number()).isEqualTo(number);
     assertThat(run("taken", new Command.Transfer(BOB, 5))).isEqualTo(transferred);
     assertReused(run("taken", mark(PRICE + 3)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarksEndLeavesADealUnderItsIdAlone(boolean withdrawn) {
+    Hash second = scene.openForward(3 * LEASE);
+    Hash third = scene.openForward(3 * LEASE);
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    // Far outside the band, so it waits for approval. The deal comes before it has a record.
+    Command slow = mark(PRICE * 2);
+    Command deal =
+        new Command.Limited(
+            new Command.AcceptRate(third, 900_000), new TokenLimit("token", 100, _ -> 7));
+    send("shared", slow);
+    send("shared", new Command.Update(second, new ForwardOperation.Mark(PRICE).toBlob()));
+    Reply dealt = run("shared", deal);
+    assertThat(dealt).isInstanceOf(Reply.Done.class);
+    world.run(2);
+    long ask = Requests.idOf(ALICE, "shared");
+    if (withdrawn) {
+      assertThat(run("back", new Command.WithdrawAsk(contract, ask)))
+          .isInstanceOf(Reply.Done.class);
+    } else {
+      scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
+    }
+    world.run(2);
+    scene.restart(ALICE);
+
+    assertThat(run("shared", slow)).isInstanceOf(withdrawn ? Reply.Failed.class : Reply.Done.class);
+    assertThat(run("shared", deal)).isEqualTo(dealt);
+    assertThat(world.host(ALICE).views().tokenUse("token", "shared")).isEqualTo(7);
   }
 
   @Test

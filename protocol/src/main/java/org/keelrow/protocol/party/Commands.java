@@ -49,7 +49,7 @@ final class Commands {
       reply = failed;
     }
     if (reply == null) {
-      c.requests.await(id, ticket);
+      c.requests.await(id, machines.contracts.markedBy(command.asGiven()), ticket);
     } else {
       c.outbox.reply(ticket, reply, false);
     }

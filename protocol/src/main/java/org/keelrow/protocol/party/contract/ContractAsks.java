@@ -118,7 +118,7 @@ final class ContractAsks {
       ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
       contract.asks.put(ask.at(Ask.Stage.WAITING));
-      c.requests.resolve(deny.id(), Reply.Pending.APPROVAL);
+      ContractRepeats.resolve(c, contract, ask.step(), Reply.Pending.APPROVAL);
     }
   }
 

@@ -56,7 +56,7 @@ final class ContractCommands {
     } else if (known.phase() instanceof Phase.Failed failed) {
       return new Reply.Failed(failed.code(), known.reason());
     } else if (known.isOpened()) {
-      ContractRepeats.repeatDone(known, id, 1, null);
+      ContractRepeats.repeatDone(known, id, false, 1, null);
     }
     return null;
   }
@@ -66,18 +66,10 @@ final class ContractCommands {
     ContractState contract = find(c, update.contract());
     ContractRules.Manner manner = c.rulesOf(contract).manner(update.operation());
     Step step = new Step(contract.side, id, Step.Kind.APPLY, update.operation(), 0, Hash.ZERO);
-    Reply displaced =
-        manner == ContractRules.Manner.MARK
-            ? ContractRepeats.displaced(c, contract, id, update)
-            : null;
-    if (displaced != null) {
-      return displaced;
-    }
+    boolean mark = manner == ContractRules.Manner.MARK;
     RequestState request =
-        manner == ContractRules.Manner.MARK
-            ? c.requests.findMark(id, update)
-            : c.requests.tie(id, update);
-    if (ContractRepeats.isRepeat(contract, id, request)) {
+        mark ? ContractRepeats.findMark(c, contract, step, update) : c.requests.tie(id, update);
+    if (ContractRepeats.isRepeat(contract, id, mark, request)) {
       return underWay(contract, id);
     }
     Refusal.TOO_OLD.unless(
@@ -241,7 +233,7 @@ final class ContractCommands {
 
   private static boolean isRepeat(
       ContractContext c, ContractState contract, long id, Command.Once command) {
-    return ContractRepeats.isRepeat(contract, id, c.requests.tie(id, command));
+    return ContractRepeats.isRepeat(contract, id, false, c.requests.tie(id, command));
   }
 
   private static @Nullable Reply underWay(ContractState contract, long id) {

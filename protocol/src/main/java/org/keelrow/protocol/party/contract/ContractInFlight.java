@@ -18,7 +18,7 @@ final class ContractInFlight {
   /**
    * A reply that waits for the complete version with this number, saved by this batch, to count.
    */
-  record Unconfirmed(long batch, long number, long id, Reply reply) {}
+  record Unconfirmed(long batch, long number, long id, boolean mark, Reply reply) {}
 
   /** Steps that this end is to propose, until they are in a complete version. */
   final Map<StepId, Step> queue = new LinkedHashMap<>();

@@ -20,6 +20,7 @@ import org.keelrow.protocol.party.core.MachineContext;
 import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.ContractPort;
 import org.keelrow.protocol.party.seam.LeaseToContract;
+import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Write;
 
@@ -135,6 +136,15 @@ public final class ContractMachine extends Machine<ContractState> {
       case Command.AcceptRate accept ->
           c.requests.atOnce(id, accept, () -> ContractCommands.acceptRate(c, accept, deals));
     };
+  }
+
+  /** The contract, if the command is a mark that has been taken. Otherwise zero. */
+  public Hash markedBy(Command command) {
+    return command instanceof Command.Update update
+            && c.rulesOf(ContractCommands.find(c, update.contract())).manner(update.operation())
+                == ContractRules.Manner.MARK
+        ? update.contract()
+        : Hash.ZERO;
   }
 
   /** Sees that a command which reuses the id of one of the contract's marks is refused. */

@@ -94,7 +94,7 @@ final class ContractOutcomes {
       if (step.by() == contract.side) {
         contract.inFlight.unconfirmed.removeIf(waiting -> waiting.id() == step.id());
         ContractRepeats.done(c, contract, step, done, false);
-        c.requests.resolve(step.id(), done);
+        ContractRepeats.resolve(c, contract, step, done);
       }
     }
     if (!version.lease().isZero()) {
@@ -110,9 +110,10 @@ final class ContractOutcomes {
   }
 
   /** Replies once the held version counts. */
-  static void confirmLater(ContractState contract, long id, long number, Reply reply) {
+  static void confirmLater(
+      ContractState contract, long id, boolean mark, long number, Reply reply) {
     contract.inFlight.unconfirmed.add(
-        new ContractInFlight.Unconfirmed(contract.completedIn(), number, id, reply));
+        new ContractInFlight.Unconfirmed(contract.completedIn(), number, id, mark, reply));
   }
 
   /** Rule 3, for the replies that wait. */
@@ -125,15 +126,19 @@ final class ContractOutcomes {
         return;
       }
       Reply reply = confirmed(contract, next.number(), next.reply());
-      if (reply != null) {
+      if (reply == null) {
+        continue;
+      } else if (next.mark()) {
+        c.requests.resolveMark(next.id(), contract.address, reply, reply instanceof Reply.Done);
+      } else {
         c.requests.resolve(next.id(), reply, reply instanceof Reply.Done);
-        all.remove();
       }
+      all.remove();
     }
   }
 
   /** What becomes of a reply that rests on a saved version. Null while a dispute is undecided. */
-  static @Nullable Reply confirmed(ContractState contract, long number, Reply reply) {
+  private static @Nullable Reply confirmed(ContractState contract, long number, Reply reply) {
     Status.Contract status = contract.dispute().status();
     long shown = status == null ? -1 : status.shown().number();
     if (!contract.isDisputed() || shown >= number) {
@@ -157,6 +162,7 @@ final class ContractOutcomes {
     } else {
       ContractMoves.onEnding(contract, id); // The other end may use a move's id for another step.
     }
+    boolean mark = ContractRepeats.isMark(c, contract, step);
     boolean asked = contract.asks.remove(id);
     contract.inFlight.queue.remove(id);
     contract.inFlight.givenUp.remove(id);
@@ -164,10 +170,10 @@ final class ContractOutcomes {
       Reply.Done done = new Reply.Done(contract.address, version.number(), version);
       ContractRepeats.done(c, contract, step, done, open);
       if (step.by() == contract.side) {
-        confirmLater(contract, step.id(), version.number(), done);
+        confirmLater(contract, step.id(), mark, version.number(), done);
       }
     }
-    if (ContractRepeats.isMark(c, contract, step)) {
+    if (mark) {
       return;
     }
     contract.waits.progressed(c.height());
@@ -239,11 +245,16 @@ final class ContractOutcomes {
       return;
     }
     // In the same write, so that no restart comes between the step's end and the memory of it.
-    c.requests.remember(step.id(), failed);
+    ContractRepeats.remember(c, contract, step, failed);
     if (onceItCounts && !contract.isFrozen()) {
-      confirmLater(contract, step.id(), contract.versions.held().number(), failed);
+      confirmLater(
+          contract,
+          step.id(),
+          ContractRepeats.isMark(c, contract, step),
+          contract.versions.held().number(),
+          failed);
     } else {
-      c.requests.resolve(step.id(), failed);
+      ContractRepeats.resolve(c, contract, step, failed);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -49,49 +48,42 @@ final class ContractRepeats {
   }
 
   /**
-   * The reply to a mark whose id a request elsewhere has taken since, or else null. It cannot wait
-   * under that id, since the two would hear each other's replies.
+   * A mark's record. Refuses a new mark under another request's id, but not one that came first.
    */
-  static @Nullable Reply displaced(
-      ContractContext c, ContractState contract, long id, Command.Update mark) {
-    RequestState other = c.requests.table.get(id);
-    if (other == null || other.command == RequestState.SOME_MARK) {
+  static @Nullable RequestState findMark(
+      ContractContext c, ContractState contract, Step step, Command.Update mark) {
+    if (c.requests.table.get(step.id()) == null) {
       return null;
     }
     long digest = Requests.digestOf(mark);
-    if (other.command == digest) {
-      return null;
+    RequestState own = c.requests.findMark(step.id(), digest);
+    StepId id = StepId.of(step);
+    RecentSteps.Done recent = contract.recent.get(id);
+    if (own != null
+        || (recent != null && recent.mark() == digest)
+        || step.equals(contract.inFlight.queue.getOrDefault(id, contract.overtaken(id)))) {
+      return own;
     }
-    RecentSteps.Done recent = contract.recent.get(new StepId(contract.side, id));
-    Reply.Done done =
-        recent != null && recent.mark() == digest
-            ? Reply.Done.with(recent.number())
-            : c.requests.displacedMark(id, digest);
-    if (done == null) {
-      return contract.recent.hasOverflowed() && mark.ageMs() > c.margins.oldestRepeatMs()
-          ? new Reply.Failed(Refusal.TOO_OLD, TOO_OLD)
-          : null;
-    }
-    return Objects.requireNonNullElse(
-        ContractOutcomes.confirmed(
-            contract, done.number(), new Reply.Done(contract.address, done.number(), null)),
-        new Reply.Pending("the end of a dispute"));
+    Refusal.TOO_OLD.unless(
+        !contract.recent.hasOverflowed() || mark.ageMs() <= c.margins.oldestRepeatMs(), TOO_OLD);
+    return c.requests.find(step.id(), mark);
   }
 
   /** Whether the request has ended or is under way. Its reply is then thrown, or is to come. */
-  static boolean isRepeat(ContractState contract, long id, @Nullable RequestState request) {
+  static boolean isRepeat(
+      ContractState contract, long id, boolean mark, @Nullable RequestState request) {
     StepId stepId = new StepId(contract.side, id);
     RecentSteps.Done recent = contract.recent.get(stepId);
     Step overtaken = contract.overtaken(stepId);
     if (request != null && request.done() != null) {
-      repeatDone(contract, id, request.done().number(), request.done().version());
+      repeatDone(contract, id, mark, request.done().number(), request.done().version());
     } else if (recent != null) {
-      repeatDone(contract, id, recent.number(), null);
+      repeatDone(contract, id, mark, recent.number(), null);
     } else if (request != null && request.failed() != null) {
       if (overtaken == null) {
         throw request.failed().code().because(request.failed().detail());
       }
-      replyLater(contract, id, contract.versions.held().number(), request.failed());
+      replyLater(contract, id, mark, contract.versions.held().number(), request.failed());
     } else if (overtaken != null && contract.isDisputed()) {
       // A restart has emptied the queue. The version that stands will decide it.
       contract.inFlight.queue.putIfAbsent(stepId, overtaken);
@@ -104,11 +96,15 @@ final class ContractRepeats {
   }
 
   static void repeatDone(
-      ContractState contract, long id, long number, @Nullable ContractVersion version) {
+      ContractState contract,
+      long id,
+      boolean mark,
+      long number,
+      @Nullable ContractVersion version) {
     ContractVersion held = contract.versions.held();
     Reply.Done done =
         new Reply.Done(contract.address, number, number == held.number() ? held : version);
-    replyLater(contract, id, number, done);
+    replyLater(contract, id, mark, number, done);
   }
 
   /** Notes that a complete version has this step: this end's, or one that it was asked for. */
@@ -135,7 +131,25 @@ final class ContractRepeats {
   /** Gives a mark of this end's that has not gone through a record, to hold how it ends. */
   static void track(ContractContext c, ContractState contract, Step step) {
     if (step.by() == contract.side && isMark(c, contract, step)) {
-      c.requests.track(step.id(), commandOf(contract, step));
+      c.requests.trackMark(step.id(), Requests.digestOf(commandOf(contract, step)), null);
+    }
+  }
+
+  /** Saves the failure of one of this end's steps. */
+  static void remember(ContractContext c, ContractState contract, Step step, Reply.Failed failed) {
+    if (isMark(c, contract, step)) {
+      c.requests.trackMark(step.id(), Requests.digestOf(commandOf(contract, step)), failed);
+    } else {
+      c.requests.remember(step.id(), failed);
+    }
+  }
+
+  /** Tells those who wait for one of this end's steps, once this flush is saved. */
+  static void resolve(ContractContext c, ContractState contract, Step step, Reply reply) {
+    if (isMark(c, contract, step)) {
+      c.requests.resolveMark(step.id(), contract.address, reply, false);
+    } else {
+      c.requests.resolve(step.id(), reply);
     }
   }
 
@@ -156,8 +170,9 @@ final class ContractRepeats {
     return new Command.Update(contract.address, mark.operation());
   }
 
-  private static void replyLater(ContractState contract, long id, long number, Reply reply) {
-    ContractOutcomes.confirmLater(contract, id, number, reply);
+  private static void replyLater(
+      ContractState contract, long id, boolean mark, long number, Reply reply) {
+    ContractOutcomes.confirmLater(contract, id, mark, number, reply);
     contract.markReady();
   }
 }

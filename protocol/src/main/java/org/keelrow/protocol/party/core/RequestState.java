@@ -114,6 +114,10 @@ public final class RequestState extends Stored {
         && (named == null || namedPpm == null || named.equals(namedPpm));
   }
 
+  boolean isMark(long digest) {
+    return command == digest || command == SOME_MARK;
+  }
+
   /** Keeps it for as long as any request, since another's refusal now rests on it. */
   void keep() {
     if (brief) {

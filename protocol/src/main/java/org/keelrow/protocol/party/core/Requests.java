@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Domain;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
@@ -26,13 +27,20 @@ public final class Requests {
   private final Outbox outbox;
   public final Table<Long, RequestState> table;
   public final TokenUses uses;
-  private final Map<Long, List<Long>> waiters = new HashMap<>();
+  private final Map<Awaited, List<Long>> waiters = new HashMap<>();
 
   /** The requests that wait for one thing, such as a claim. A repeat after a restart joins anew. */
   private final Map<Long, Set<Long>> followers = new HashMap<>();
 
   /** Marks filed since old ones were last swept. */
   public int marksSinceSweep;
+
+  /**
+   * A mark may have no record to keep its id from other requests, so it is waited for apart.
+   *
+   * @param marked the contract of a mark, and zero for any other request
+   */
+  private record Awaited(long id, Hash marked) {}
 
   Requests(Store store, int account, Batches batches, LedgerTime time, Outbox outbox) {
     this.time = time;
@@ -81,9 +89,6 @@ public final class Requests {
   /** The id's record, which is made if need be. Refuses an id that is another command's. */
   public RequestState tie(long id, Command.Once command) {
     RequestState known = find(id, command);
-    // Only a mark is waited for with no record, and the two would hear each other's replies.
-    Refusal.OVERLOADED.unless(
-        known != null || !waiters.containsKey(id), "a mark with this request id is under way");
     return known != null ? known : add(new RequestState(id, command, time.height()));
   }
 
@@ -95,10 +100,41 @@ public final class Requests {
     return known;
   }
 
-  /** The same for a mark, which may be one whose price was not kept. */
-  public @Nullable RequestState findMark(long id, Command.Update mark) {
+  /**
+   * A mark's own record, which may be one whose price was not kept. If another request has taken
+   * the id since the mark was made, that record is under a second id.
+   */
+  public @Nullable RequestState findMark(long id, long digest) {
+    RequestState known = table.get(slotOf(id, digest));
+    return known != null && known.isMark(digest) ? known : null;
+  }
+
+  /** Whether the id's record is that of another request than this mark. */
+  public boolean isTaken(long id, long digest) {
     RequestState known = table.get(id);
-    return known == null || known.command == RequestState.SOME_MARK ? known : find(id, mark);
+    return known != null && !known.isMark(digest);
+  }
+
+  /** Gives a mark a record, if it has none, and saves its failure if it has one. */
+  public void trackMark(long id, long digest, Reply.@Nullable Failed failed) {
+    long slot = slotOf(id, digest);
+    RequestState known = table.get(slot);
+    if (known == null) {
+      known = add(slot, digest);
+    }
+    if (failed != null && known.isMark(digest)) {
+      remember(slot, failed);
+    }
+  }
+
+  private long slotOf(long id, long digest) {
+    RequestState known = table.get(id);
+    if (known == null || known.isMark(digest)) {
+      return id;
+    }
+    // The mark's record is found only for as long as this one is there.
+    known.keep();
+    return idOf("displaced mark", out -> out.i64(id).i64(digest));
   }
 
   /** The id's record, whichever command's it is; a new one is this command's. */
@@ -107,33 +143,23 @@ public final class Requests {
     return known != null ? known : add(new RequestState(id, command, time.height()));
   }
 
-  /** Saves that a mark is in this version. It reads nothing, and writes as little as will do. */
+  /** Saves that a mark is in this version, and writes as little as will do. */
   public void file(long id, long digest, long number) {
-    add(id, digest).fileAsMark(number);
-    marksSinceSweep++;
+    long slot = slotOf(id, digest);
+    if (slot == id || !isTaken(slot, digest)) {
+      add(slot, digest).fileAsMark(number);
+      marksSinceSweep++;
+    }
   }
 
   /** The same for a step that may have a record, or whose id another request has taken since. */
   public void fileIfNew(long id, long digest, long number) {
-    RequestState known = table.get(id);
+    RequestState known = digest == RequestState.SOME_MARK ? table.get(id) : findMark(id, digest);
     if (known == null) {
       file(id, digest, number);
-    } else if (known.done() == null
-        && (digest == RequestState.SOME_MARK || digest == known.command)) {
-      remember(id, Reply.Done.with(number));
-    } else if (digest != RequestState.SOME_MARK && digest != known.command) {
-      add(asideOf(id), digest).succeed(Reply.Done.with(number));
+    } else if (known.done() == null) {
+      known.succeed(Reply.Done.with(number));
     }
-  }
-
-  /** The outcome of a mark that was filed after another request had taken its id. */
-  public Reply.@Nullable Done displacedMark(long id, long digest) {
-    RequestState mark = table.get(asideOf(id));
-    return mark != null && mark.command == digest ? mark.done() : null;
-  }
-
-  private static long asideOf(long id) {
-    return idOf("displaced mark", out -> out.i64(id));
   }
 
   public static long digestOf(Command.Once command) {
@@ -172,8 +198,9 @@ public final class Requests {
     }
   }
 
-  public void await(long id, long ticket) {
-    List<Long> tickets = waiters.computeIfAbsent(id, _ -> new ArrayList<>(1));
+  /** The contract is that of a mark, and zero for any other request. */
+  public void await(long id, Hash marked, long ticket) {
+    List<Long> tickets = waiters.computeIfAbsent(new Awaited(id, marked), _ -> new ArrayList<>(1));
     if (tickets.size() == MOST_WAITERS) {
       outbox.reply(
           tickets.removeFirst(), new Reply.Pending("a later repeat of this request"), true);
@@ -192,7 +219,16 @@ public final class Requests {
       // Only now is it sure that no signature on it can stand.
       uses.giveBack(id);
     }
-    List<Long> tickets = waiters.remove(id);
+    tell(new Awaited(id, Hash.ZERO), reply, alreadySaved);
+  }
+
+  /** The same for a mark. It touches no record and no token's count, which may be another's. */
+  public void resolveMark(long id, Hash contract, Reply reply, boolean alreadySaved) {
+    tell(new Awaited(id, contract), reply, alreadySaved);
+  }
+
+  private void tell(Awaited awaited, Reply reply, boolean alreadySaved) {
+    List<Long> tickets = waiters.remove(awaited);
     if (tickets != null) {
       tickets.forEach(ticket -> outbox.reply(ticket, reply, alreadySaved));
     }
