@@ -166,8 +166,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [audit-3](audit-3.md): A prefix of zeros matched events with no subject.
 - [audit-4](audit-4.md): A hub was promised its loan back too early while the lease was installed.
 - [audit-5](audit-5.md): The totals left out the reserve of a lease that was being recovered.
-- [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
 - [audit-6](audit-6.md): An id that was reused with another price was not refused.
+- [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
@@ -203,6 +203,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [deal-5](deal-5.md): A bulk settlement's repeat failed once a strip's month had matured.
 - [deal-6](deal-6.md): A repeat under a script's own id failed once its reference was offered again.
 - [deal-7](deal-7.md): A row could open for three days after its month had ended.
+- [deal-8](deal-8.md): A mark's failure gave back the count of a deal under its id.
 - [deal-9](deal-9.md): A token could use up the blotter's own request ids.
 - [desk-1](desk-1.md): An unwind's collateral stayed locked.
 - [desk-2](desk-2.md): Posting an unchanged value again restarted its correction time.
@@ -252,6 +253,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [oper-1](oper-1.md): A backup from the middle of a change of identity began an empty log.
 - [oper-2](oper-2.md): A node of 0.5.0 began an empty log under a new identity.
 - [oper-4](oper-4.md): A node that a thief had fenced stayed down under its new identity.
+- [oper-3](oper-3.md): `keys new-identity` exited with 1 after it had listed some parties.
 - [oper-5](oper-5.md): The audit trail repeated entries after its disk was full.
 - [oper-6](oper-6.md): An election on a full disk made a replica set its whole log aside.
 - [ops-1](ops-1.md): A change of identity rolled a node back.

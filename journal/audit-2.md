@@ -11,4 +11,4 @@ book. But the mark keeps its outcome, from the contract's recent steps or from a
 
 **Test.** `ReusedIdsTest.whateverReusesAMarksIdIsRefused` and `aMarkKeepsItsOutcomeIfARequestElsewhereTakesItsId`.
 
-**Cost.** Each mark looks its id up once more. That was not measured.
+**Cost.** See [deal-8](deal-8.md), which has the same cause.

@@ -21,7 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.RequestIds;
 import org.keelrow.cli.network.Background;
 import org.keelrow.cli.text.Output;
+import org.keelrow.deploy.Home;
+import org.keelrow.deploy.Site;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.node.IdentityFiles;
 
 /** Exit code 0 means that all that was named happened once, and 1 that nothing did or will. */
 class ExitCodesTest {
@@ -242,6 +245,18 @@ class ExitCodesTest {
     Path out = folder.resolve("invitation");
     Files.createDirectories(out.resolve("invitation.toml/taken"));
     assertThat(keelrow("invite " + out).failed(3)).contains("may have been changed");
+  }
+
+  @Test
+  void anIdentityChangeThatHasBegunIsNoRefusal() throws IOException {
+    Home node = new Site(folder.resolve("network")).home("hubs");
+    Path begun = new IdentityFiles(node.identityFile()).next();
+    PrivateFiles.write(begun, "damaged");
+    try {
+      assertThat(keelrow("keys new-identity hubs").failed(3)).contains("has begun");
+    } finally {
+      Files.delete(begun);
+    }
   }
 
   private static int intoAFullDisk(String line) throws IOException {

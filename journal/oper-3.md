@@ -1,0 +1,13 @@
+# oper-3: `keys new-identity` exited with 1 after it had listed some parties
+
+**Found by** a model that tested the operator's tools in this round.
+
+**How it showed.** One of a node's two parties could not pay a fee. The command exited with 1, and the other was listed under the new identity.
+
+**Cause.** The operator's commands noted no effects before their end.
+
+**Fix.** From the moment that the new identity is saved, every failure exits with 3 and says that a repeat goes on with it. See also
+[the other commands](outcome-leads.md). A party that is listed anew is still cut off until the repeat has finished, since the command does not look at
+the parties' balances first.
+
+**Test.** `ExitCodesTest.anIdentityChangeThatHasBegunIsNoRefusal`.
