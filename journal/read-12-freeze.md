@@ -24,5 +24,8 @@ For payments alone the payee could sign first, since it gives away nothing by th
 **Cost.** A payment takes one more round trip, with no signature or save, unless it waited behind another version. That was not timed. A node of 0.4.0
 does not know the ping, so no payment to it is signed until it is upgraded or writes about the contract, where before that held for quiet contracts.
 
+**A mistake in the first fix.** A payment that a move had overtaken was pinged for again, and its four windows started anew. Seed 82400455 found
+that. It is now signed again at once, which `aMoveThatOvertakesAPaymentOnceItsLeaseCountsDoesNotProlongTheOption` holds.
+
 **Changed tests.** Three tests needed a payment to be signed with Bob dead or all of Alice's mail lost. They now let the ping through first, and assert
 the same.

@@ -123,6 +123,24 @@ class OptionsTest {
   }
 
   @Test
+  void aMoveThatOvertakesAPaymentOnceItsLeaseCountsDoesNotProlongTheOption() {
+    Hash contract = scene.open(LIFE);
+    world.wires.gates.add(
+        letter -> letter.from() != BOB || !(letter.message() instanceof ContractMessage.Propose));
+    scene.pay(BOB, contract, 500_00);
+    world.run(2 * WINDOW);
+    // The move's proposal reaches Bob a block before its lease does.
+    world.wires.gates.add(
+        letter -> letter.to() != BOB || !(letter.message() instanceof LeaseMessage.Complete));
+    Clients.Request move = scene.clients.ask(ALICE, new Command.Reroute(contract, SPARE_PATH));
+    world.run(1);
+    world.wires.gates.removeLast();
+    scene.done(move);
+    world.run(2 * WINDOW + 1);
+    assertThat(phase(contract)).isNotEqualTo(ContractView.Phase.LIVE);
+  }
+
+  @Test
   void aRestartDoesNotProlongTheOption() {
     Hash contract = scene.open(LIFE);
     withholdFromBob(ContractMessage.Propose.class);

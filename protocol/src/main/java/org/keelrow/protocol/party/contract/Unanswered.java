@@ -36,10 +36,12 @@ final class Unanswered {
   /**
    * Whether to sign nothing yet, because a payment is due to an end that may be away. Every other
    * option is signed on that end's grant, so a payment is signed only in the batch in which that
-   * end is heard. Unsigned, it can wait without a claim.
+   * end is heard. Unsigned, it can wait without a claim. One that was overtaken is signed again at
+   * once, or its wait would start anew.
    */
   static boolean holdsBack(ContractContext c, ContractState contract) {
     if (contract.inFlight.heardIn == c.batches.current()
+        || contract.waits.signedAt().isPresent()
         || !contract.versions.pending().isEmpty()
         || contract.inFlight.queue.values().stream().noneMatch(step -> isPayment(c, contract, step))
         || ContractSteps.isMature(c, contract)) {
