@@ -250,6 +250,7 @@ class VaultTest {
       List<Entry> entries = List.of(new Entry(replica.head(), 1, Writes.encode(crowd)));
       replica.onAppend(new Message.Append(1, 1, Position.START, 1, 2, entries));
       append(vault, 1, 3, "later");
+      vault.awaitStored();
       assertThat(vault.accounts().size()).isEqualTo(most);
       assertThat(vault.values(KEY)).containsExactly("later".getBytes(UTF_8));
       assertThat(vault.values(last)).hasSize(1);
