@@ -81,7 +81,7 @@ public final class ContractCommands {
 
   /** A repeat must not name a newer price, which would make it another request. */
   private static long firstRate(Order order, String peer, Optional<Percent> shown) {
-    long ppm = order.chooseToPin("quote " + peer, () -> shown.map(Percent::ppm).orElse(UNQUOTED));
+    long ppm = order.chooseOr(UNQUOTED, "quote " + peer, shown.map(Percent::ppm).orElse(UNQUOTED));
     if (ppm != UNQUOTED && new Percent(ppm).canBeTyped()) {
       order.pin("--accept-rate", Percent.of(ppm));
     } else {

@@ -92,14 +92,21 @@ public final class Order {
 
   /** The same for the value of an option that was left out, which a printed repeat then gives. */
   long chooseOption(String option, String name, LongSupplier now) {
-    long value = chooseToPin(option + " " + name, now);
+    long value = requestId.isEmpty() ? now.getAsLong() : choose(option + " " + name, now);
     pin(option, value);
     return value;
   }
 
-  /** The same for a value that the caller pins. Under a new id the node need not keep it. */
-  long chooseToPin(String name, LongSupplier now) {
-    return requestId.isEmpty() ? now.getAsLong() : choose(name, now);
+  /**
+   * The same for a value that the caller pins, and that a repeat may leave out. It is left out if
+   * the node has the request but not its choices, since a guess could make it another request.
+   */
+  long chooseOr(long leftOut, String name, long now) {
+    if (requestId.isEmpty()) {
+      return now;
+    }
+    boolean unkept = choices().earlier() == Earlier.UNKNOWN && session.status().getKeepsChoices();
+    return unkept ? leftOut : choices().choose(name, () -> new Hash(now, 0, 0, 0)).w0();
   }
 
   private FirstChoices choices() {
