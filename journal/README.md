@@ -233,6 +233,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [exit-8](exit-8.md): Posts of fixings that arrive together end the node.
 - [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
 - [hold-1](hold-1.md): A change of collateral tried only the old path, if its own node refused that.
+- [hold-4](hold-4.md): A hub's rise in the middle of a draft was signed with no consent.
 - [known-1](known-1.md): An open paid the price of a quote that nobody saw.
 - [known-2](known-2.md): A confirmed save was not defended after a power cut.
 - [known-3](known-3.md): A token got its limit back after a crash or a restore.
@@ -252,8 +253,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [lead-replicas](lead-replicas.md): Lead-replicas: `plan` printed a stack trace for a wrong number of replicas.
 - [oper-1](oper-1.md): A backup from the middle of a change of identity began an empty log.
 - [oper-2](oper-2.md): A node of 0.5.0 began an empty log under a new identity.
-- [oper-4](oper-4.md): A node that a thief had fenced stayed down under its new identity.
 - [oper-3](oper-3.md): `keys new-identity` exited with 1 after it had listed some parties.
+- [oper-4](oper-4.md): A node that a thief had fenced stayed down under its new identity.
 - [oper-5](oper-5.md): The audit trail repeated entries after its disk was full.
 - [oper-6](oper-6.md): An election on a full disk made a replica set its whole log aside.
 - [ops-1](ops-1.md): A change of identity rolled a node back.
