@@ -35,6 +35,15 @@ The fifth run was the first to pass whole; the others ended on the findings abov
 The replicas stopped with 177 hand-offs in their windows and 8 transactions of them queued. All four stale claims were answered, and every party's money added up to the cent.
 That those hand-offs were both brief and merged follows from the sizes of the closed channels, since the ledger's statuses do not show the form.
 
+## From 0.5.0
+
+For a while the check did not require hand-offs after the replicas' stop from 0.5.0, whose exit queues only about four blocks' worth. It now tells the
+replicas to stop directly, and not only through their machines, and requires them again. Both whole runs passed, with 7 and 5 transactions queued.
+
+One earlier run, at a load of 300, handed a lease off in place of renewing it. **That is not traced**, and I found no logs of it. With the check's leases of
+300 blocks, a party gives a renewal up after 16 to 19 s (`Margins.giveUp`), so a stall of that length would do it by design. But with all nodes and
+keepers on one busy core, all 400 leases still renewed. The check of renewals is unchanged.
+
 ## A new identity
 
 The page on sealing said that a node with a new `identity.pem` goes on once its keepers serve it. It could not: a node hosts only parties that the ledger lists under its identity,
