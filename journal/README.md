@@ -319,6 +319,14 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [review-4](review-4.md): A request that the node turned away was called pending.
 - [review-5](review-5.md): A change to a token that timed out took effect at the next restart.
 - [review-6](review-6.md): A disk that 0.5.0 closed in good order was said not to have been.
+- [second-1](second-1.md): A publisher that changed its form of an accent starved the other form.
+- [second-2](second-2.md): A row's offer outlived its month after the ledger had stood still.
+- [second-3](second-3.md): An ended contract kept an offer under the same id from being cancelled.
+- [second-4](second-4.md): Dropping a heading's brackets dropped its meaning.
+- [second-5](second-5.md): Entries of a new day were hidden after the audit disk was full over midnight.
+- [second-6](second-6.md): A trade that was cancelled, booked and cancelled again opened from its first file.
+- [second-7](second-7.md): A blotter rewrote an index's name to a form that an old publisher never posts.
+- [second-8](second-8.md): An emptied audit file made the list fail.
 - [store-1](store-1.md): A node served records that had lost a table.
 - [store-2](store-2.md): A leader's slow disk shut out every client while blocks went on.
 - [store-3](store-3.md): A bad sector in a keeper's log was never mended.

@@ -26,7 +26,7 @@ That has no test of its own.
 
 **Index names.** A forward that named its index in one form never got values that were posted in the other, if it opened before the first post. I first
 wrote that this needs new rules on the ledger. It does not: the composed form can be made the one that always works. A publisher's node now posts a new name
-that is not composed in both forms, an open in another form is doubted unless that form is posted, and a blotter's row takes the composed form. Posting the
+that is not composed in both forms, an open in another form is doubted unless that form is posted, and a blotter's row takes a posted form ([second-1](second-1.md), [second-7](second-7.md)). Posting the
 composed form alone would have starved forwards that 0.5.0 opened in the other, and starting a twin for an old index would have left out its earlier dates.
 Such a publisher pays for each value twice, and sees it listed twice. A publisher still on 0.5.0 posts one form.
 `MaturityTest.itPaysByThemHoweverThePublisherWritesAnAccent` had been expected to fail, and now passes.

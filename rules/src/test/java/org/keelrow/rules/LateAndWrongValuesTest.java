@@ -290,7 +290,9 @@ class LateAndWrongValuesTest {
     Blob old = OLD_TERMS.toBlob();
     assertThat(OLD.publishedValue(old, OLD.start(old), fixings)).isEqualTo(3_333_00);
     assertThat(OLD.timelyValue(old, OLD.start(old), fixings)).isEqualTo(30_000_00);
-    assertThat(OLD.isFairGain(old, OLD.start(old), 3_333_00, fixings, 10_000)).isFalse();
+    for (long gain : List.of(0L, 3_333_00L)) {
+      assertThat(OLD.isFairGain(old, OLD.start(old), gain, fixings, 10_000)).isFalse();
+    }
   }
 
   @Test

@@ -198,6 +198,15 @@ class MaturityTest {
   }
 
   @Test
+  void anIndexThatIsPostedInTwoFormsGetsEveryValueInBoth() {
+    scene.done(post(false, new Value(DECOMPOSED, 100, PRICE, "day", false)));
+    scene.done(post(false, new Value(COMPOSED, 101, PRICE, "day", false)));
+    for (String form : List.of(COMPOSED, DECOMPOSED)) {
+      assertThat(world.chain.fixings.dates(PUBLISHER, form)).containsExactly(101, 100);
+    }
+  }
+
+  @Test
   void anOpenThatWritesAnAccentAsNoPublisherNeedIsRefused() {
     assertRefused(ask(terms(DECOMPOSED, LotUnit.DAY).with(WAITS), false), "as one character");
     scene.done(post(false, new Value(COMPOSED, 100, PRICE, "day", false)));

@@ -146,6 +146,21 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
+  void anEndedContractUnderItsIdDoesNotKeepAnOfferFromBeingCancelled() throws Exception {
+    Contract first = offerByHand("AGAIN");
+    approve(first);
+    await("the open", () -> contracts("alice", "AGAIN", Phase.LIVE).size() == 1);
+    String settle = "settle { contract: '%s' gain: 0 }".formatted(first.getId());
+    calls("alice").execute(request("alice", settle).toBuilder().setWaitMs(1).build());
+    await("the ask", () -> contracts("bob", "AGAIN", Phase.LIVE).getFirst().getAsksCount() == 1);
+    approve(contracts("bob", "AGAIN", Phase.LIVE).getFirst());
+    await("the end", () -> contracts("alice", "AGAIN", Phase.LIVE).isEmpty());
+    offerByHand("AGAIN");
+    assertThat(upload("alice", "AGAIN").getCancelled()).isEqualTo(1);
+    assertThat(contracts("alice", "AGAIN", Phase.OPENING)).isEmpty();
+  }
+
+  @Test
   void aCancelledRowSaysSoIfAPersonOpensItsTrade() throws Exception {
     assertThat(upload("bob", "REVIVED").getCancelled()).isEqualTo(1);
     approve(offerByHand("REVIVED"));

@@ -104,9 +104,14 @@ final class AuditLog {
     String[] start = (place.isEmpty() ? "0:0" : place).split(":", 2);
     long first = Long.parseLong(start[0]);
     try {
-      for (long name : names()) {
+      List<Long> names = names();
+      for (int at = 0; at < names.size(); at++) {
+        long name = names.get(at);
+        // A file outlasts its day while its writes fail.
+        boolean tooOld =
+            name + DAY_MS <= sinceMs && at + 1 < names.size() && names.get(at + 1) <= sinceMs;
         long offset = name == first ? Long.parseLong(start[1]) : 0;
-        if (name >= first && name + DAY_MS > sinceMs && !scanFile(name, offset, visitor)) {
+        if (name >= first && !tooOld && !scanFile(name, offset, visitor)) {
           return;
         }
       }
@@ -127,7 +132,10 @@ final class AuditLog {
   private boolean scanFile(long name, long offset, Predicate<Found> visitor) throws IOException {
     Path path = folder.resolve(name + ".log");
     try (var in = new CountingInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
-      if (!Arrays.equals(in.readNBytes(HEADER.length), HEADER)) {
+      byte[] header = in.readNBytes(HEADER.length);
+      if (header.length == 0) {
+        return true;
+      } else if (!Arrays.equals(header, HEADER)) {
         throw new ConfigException(path, "is not an audit file of this version");
       }
       in.skipNBytes(Math.clamp(offset, HEADER.length, Files.size(path)) - HEADER.length);

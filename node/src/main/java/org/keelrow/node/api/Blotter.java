@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,12 @@ final class Blotter {
 
   /** Of the expired rows, the one with the latest month. */
   private @Nullable Trade lastExpired;
+
+  /**
+   * Of the unfinished rows, the one whose month ends first. A stalled ledger brings that block
+   * nearer.
+   */
+  private @Nullable Trade firstToEnd;
 
   /** The height of the next pass if there is no news. The greatest long if no row is unfinished. */
   private long dueAt;
@@ -153,7 +160,9 @@ final class Blotter {
     changes.forEach(
         (known, next) -> {
           contracts.of(known).forEach(contract -> found.add(contract.address()));
-          matching.next(next, contracts.of(known)).decisions().stream()
+          List<ContractView> offers =
+              contracts.of(known).stream().filter(one -> !one.isOpened()).toList();
+          matching.next(next, offers).decisions().stream()
               .filter(Command.WithdrawAsk.class::isInstance)
               .forEach(one -> withdrawals.put(idOf(one, matching.clock().height()), one));
         });
@@ -162,7 +171,8 @@ final class Blotter {
   }
 
   synchronized void matchIfDue() {
-    if (lastExpired != null && !matching().isOver(lastExpired)) {
+    if ((lastExpired != null && !matching().isOver(lastExpired))
+        || (firstToEnd != null && matching().isOver(firstToEnd))) {
       dueAt = 0;
     }
     if ((dueAt == Long.MAX_VALUE && !anyClosed) || System.nanoTime() - restUntilNanos < 0) {
@@ -347,6 +357,12 @@ final class Blotter {
               return true;
             });
     notes.addAll(before);
+    firstToEnd =
+        notes.stream()
+            .map(TradeNote::trade)
+            .filter(trade -> !matching.isOver(trade))
+            .min(Comparator.comparing(trade -> trade.period().first()))
+            .orElse(null);
     return notes;
   }
 

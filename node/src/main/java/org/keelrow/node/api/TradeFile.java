@@ -79,16 +79,11 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     return new SheetException("line " + row.line() + ": " + detail);
   }
 
-  /**
-   * A line of sums has only figures and perhaps a label, where a trade has its names. A
-   * cancellation needs only its id, which may have such a word in it.
-   */
-  static boolean isTotal(Row row, TradeKind kind) {
-    String id = row.optional("trade_id");
+  /** A line of sums has only figures and perhaps a label, where a trade has its names. */
+  static boolean looksLikeATotal(Row row) {
     return NAMING.stream()
-            .map(row::optional)
-            .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find())
-        && (id.isEmpty() || TOTAL.matcher(id).matches() || !kind.isCancelled(row));
+        .map(row::optional)
+        .allMatch(cell -> cell.isEmpty() || TOTAL.matcher(cell).find());
   }
 
   /** Nothing depends on it, so one that is no clear date is kept as it was written. */
@@ -101,7 +96,10 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     }
   }
 
-  /** The ledger tells the ways to write an accent apart, so both desks take the same. */
+  /**
+   * The ledger tells the ways to write an accent apart, so both desks take the same of those that
+   * are posted.
+   */
   private String index(Row row, int publisher) {
     String index = Inputs.text("index", row.text("index"), ForwardTerms.MAX_INDEX_BYTES);
     if (Labels.spellings(index).size() == 1) {
@@ -113,9 +111,9 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
             .filter(name -> IndexNames.match(Labels.key(name), Labels.key(index)))
             .toList();
     String composed = Labels.key(index);
-    return posted.isEmpty() || posted.stream().anyMatch(name -> IndexNames.match(name, composed))
+    return posted.stream().anyMatch(name -> IndexNames.match(name, composed))
         ? composed
-        : posted.getFirst();
+        : posted.stream().findFirst().orElse(index);
   }
 
   private Trade trade(Row row, Period period) {

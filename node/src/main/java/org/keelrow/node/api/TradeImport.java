@@ -172,7 +172,8 @@ final class TradeImport {
     }
     return known == null
         ? matching.start(entered.with(State.ENTERED, Hash.ZERO, ""), lifetimeMs)
-        : matching.amend(known, entered.with(State.ENTERED, known.contract(), ""), lifetimeMs);
+        : matching.amend(
+            known, entered.with(State.ENTERED, known.contract(), "").standingAs(known), lifetimeMs);
   }
 
   /** The row keeps the terms that stood, and also stops those that the file names for its side. */

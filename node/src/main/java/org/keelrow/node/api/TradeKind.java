@@ -30,8 +30,9 @@ final class TradeKind {
   /** These take back no word at all. */
   private static final Pattern HARMLESS = Pattern.compile("[ ®™" + TICK + "]+");
 
-  /** A heading may give its unit or its choices in brackets. */
-  private static final Pattern ASIDE = Pattern.compile("\\([^()]*\\)|\\[[^\\[\\]]*]");
+  /** A heading's unit or its choices. Anything else in brackets may say what the column is. */
+  private static final Pattern ASIDE =
+      Pattern.compile("[(\\[]((us\\$|usd|\\$|iso)[^)\\]]{0,20}|1/0|0/1|true/false)[)\\]]");
 
   private static final Predicate<String> BLANK = like("\\p{Pd}?");
   private static final Predicate<String> STATUS =
@@ -58,9 +59,15 @@ final class TradeKind {
                       + DEAD),
               "is not a live trade's status, such as live or confirmed, nor cancelled"),
           new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
-          new Rule(like(".*(status|state).*").and(STATUS.negate()), SAYS_DEAD.negate(), UNSURE),
           new Rule(
-              like(".*(cancell?ed|voided|deleted).*").and(DEAD_FLAG.negate()), like(NO), UNSURE),
+              like(".*(status|state).*").and(STATUS.negate()),
+              like(".*\\b(" + DEAD + ")\\b.*").negate(),
+              UNSURE),
+          new Rule(
+              like(".*(cancell?ed|voided|deleted|cancel(lation)?(status|state|date|time|reason)).*")
+                  .and(DEAD_FLAG.negate()),
+              like(NO),
+              UNSURE),
           new Rule(
               like("(is)?(live|active)" + FLAG),
               like("y|yes|true|1|x|" + TICK),
@@ -132,8 +139,7 @@ final class TradeKind {
   }
 
   private static String heading(String column) {
-    String bare = words(ASIDE.matcher(column).replaceAll(" "));
-    return (bare.isEmpty() ? words(column) : bare).replaceAll("[ \\p{So}\\p{Sc}]", "");
+    return words(ASIDE.matcher(column).replaceAll(" ")).replaceAll("[ \\p{So}\\p{Sc}]", "");
   }
 
   /** Cut short, since a pattern's repeats use the stack. */

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
@@ -60,7 +63,17 @@ final class TradeLines {
     this.saved = saved;
     List<Row> all = file.rows();
     TradeKind kind = new TradeKind(all.isEmpty() ? List.of() : all.getFirst().columns());
-    rows = all.stream().filter(row -> !TradeFile.isTotal(row, kind)).toList();
+    Set<String> trades = new HashSet<>();
+    all.stream()
+        .filter(row -> !TradeFile.looksLikeATotal(row))
+        .forEach(row -> trades.add(keyOf(row)));
+    // A cancellation needs only its id, which may have a word such as total in it.
+    Predicate<Row> cancelsATrade =
+        row ->
+            !keyOf(row).isEmpty()
+                && kind.isCancelled(row)
+                && (trades.contains(keyOf(row)) || saved.apply(keyOf(row)) != null);
+    rows = all.stream().filter(cancelsATrade.or(row -> !TradeFile.looksLikeATotal(row))).toList();
     for (Row row : rows) {
       Line line = read(file, kind, row);
       lines.put(row, line);

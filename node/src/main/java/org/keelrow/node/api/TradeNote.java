@@ -20,7 +20,7 @@ import org.keelrow.protocol.crypto.Hash;
  * @param contract the one that it opened or that is under way; otherwise zero
  * @param until the last height at which it may be matched; 0 until that is set
  * @param pricedAt the height at which it was entered or renewed, whose hubs' rates it accepts
- * @param stopped the terms on which its desk has cancelled it, the latest last; otherwise empty
+ * @param stopped the terms on which its desk has ever cancelled it, the latest last
  */
 record TradeNote(
     String id,

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,6 +80,23 @@ class AuditLogTest {
     }
     log.sync();
     assertThat(entries()).containsExactly(FIRST, LAST, FIRST);
+  }
+
+  @Test
+  void aFileThatOutlastedItsDayIsReadForTheNext() {
+    List<AuditEntry> found = new ArrayList<>();
+    long later = System.currentTimeMillis() + Duration.ofDays(2).toMillis();
+    new AuditLog(folder).scan("", later, each -> found.add(each.entry()));
+    assertThat(found).containsExactly(FIRST, LAST);
+  }
+
+  @Test
+  void aFileThatWasEmptiedHidesNoLaterOne() throws IOException {
+    Files.write(file(), new byte[0]);
+    AuditLog log = new AuditLog(folder);
+    log.add(LAST);
+    log.sync();
+    assertThat(entries()).containsExactly(LAST);
   }
 
   private List<AuditEntry> entries() {

@@ -334,6 +334,23 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aTradeThatIsBookedAndCancelledAgainStillStopsItsFirstTerms() {
+    TradeNote row = imported(upload(HEADER + GOOD), null, 0).cancelled();
+    row = imported(upload(HEADER + GOOD.replace("24.55", "24.70")), row, 0).cancelled();
+    assertThat(changeBy(upload(HEADER + GOOD), row, 0).changes()).isEmpty();
+  }
+
+  @Test
+  void whatAHeadingHasInBracketsCanBeItsMeaning() {
+    assertThat(receiptWith("Trade (Status):Cancelled", GOOD).getCancelled()).isEqualTo(1);
+    assertThat(receiptWith("Price (Currency):EUR", GOOD).getBad()).isEqualTo(1);
+    assertThat(receiptWith("Status (Invoice):Void", GOOD).getCancelled()).isZero();
+    assertThat(receiptWith("Status (Payment):Unpaid", GOOD).getAdded()).isEqualTo(1);
+    assertThat(receiptWith("cancelled:1", GOOD.strip() + ",1\nGrand Total,,,,,,5,,,,").getBad())
+        .isZero();
+  }
+
+  @Test
   void aReversalThatComesFirstStopsTheTradeThatItReverses() {
     String reversal =
         HEADER.strip() + ",status\n" + GOOD.strip().replace("buy", "sell") + ",void\n";
@@ -351,7 +368,11 @@ class BlotterImportTest extends ScriptedApiTestBase {
     }
     for (String cell :
         List.of(
-            "Strike (USD):2100", "Currency (ISO):EUR", "Broker Status:void", "Cancelled By:ann")) {
+            "Strike (USD):2100",
+            "Currency (ISO):EUR",
+            "Broker Status:Cancelled by broker",
+            "Cancellation Date:2027-01-02",
+            "Cancelled By:ann")) {
       assertThat(receiptWith(cell, GOOD).getBad()).as(cell).isEqualTo(1);
     }
     String both = GOOD.strip().replace("T1", "TOTAL-1") + ",live\nTOTAL-1,,,,,,,,,,";

@@ -48,6 +48,7 @@ class TradeMatchingTest {
   void aRowExpiresAsItsMonthEndsAndNothingIsSignedForItAfterThat() {
     TradeMatching before = at("2030-03-31T23:00:00Z");
     assertThat(before.next(buy, List.of()).offer()).isTrue();
+    assertThat(before.lastToSign(buy.standing(1, 9))).isEqualTo(9);
     assertThat(before.lastToSign(buy)).isEqualTo(before.clock().height() + BLOCKS_AN_HOUR - 1);
     assertThat(at("2030-04-01T00:00:00Z").next(buy, List.of()).note().state())
         .isEqualTo(State.EXPIRED);
@@ -105,7 +106,12 @@ class TradeMatchingTest {
     ContractView other = invitation(agreed);
     assertThat(matching.next(sell, List.of(one, other)).decisions())
         .containsExactly(
-            new Command.Decide(one.address(), ASK, true, "", matching.lastToSign(sell)));
+            new Command.Decide(
+                one.address(),
+                ASK,
+                true,
+                "",
+                matching.clock().height() + 90 * 24 * BLOCKS_AN_HOUR - 1));
     for (Phase taken : List.of(Phase.OPENING, Phase.LIVE)) {
       ContractView first = contract(Side.SECOND, taken, agreed);
       assertThat(matching.next(sell, List.of(other, first)).decisions()).isEmpty();

@@ -6,14 +6,13 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.command.Command.CheckFixings;
@@ -38,13 +37,21 @@ final class FixingPosts {
   /** What is posted, or earlier in the request, by the letters and digits of its name. */
   private final Map<String, List<Series>> known = new HashMap<>();
 
+  /** The names that the ledger has, by the same key. */
+  private final Map<String, List<String>> posted = new HashMap<>();
+
   private final Map<Series, NavigableMap<Integer, Long>> levels = new HashMap<>();
   private final Set<String> doubts = new LinkedHashSet<>();
 
   private FixingPosts(FixingBook fixings, int publisher) {
     this.fixings = fixings;
     this.publisher = publisher;
-    fixings.seriesOfAnyForm(publisher).forEach(series -> alike(series.index()).add(series));
+    for (Series series : fixings.seriesOfAnyForm(publisher)) {
+      alike(series.index()).add(series);
+      posted
+          .computeIfAbsent(CheckFixings.keyOf(series.index()), _ -> new ArrayList<>())
+          .add(series.index());
+    }
   }
 
   /** The values, each with its unit. Refuses any that looks like a slip and is not confirmed. */
@@ -60,30 +67,37 @@ final class FixingPosts {
           .forEach(value -> posts.look(value, post.today()));
       posts.refuseDoubts();
     }
-    Set<String> posted = new HashSet<>();
-    posts
-        .fixings
-        .seriesOfAnyForm(publisher)
-        .forEach(one -> posted.add(IndexNames.key(one.index())));
-    return values.stream().flatMap(value -> alsoComposed(value, posted)).toList();
+    Map<String, List<String>> forms = new HashMap<>();
+    return values.stream()
+        .flatMap(
+            value ->
+                forms.computeIfAbsent(value.index(), posts::formsOf).stream()
+                    .map(
+                        name ->
+                            new Value(
+                                name, value.date(), value.value(), value.unit(), value.holiday())))
+        .toList();
   }
 
   /**
-   * The ledger tells apart the ways to write an accent, and a forward that opens before the first
-   * post has each as part of its letter. An index that began the other way alone goes on so, since
-   * its twin would lack the earlier dates.
+   * The ledger tells apart the ways to write an accent, so a value goes under each in which its
+   * index is posted. A new index is also posted with each accent as part of its letter, as a
+   * forward that opened before it has that. An old one gets no such twin, which would lack earlier
+   * dates.
    */
-  private static Stream<Value> alsoComposed(Value value, Set<String> posted) {
-    String composed = Labels.key(value.index());
-    boolean alone =
-        composed.equals(value.index())
-            || composed.getBytes(UTF_8).length > value.index().getBytes(UTF_8).length
-            || (posted.contains(IndexNames.key(value.index()))
-                && !posted.contains(IndexNames.key(composed)));
-    return alone
-        ? Stream.of(value)
-        : Stream.of(
-            value, new Value(composed, value.date(), value.value(), value.unit(), value.holiday()));
+  private List<String> formsOf(String index) {
+    String composed = Labels.key(index);
+    List<String> others =
+        posted.getOrDefault(CheckFixings.keyOf(index), List.of()).stream()
+            .filter(name -> IndexNames.match(Labels.key(name), composed))
+            .toList();
+    Map<String, String> byKey = new LinkedHashMap<>();
+    byKey.put(IndexNames.key(index), index);
+    others.forEach(name -> byKey.putIfAbsent(IndexNames.key(name), name));
+    if (others.isEmpty() && composed.getBytes(UTF_8).length <= index.getBytes(UTF_8).length) {
+      byKey.putIfAbsent(IndexNames.key(composed), composed);
+    }
+    return List.copyOf(byKey.values());
   }
 
   /** The first edition has only {@code forward.1}, which reads no unit. */

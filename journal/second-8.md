@@ -1,0 +1,15 @@
+# second-8: an emptied audit file made the list fail
+
+**Found by** a model that tried to break this round's fixes on real processes.
+
+**How it showed.** After a file had been emptied to make room, `ListAudit` failed with `INTERNAL`.
+
+**Cause.** A file with no header counted as one of another version.
+
+**Fix.** An empty file is passed over.
+
+**Test.** `AuditLogTest.aFileThatWasEmptiedHidesNoLaterOne`. Only the script was seen to fail without the fix.
+
+**Cost.** None.
+
+**Wrong guesses.** None.
