@@ -16,6 +16,9 @@ final class Summaries {
   /** Tickets that wait for a summary of what a flush leaves. */
   private final List<Long> waiting = new ArrayList<>();
 
+  /** Tickets that wait only for the totals to add up. */
+  private final List<Long> hurried = new ArrayList<>();
+
   /** The latest height whose statuses are all in the totals; none until the snapshot is. */
   private OptionalLong counted = OptionalLong.empty();
 
@@ -27,22 +30,34 @@ final class Summaries {
   void ask(long ticket, boolean saved) {
     if (saved) {
       waiting.add(ticket);
+    } else if (!addsUp()) {
+      hurried.add(ticket);
     } else {
       c.outbox.reply(ticket, now(), true);
     }
   }
 
   boolean isAskedFor() {
-    return !waiting.isEmpty();
+    return !waiting.isEmpty() || !hurried.isEmpty();
   }
 
   /** At the end of a flush. */
   void answer() {
     noteIfComplete();
+    if (!addsUp()) {
+      return;
+    }
+    hurried.forEach(ticket -> c.outbox.reply(ticket, now(), true));
+    hurried.clear();
     if (!waiting.isEmpty() && counted.isPresent()) {
       waiting.forEach(ticket -> c.outbox.reply(ticket, now(), false));
       waiting.clear();
     }
+  }
+
+  /** Whether all that the ledger has moved is booked both where it came from and where it went. */
+  private boolean addsUp() {
+    return !machines.channels.hasStatusesWaiting() && !machines.leases.hasUnbookedPayouts();
   }
 
   private void noteIfComplete() {

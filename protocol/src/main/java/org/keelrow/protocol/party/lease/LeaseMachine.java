@@ -2,9 +2,11 @@ package org.keelrow.protocol.party.lease;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Posting;
@@ -38,7 +40,13 @@ public final class LeaseMachine extends Machine<LeaseState> {
   /** More leases than this that are ready may not fit in one batch. */
   private static final int MOST_READY = 8192;
 
+  /** Every flush books so many payouts, whatever else is pressing, since summaries wait for them. */
+  private static final int LEAST_PAYOUTS = 64;
+
   private final LeaseContext c;
+
+  /** Payouts that the ledger account shows already, and that the leases may not. */
+  private final Queue<Posting.Payout> unbooked = new ArrayDeque<>(0);
 
   /** Those of the last block, of the leases of which this party is an end. */
   private List<Posting.Payout> payouts = new ArrayList<>();
@@ -85,10 +93,12 @@ public final class LeaseMachine extends Machine<LeaseState> {
   /** Keeps a status for later, but no later than the next use of its lease. */
   public void onStatus(Status.Lease status) {
     c.unseen.add(status);
-    List<Integer> path = status.accounts();
-    if ((path.getFirst() == c.account || path.getLast() == c.account)
-        && Posting.Payout.in(status) instanceof Posting.Payout payout) {
-      payouts.add(payout);
+    if (Posting.Payout.in(status) instanceof Posting.Payout payout) {
+      unbooked.add(payout);
+      List<Integer> path = status.accounts();
+      if (path.getFirst() == c.account || path.getLast() == c.account) {
+        payouts.add(payout);
+      }
     }
   }
 
@@ -114,14 +124,24 @@ public final class LeaseMachine extends Machine<LeaseState> {
     }
   }
 
+  /** Whether the totals may still count money that the ledger has paid into the account. */
+  public boolean hasUnbookedPayouts() {
+    return !unbooked.isEmpty();
+  }
+
   @Override
   public int statusesWaiting() {
-    return c.unseen.size();
+    return Math.max(c.unseen.size(), unbooked.size());
   }
 
   /** It goes on to the end of a channel's statuses, so that they share a version. */
   @Override
   public void takeStatuses(int most) {
+    for (int i = 0; i < Math.max(most, LEAST_PAYOUTS) && hasUnbookedPayouts(); i++) {
+      Posting.Payout payout = unbooked.remove();
+      catchUp(payout.lease());
+      book(payout);
+    }
     int taken = 0;
     while (!c.unseen.isEmpty() && taken++ < (c.unseen.isMidTurn() ? 8 * most : most)) {
       LeaseClaims.takeStatus(c, c.unseen.next());
