@@ -81,6 +81,9 @@ public final class Party {
     if (time.onBlock(height)) {
       sweep.start(c);
     }
+    if (c.batches.hasUnsavedBefore(height - c.params.window())) {
+      time.cannotSave();
+    }
     for (Status status : statuses) {
       switch (status) {
         case Status.Lease lease -> machines.leases.onStatus(lease);
@@ -308,6 +311,9 @@ public final class Party {
     c.requests.table.flush(c.account, batch, writes, _ -> {});
     c.journal.flush(c.account, writes);
     c.self.flush(c.account, writes);
+    if (!writes.isEmpty()) {
+      c.batches.onWritten(batch, c.height());
+    }
     summaries.answer();
     return c.outbox.drain(batch, writes, c.journal.last());
   }

@@ -1,9 +1,16 @@
 package org.keelrow.protocol.party.core;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 /** Numbers a party's atomic writes, and keeps each within its size. */
 public final class Batches {
   /** A proxy's change or a contract's step writes under a kilobyte, and a batch has a limit. */
   private static final int MOST_CHANGES = 4096;
+
+  private record Written(long batch, long height) {}
+
+  private final Queue<Written> unsaved = new ArrayDeque<>(2);
 
   private long current = 1;
   private long saved;
@@ -40,7 +47,20 @@ public final class Batches {
     return current++;
   }
 
+  /** A batch that has writes is on its way to the keepers. */
+  public void onWritten(long batch, long height) {
+    unsaved.add(new Written(batch, height));
+  }
+
+  /** Whether one that was written before this height is still not saved. */
+  public boolean hasUnsavedBefore(long height) {
+    return !unsaved.isEmpty() && unsaved.element().height < height;
+  }
+
   public void onSaved(long batch) {
     saved = batch;
+    while (!unsaved.isEmpty() && isSaved(unsaved.element().batch)) {
+      unsaved.remove();
+    }
   }
 }

@@ -12,6 +12,9 @@ public final class LedgerTime {
   /** When the latest such spell began. */
   private long lateSince;
 
+  /** The last height at which its mail had long been waiting for a save. */
+  private long unsavedAt;
+
   /** Says whether this is the first block since the party started. */
   public boolean onBlock(long block) {
     boolean first = !started;
@@ -27,6 +30,11 @@ public final class LedgerTime {
     lateAt = height;
   }
 
+  /** Its mail has long been waiting for a save, so nobody can have answered it. */
+  public void cannotSave() {
+    unsavedAt = height;
+  }
+
   long height() {
     return height;
   }
@@ -35,13 +43,13 @@ public final class LedgerTime {
     return startedAt;
   }
 
-  /** When it last started, or came back from a pause. A long overload counts only once. */
+  /** When it last started, or came back from a pause or could save again. An overload counts once. */
   long resumedAt() {
-    return Math.max(startedAt, lateSince);
+    return Math.max(Math.max(startedAt, unsavedAt), lateSince);
   }
 
   /** Since when the party has run without being held up. */
   long upToDateSince() {
-    return Math.max(startedAt, lateAt);
+    return Math.max(Math.max(startedAt, unsavedAt), lateAt);
   }
 }

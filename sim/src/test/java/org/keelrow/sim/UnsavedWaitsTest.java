@@ -1,0 +1,94 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.Scene.ALICE;
+import static org.keelrow.sim.Scene.BOB;
+import static org.keelrow.sim.Scene.STAKE;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.core.Margins;
+
+/** A party that cannot save sends nothing, and so blames nobody for not answering. */
+class UnsavedWaitsTest {
+  private static final int HUB = Scene.PATH.getFirst();
+  private static final int WINDOW = 12;
+  private static final Params PARAMS =
+      new Params(Plan.BLOCK_MS, 40, WINDOW, 160 * WINDOW, Params.AS_MANY_AS_FIT, 1, 500);
+  private static final Margins MARGINS = new Margins(PARAMS);
+
+  private final Scene scene = new Scene(1, false, PARAMS);
+  private final World world = scene.world;
+  private Hash contract = Hash.ZERO;
+
+  @BeforeEach
+  void open() {
+    Route route = new Route(List.of(HUB), 0, 0, true);
+    scene.done(scene.askToOpen(ALICE, route, new Amounts(STAKE, STAKE), 2L * PARAMS.lease()));
+    world.run(WINDOW);
+    contract = world.host(ALICE).contracts().getFirst().address();
+  }
+
+  @Test
+  void aPaymentThatNeverLeftFreezesNothing() {
+    Clients.Request payment = payWithNoKeepers();
+    world.run(3 * WINDOW);
+    scene.done(payment);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.LIVE);
+    scene.done(scene.pay(ALICE, contract, 1));
+  }
+
+  @Test
+  void anEndThatIsStillSilentAWindowAfterTheSaveIsClaimed() {
+    payWithNoKeepers();
+    world.host(BOB).kill();
+    world.run(2 * WINDOW + 6);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.FROZEN);
+  }
+
+  @Test
+  void aHubGivesANeighbourThatCameBackTimeToPay() {
+    world.host(ALICE).kill();
+    Hash lease = world.host(HUB).leases().getFirst().address();
+    scene.done(scene.clients.ask(BOB, new Command.HandOff(lease)));
+    world.run(2 * WINDOW);
+    assertThat(scene.summary(HUB).recovering()).isPositive();
+    long stall = stall(HUB, MARGINS.patience() + 4 * WINDOW);
+    scene.clients.ask(HUB, new Command.Transfer(BOB, 1));
+    world.run(stall - 2 * WINDOW);
+    world.host(ALICE).start();
+    world.run(5 * WINDOW);
+    assertThat(scene.summary(HUB).recovering()).isZero();
+    scene.assertEveryChannelIsOpen();
+  }
+
+  /** The keepers stop just as the payment is signed, and are about to come back. */
+  private Clients.Request payWithNoKeepers() {
+    long stall = MARGINS.optionWait() + 2 * WINDOW;
+    world.wires.gates.add(
+        letter -> {
+          if (letter.from() == BOB
+              && letter.message() instanceof ContractMessage.Ping
+              && world.host(ALICE).savesStalledUntil == 0) {
+            stall(ALICE, stall);
+          }
+          return true;
+        });
+    Clients.Request payment = scene.pay(ALICE, contract, 100);
+    world.run(stall - 1);
+    return payment;
+  }
+
+  private long stall(int party, long blocks) {
+    world.host(party).savesStalledUntil = world.clock.now() + blocks * Clock.BLOCK;
+    return blocks;
+  }
+}
