@@ -16,6 +16,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ChannelMessage;
 
 /** One hub is between the two ends, and one of those is away. */
 class AbsentNeighbourTest {
@@ -76,6 +77,49 @@ class AbsentNeighbourTest {
     world.run(4 * WINDOW);
     assertThat(scene.summary(HUB).recovering()).isZero();
     scene.assertEveryChannelIsOpen();
+  }
+
+  @Test
+  void aHubWaitsForInterestUntilTheEndIsBack() {
+    handOffWithInterestOwed();
+    world.run(2 * PATIENCE);
+    world.host(ALICE).start();
+    world.run(4 * WINDOW);
+    assertThat(scene.summary(HUB).reserved()).isZero();
+    scene.assertEveryChannelIsOpen();
+  }
+
+  @Test
+  void aHubCollectsInterestFromAnEndThatStaysAwayForAWholeLease() {
+    handOffWithInterestOwed();
+    world.run(LEASE - 3 * WINDOW);
+    scene.assertEveryChannelIsOpen();
+    world.run(7 * WINDOW);
+    assertCollectedOnTheLedger();
+  }
+
+  @Test
+  void aHubCollectsInterestSoonerFromAnEndThatIsThereAndRefuses() {
+    handOffWithInterestOwed();
+    int channel = scene.channel(HUB, ALICE).id();
+    for (int block = 0; block < PATIENCE + 4 * WINDOW; block++) {
+      world.host(HUB).receive(ALICE, new ChannelMessage.Ping(channel, false));
+      world.run(1);
+    }
+    assertCollectedOnTheLedger();
+  }
+
+  private void handOffWithInterestOwed() {
+    world.run(LEASE / 4);
+    world.host(ALICE).kill();
+    scene.clients.ask(HUB, new Command.HandOff(lease().address()));
+    assertRepaidInTheWindow();
+    assertThat(scene.summary(HUB).reserved()).as("the interest that it is owed").isPositive();
+  }
+
+  private void assertCollectedOnTheLedger() {
+    assertThat(scene.channel(HUB, ALICE).closed()).isTrue();
+    assertThat(scene.summary(HUB).reserved()).isZero();
   }
 
   private void assertRepaidInTheWindow() {

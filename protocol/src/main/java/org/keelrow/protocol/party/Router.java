@@ -173,6 +173,11 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
+  public boolean hasStayed(int neighbour, long blocks) {
+    return channels.hasStayed(neighbour, blocks);
+  }
+
+  @Override
   public Set<Integer> channelsBetweenHubs() {
     return leases.channelsBetweenHubs();
   }

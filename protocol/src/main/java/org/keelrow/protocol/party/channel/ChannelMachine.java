@@ -38,6 +38,7 @@ public final class ChannelMachine {
   private final ChannelContext c;
   private final SilentHubs silentHubs = new SilentHubs();
   private final Probes probes = new Probes();
+  private final Presence presence = new Presence();
 
   /** While any wait, the party's view is not whole, and it does nothing else. */
   private final SequencedMap<Integer, Status.Channel> unseen = new LinkedHashMap<>();
@@ -164,7 +165,7 @@ public final class ChannelMachine {
     if (channel == null || channel.peer() != from) {
       return;
     }
-    c.lastHeard.put(from, c.height());
+    presence.onHeard(c, from);
     probes.onHeard(from);
     ChannelProxies.applyNow(c, channel);
     switch (message) {
@@ -300,6 +301,11 @@ public final class ChannelMachine {
   /** See {@link LeasePort#silentFrom}. */
   public long silentFrom(int neighbour, long since) {
     return probes.silentFrom(c, neighbour, since);
+  }
+
+  /** See {@link LeasePort#hasStayed}. */
+  public boolean hasStayed(int neighbour, long blocks) {
+    return presence.hasStayed(c, neighbour, blocks);
   }
 
   private ChannelState admitted(int id) {

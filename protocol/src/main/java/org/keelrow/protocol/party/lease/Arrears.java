@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
+import org.keelrow.protocol.party.seam.ChannelFacts;
+import org.keelrow.protocol.party.seam.LeaseToChannel;
 
 /**
  * When a neighbour has owed a proxy's payout for too long. An honest one may be waiting for a
@@ -31,7 +33,31 @@ final class Arrears {
 
   /** Whether to claim a hop's channel. */
   static boolean closeTheChannel(LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
-    return !mayAwaitTheRation(lease) && isOverdue(c, lease, hop, grounds);
+    return !mayAwaitTheRation(lease)
+        && (!isOwedOnlyInterest(lease, hop, grounds) || refusesOrHasGone(c, lease, hop, grounds))
+        && isOverdue(c, lease, hop, grounds);
+  }
+
+  /** Whether a hand-off leaves a hub nothing in this proxy but interest, or its reserve of that. */
+  static boolean isOwedOnlyInterest(LeaseState lease, int hop, @Nullable Verdict grounds) {
+    return lease.isHub()
+        && grounds instanceof Verdict.HandedOff
+        && grounds.principalOn(lease.terms, hop).of(lease.sideOn(hop)) == 0;
+  }
+
+  /**
+   * Interest is safe in its proxy, and closing the channel would hand off every other lease in it.
+   * So a neighbour that is merely away gets a whole lease length, in which those run out anyway.
+   */
+  private static boolean refusesOrHasGone(
+      LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
+    ChannelFacts channel = c.channelOf(lease, hop);
+    long stay = c.margins.leastPatience();
+    if (c.height() >= overdueFrom(c, lease, grounds) - stay - 2L * c.margins.window()) {
+      c.port.send(new LeaseToChannel.PingWanted(channel.id()));
+    }
+    return c.port.hasStayed(channel.peer(), stay)
+        || c.height() >= c.outOfTime(lease.since(), c.params.lease());
   }
 
   /** Whether only a rationed claim can bring the verdict: on a torn open, or on a pot. */

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party.lease;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
@@ -155,6 +156,13 @@ public final class LeaseViews implements SavedProxies {
         };
     long ownClaim =
         Arrears.mayAwaitTheRation(lease) ? params.window() + margins.leastPatience() : 0;
-    return decided + margins.patience() + ownClaim + 3L * params.window();
+    Verdict verdict = Grounds.likelyVerdict(lease, params);
+    boolean onlyInterest =
+        lease.inFlight.counted.stage() == LeaseView.Stage.RECOVERING
+            && Arrays.stream(lease.hops())
+                .filter(hop -> lease.proxy(hop) != null)
+                .allMatch(hop -> Arrears.isOwedOnlyInterest(lease, hop, verdict));
+    long wait = Math.max(margins.patience(), onlyInterest ? params.lease() : 0);
+    return decided + wait + ownClaim + 3L * params.window();
   }
 }

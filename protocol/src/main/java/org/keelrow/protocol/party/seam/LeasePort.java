@@ -16,6 +16,9 @@ public interface LeasePort {
    */
   long silentFrom(int neighbour, long since);
 
+  /** Whether a neighbour is there, and has been heard every two windows for so many blocks. */
+  boolean hasStayed(int neighbour, long blocks);
+
   boolean hasContractStatusesWaiting();
 
   /** Has a contract take in what the blocks so far say of it, before this machine reads it. */
