@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,31 +26,44 @@ import org.keelrow.net.TomlFiles;
 public record Rewiring(Site site) {
   /** Makes those of a node's keepers that run here serve it, and returns them. */
   public List<Home> serve(Served node) {
-    checkKeepers(node.keepers());
-    return EditLock.during(site, () -> addServed(node));
+    return serve(node, List.of());
   }
 
-  private List<Home> addServed(Served node) {
+  /** The same for a node that had other identities, of which the last one served gives the quota. */
+  public List<Home> serve(Served node, Collection<Fingerprint> was) {
+    checkKeepers(node.keepers());
+    return EditLock.during(site, () -> addServed(node, was));
+  }
+
+  private List<Home> addServed(Served node, Collection<Fingerprint> was) {
     List<Home> keepers =
         site.homes().stream()
             .filter(
                 home ->
-                    home.config().role() == Role.KEEPER && node.keepers().contains(home.endpoint()))
+                    home.config().role() == Role.KEEPER && lists(node.keepers(), home.endpoint()))
             .toList();
     for (Home keeper : keepers) {
       ProcessConfig config = keeper.config();
       List<Served> serves = new ArrayList<>(config.serves());
+      serves.removeIf(earlier -> earlier.fingerprint().equals(node.fingerprint()));
       Integer quotaMb = node.quotaMb();
-      for (Served earlier : config.serves()) {
-        if (earlier.fingerprint().equals(node.fingerprint())) {
-          serves.remove(earlier);
-          quotaMb = quotaMb != null ? quotaMb : earlier.quotaMb();
-        }
+      if (quotaMb == null) {
+        quotaMb =
+            lastOf(config, List.of(node.fingerprint()))
+                .or(() -> lastOf(config, was))
+                .map(Served::quotaMb)
+                .orElse(null);
       }
       serves.add(new Served(node.fingerprint(), node.keepers(), quotaMb));
       save(keeper, with(config, config.ledger(), config.keepers(), serves));
     }
     return keepers;
+  }
+
+  private static Optional<Served> lastOf(ProcessConfig keeper, Collection<Fingerprint> nodes) {
+    return keeper.serves().reversed().stream()
+        .filter(served -> nodes.contains(served.fingerprint()))
+        .findFirst();
   }
 
   /** Makes the keepers here that serve a node stop, and returns them. */
@@ -92,7 +106,7 @@ public record Rewiring(Site site) {
               swapped(config.ledger(), old, next),
               swapped(config.keepers(), old, next),
               serves);
-      if (!edited.equals(config) && !home.endpoint().equals(old)) {
+      if (!edited.equals(config) && !isReplaced(home.endpoint(), old, next)) {
         edits.put(home, edited);
       }
     }
@@ -100,15 +114,15 @@ public record Rewiring(Site site) {
     return List.copyOf(edits.keySet());
   }
 
-  /** Takes a process out of the site, if it is here, so that it is stopped. Its data stays. */
-  public Optional<Home> retire(Endpoint old) {
-    return EditLock.during(site, () -> setConfigAside(old));
+  /** Takes a replaced process out of the site, if it is here, so that it is stopped. Its data stays. */
+  public Optional<Home> retire(Endpoint old, Endpoint next) {
+    return EditLock.during(site, () -> setConfigAside(old, next));
   }
 
-  private Optional<Home> setConfigAside(Endpoint old) {
+  private Optional<Home> setConfigAside(Endpoint old, Endpoint next) {
     Optional<Home> retired =
         site.homes().stream()
-            .filter(home -> !home.isNode() && home.endpoint().equals(old))
+            .filter(home -> !home.isNode() && isReplaced(home.endpoint(), old, next))
             .findAny();
     retired.ifPresent(home -> move(home.configFile(), home.folder().resolve("retired.toml")));
     return retired;
@@ -121,11 +135,24 @@ public record Rewiring(Site site) {
   }
 
   static List<Endpoint> swapped(List<Endpoint> endpoints, Endpoint old, Endpoint next) {
-    if (endpoints.contains(old) && endpoints.contains(next)) {
+    if (endpoints.stream().anyMatch(one -> isReplaced(one, old, next))
+        && endpoints.stream().anyMatch(one -> isReplaced(one, next, old))) {
       throw new DeployException(
           next + " already serves beside " + old + ", so it cannot replace it.");
     }
-    return endpoints.stream().map(endpoint -> endpoint.equals(old) ? next : endpoint).toList();
+    return endpoints.stream().map(endpoint -> isReplaced(endpoint, old, next) ? next : endpoint).toList();
+  }
+
+  /** A process is known by its identity, since it need not listen where others dial it. */
+  public static boolean lists(List<Endpoint> cards, Endpoint process) {
+    return cards.stream().anyMatch(card -> card.fingerprint().equals(process.fingerprint()));
+  }
+
+  /** If a process only moves, nothing but its address tells the old card from the new. */
+  private static boolean isReplaced(Endpoint one, Endpoint old, Endpoint next) {
+    return old.fingerprint().equals(next.fingerprint())
+        ? one.equals(old)
+        : one.fingerprint().equals(old.fingerprint());
   }
 
   private static ProcessConfig with(

@@ -67,6 +67,47 @@ class RewiringTest {
   }
 
   @Test
+  void aNodeKeepsItsQuotaUnderANewIdentity() {
+    Fingerprint first = Identity.generate().fingerprint();
+    Fingerprint second = Identity.generate().fingerprint();
+    Fingerprint third = Identity.generate().fingerprint();
+    Rewiring rewiring = new Rewiring(site);
+    rewiring.serve(new Served(first, cards, 32));
+    rewiring.serve(new Served(second, cards, 64));
+    rewiring.serve(new Served(third, cards), List.of(first, second));
+    rewiring.forget(first);
+    rewiring.forget(second);
+    rewiring.serve(new Served(third, cards), List.of(first, second));
+    assertThat(keeper.config().serves()).containsExactly(new Served(third, cards, 64));
+  }
+
+  @Test
+  void aKeeperThatListensOnEveryAddressServesAndIsRetired() throws IOException {
+    listenOnEveryAddress();
+    Rewiring rewiring = new Rewiring(site);
+    assertThat(rewiring.serve(new Served(Identity.generate().fingerprint(), cards))).hasSize(3);
+
+    Endpoint next = new Endpoint(Address.parse("127.0.0.1:7200"), Identity.generate().fingerprint());
+    assertThat(rewiring.replace(keeper.endpoint(), next)).hasSize(2).doesNotContain(keeper);
+    assertThat(rewiring.retire(cards.getFirst(), next)).contains(keeper);
+  }
+
+  @Test
+  void aKeeperThatOnlyMovesIsNotRetired() throws IOException {
+    listenOnEveryAddress();
+    Endpoint old = cards.getFirst();
+    Endpoint moved = new Endpoint(Address.parse("127.0.0.2:7100"), old.fingerprint());
+    assertThat(new Rewiring(site).retire(old, moved)).isEmpty();
+  }
+
+  private void listenOnEveryAddress() throws IOException {
+    String written = Files.readString(keeper.configFile());
+    Files.writeString(
+        keeper.configFile(), written.replace(cards.getFirst().address().toString(), "0.0.0.0:7100"));
+    assertThat(keeper.endpoint()).isNotEqualTo(cards.getFirst());
+  }
+
+  @Test
   void commandsThatRunSideBySideAllTakeEffect() throws Exception {
     List<Process> commands = new ArrayList<>();
     for (int i = 0; i < 3; i++) {

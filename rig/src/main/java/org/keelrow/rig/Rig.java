@@ -101,7 +101,7 @@ public final class Rig implements AutoCloseable {
             .addKeeper(addresses.server(name, keeper.name(), old.resources()));
     Rewiring rewiring = new Rewiring(site);
     Endpoint gone = old.endpoint();
-    rewiring.retire(gone);
+    rewiring.retire(gone, next);
     for (Home home : rewiring.replace(gone, next)) {
       if (home.isNode()) {
         rewiring.serve(new Served(home.endpoint().fingerprint(), home.config().keepers()));

@@ -1,8 +1,10 @@
 package org.keelrow.cli.network;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.deploy.Home;
@@ -35,9 +37,15 @@ public final class KeeperCommands {
               required = true,
               description = "The cards of all three of its keepers")
           List<Endpoint> keepers,
+      @Option(
+              names = "--was",
+              paramLabel = "NODE",
+              split = ",",
+              description = "Its earlier fingerprints, whose quota it keeps")
+          @Nullable List<Fingerprint> was,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
-    List<Home> serving = new Rewiring(folder.existing()).serve(new Served(node, keepers));
+    List<Home> serving = new Rewiring(folder.existing()).serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
@@ -67,7 +75,7 @@ public final class KeeperCommands {
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
     Site site = folder.existing();
-    if (Invitation.of(site).ledger().contains(old)) {
+    if (Rewiring.lists(Invitation.of(site).ledger(), old)) {
       throw Failure.refused("That is a replica. Use 'keelrow replica replace'.");
     }
     ReplicaCommands.swap(site, old, next, screen);
@@ -76,7 +84,7 @@ public final class KeeperCommands {
       if (home.config().keepers().contains(next)) {
         Served node = new Served(home.endpoint().fingerprint(), home.config().keepers());
         if (new Rewiring(site)
-            .serve(node).stream().noneMatch(keeper -> keeper.endpoint().equals(next))) {
+            .serve(node).stream().noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
           screen.say("  " + serveCommand(node));
         }

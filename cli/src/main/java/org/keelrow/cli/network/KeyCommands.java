@@ -1,5 +1,7 @@
 package org.keelrow.cli.network;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,8 +99,11 @@ public final class KeyCommands {
     }
     screen.say("Its parties are listed under a new " + home.config().identity() + ". Back it up.");
     screen.say("1. On the machine of each of its keepers:");
+    String was = change.earlier().stream().map(Object::toString).sorted().collect(joining(","));
     screen.say(
-        "     " + KeeperCommands.serveCommand(new Served(change.next(), home.config().keepers())));
+        "     "
+            + KeeperCommands.serveCommand(new Served(change.next(), home.config().keepers()))
+            + (was.isEmpty() ? "" : " --was " + was));
     screen.say("2. Here, if it still runs with the old one:");
     screen.say("     keelrow restart " + node);
     screen.say("3. Once 'keelrow status' passes here, on the machine of each of its keepers:");

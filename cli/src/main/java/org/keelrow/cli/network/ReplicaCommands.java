@@ -104,7 +104,7 @@ public final class ReplicaCommands {
     List<Home> changed = rewiring.replace(old, next);
     screen.effects().sending("The configs here are changed. Put that right, and run it again.");
     rewiring
-        .retire(old)
+        .retire(old, next)
         .ifPresent(
             home ->
                 screen.say(
