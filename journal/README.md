@@ -168,6 +168,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [audit-5](audit-5.md): The totals left out the reserve of a lease that was being recovered.
 - [audit-6](audit-6.md): An id that was reused with another price was not refused.
 - [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
+- [audit-8](audit-8.md): A summary counted a block's payouts twice.
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
@@ -233,6 +234,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [exit-8](exit-8.md): Posts of fixings that arrive together end the node.
 - [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
 - [hold-1](hold-1.md): A change of collateral tried only the old path, if its own node refused that.
+- [hold-2](hold-2.md): A node whose keepers were away blamed the other end for its own unsent mail.
+- [hold-3](hold-3.md): A hub closed an absent end's channel for cents of interest.
 - [hold-4](hold-4.md): A hub's rise in the middle of a draft was signed with no consent.
 - [known-1](known-1.md): An open paid the price of a quote that nobody saw.
 - [known-2](known-2.md): A confirmed save was not defended after a power cut.
@@ -257,6 +260,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [oper-4](oper-4.md): A node that a thief had fenced stayed down under its new identity.
 - [oper-5](oper-5.md): The audit trail repeated entries after its disk was full.
 - [oper-6](oper-6.md): An election on a full disk made a replica set its whole log aside.
+- [oper-7](oper-7.md): A new identity dropped a node's quota at its keepers.
+- [oper-8](oper-8.md): `keeper replace` left a keeper running that listened on 0.0.0.0.
 - [ops-1](ops-1.md): A change of identity rolled a node back.
 - [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.
 - [ops-3](ops-3.md): A node whose parties were listed under another identity said that it was ready.

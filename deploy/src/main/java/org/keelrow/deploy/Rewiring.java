@@ -29,7 +29,9 @@ public record Rewiring(Site site) {
     return serve(node, List.of());
   }
 
-  /** The same for a node that had other identities, of which the last one served gives the quota. */
+  /**
+   * The same for a node that had other identities, of which the last one served gives the quota.
+   */
   public List<Home> serve(Served node, Collection<Fingerprint> was) {
     checkKeepers(node.keepers());
     return EditLock.during(site, () -> addServed(node, was));
@@ -114,7 +116,9 @@ public record Rewiring(Site site) {
     return List.copyOf(edits.keySet());
   }
 
-  /** Takes a replaced process out of the site, if it is here, so that it is stopped. Its data stays. */
+  /**
+   * Takes a replaced process out of the site, if it is here, so that it is stopped. Its data stays.
+   */
   public Optional<Home> retire(Endpoint old, Endpoint next) {
     return EditLock.during(site, () -> setConfigAside(old, next));
   }
@@ -140,7 +144,9 @@ public record Rewiring(Site site) {
       throw new DeployException(
           next + " already serves beside " + old + ", so it cannot replace it.");
     }
-    return endpoints.stream().map(endpoint -> isReplaced(endpoint, old, next) ? next : endpoint).toList();
+    return endpoints.stream()
+        .map(endpoint -> isReplaced(endpoint, old, next) ? next : endpoint)
+        .toList();
   }
 
   /** A process is known by its identity, since it need not listen where others dial it. */

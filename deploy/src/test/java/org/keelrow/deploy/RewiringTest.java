@@ -87,7 +87,8 @@ class RewiringTest {
     Rewiring rewiring = new Rewiring(site);
     assertThat(rewiring.serve(new Served(Identity.generate().fingerprint(), cards))).hasSize(3);
 
-    Endpoint next = new Endpoint(Address.parse("127.0.0.1:7200"), Identity.generate().fingerprint());
+    Endpoint next =
+        new Endpoint(Address.parse("127.0.0.1:7200"), Identity.generate().fingerprint());
     assertThat(rewiring.replace(keeper.endpoint(), next)).hasSize(2).doesNotContain(keeper);
     assertThat(rewiring.retire(cards.getFirst(), next)).contains(keeper);
   }
@@ -103,7 +104,8 @@ class RewiringTest {
   private void listenOnEveryAddress() throws IOException {
     String written = Files.readString(keeper.configFile());
     Files.writeString(
-        keeper.configFile(), written.replace(cards.getFirst().address().toString(), "0.0.0.0:7100"));
+        keeper.configFile(),
+        written.replace(cards.getFirst().address().toString(), "0.0.0.0:7100"));
     assertThat(keeper.endpoint()).isNotEqualTo(cards.getFirst());
   }
 

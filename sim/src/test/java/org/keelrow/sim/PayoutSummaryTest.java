@@ -35,7 +35,8 @@ class PayoutSummaryTest {
     world.host(ALICE).kill();
     world.host(BOB).kill();
     for (int end : List.of(ALICE, BOB)) {
-      scene.done(scene.clients.ask(HUB, new Command.CloseChannel(scene.channel(HUB, end).id(), "")));
+      scene.done(
+          scene.clients.ask(HUB, new Command.CloseChannel(scene.channel(HUB, end).id(), "")));
     }
     if (lagging) {
       hub.feedTicks = 3 * Clock.BLOCK;

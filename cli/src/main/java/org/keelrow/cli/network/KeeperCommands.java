@@ -45,7 +45,9 @@ public final class KeeperCommands {
           @Nullable List<Fingerprint> was,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
-    List<Home> serving = new Rewiring(folder.existing()).serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
+    List<Home> serving =
+        new Rewiring(folder.existing())
+            .serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
@@ -84,7 +86,8 @@ public final class KeeperCommands {
       if (home.config().keepers().contains(next)) {
         Served node = new Served(home.endpoint().fingerprint(), home.config().keepers());
         if (new Rewiring(site)
-            .serve(node).stream().noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
+            .serve(node).stream()
+                .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
           screen.say("  " + serveCommand(node));
         }

@@ -43,7 +43,9 @@ public final class LedgerTime {
     return startedAt;
   }
 
-  /** When it last started, or came back from a pause or could save again. An overload counts once. */
+  /**
+   * When it last started, or came back from a pause or could save again. An overload counts once.
+   */
   long resumedAt() {
     return Math.max(Math.max(startedAt, unsavedAt), lateSince);
   }

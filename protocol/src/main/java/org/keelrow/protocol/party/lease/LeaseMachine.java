@@ -40,7 +40,9 @@ public final class LeaseMachine extends Machine<LeaseState> {
   /** More leases than this that are ready may not fit in one batch. */
   private static final int MOST_READY = 8192;
 
-  /** Every flush books so many payouts, whatever else is pressing, since summaries wait for them. */
+  /**
+   * Every flush books so many payouts, whatever else is pressing, since summaries wait for them.
+   */
   private static final int LEAST_PAYOUTS = 64;
 
   private final LeaseContext c;
