@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import org.keelrow.api.v1.ErrorCode;
-import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Result;
 import org.keelrow.check.record.Entry;
 
@@ -29,7 +28,7 @@ final class Answers {
         verdict.that(
             Promise.REFUSES,
             entry.text().matches("(?s)(UNREACHABLE|NOT_READY|OVERLOADED): .*")
-                || (entry.query() instanceof QuoteQuery && entry.text().startsWith("NO_PATH: ")),
+                || Routes.foundNoPath(entry),
             entry.call(),
             entry.query(),
             "failed with",

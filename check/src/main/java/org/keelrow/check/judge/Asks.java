@@ -46,10 +46,12 @@ final class Asks {
       } else if (order.result().getCode() == ErrorCode.STALE
           && seen > 0
           && !frozen.containsKey(order.contract())) {
+        long latest = versionAfter(history, order);
         verdict.that(
             Promise.AS_SEEN,
-            !asks.changesAfter(order.contract(), seen).isEmpty()
-                || hasAMonthEndAfter(history, order.contract(), seen),
+            asks.changesAfter(order.contract(), seen).stream()
+                    .anyMatch(change -> change.result().getNumber() <= latest)
+                || hasAMonthEnd(history, order.contract(), seen, latest),
             order,
             "failed as stale, but only marks and paths changed after version",
             seen);
@@ -57,13 +59,23 @@ final class Asks {
     }
   }
 
+  /** No version after this one had its party's signature when a request ended. */
+  private static long versionAfter(History history, Order order) {
+    long ended = order.endedAt();
+    return history.readsOf(order.contract()).stream()
+        .filter(read -> read.sent() >= ended && read.party().equals(order.party()))
+        .map(History.Seen::value)
+        .filter(contract -> !contract.getPending())
+        .mapToLong(contract -> contract.getState().getVersion())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** A strip's month is unwound at its maturity, with no request. */
-  private static boolean hasAMonthEndAfter(History history, String contract, long version) {
-    return history.contracts.stream()
-            .map(History.Seen::value)
-            .filter(read -> read.getId().equals(contract))
-            .map(Contract::getState)
-            .filter(state -> state.getVersion() >= version)
+  private static boolean hasAMonthEnd(History history, String contract, long from, long to) {
+    return history.readsOf(contract).stream()
+            .map(read -> read.value().getState())
+            .filter(state -> from <= state.getVersion() && state.getVersion() <= to)
             .map(state -> StripModel.withLots(state.getForward()))
             .distinct()
             .count()

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.keelrow.api.v1.Profit;
-import org.keelrow.api.v1.StatementChunk;
 
 /** Checks the closing statements' columns and the profit of each trade, from docs/books.md. */
 final class Books {
@@ -16,6 +15,9 @@ final class Books {
   private Books() {}
 
   static void check(History history, List<Contracts.Gain> gains, Verdict verdict) {
+    if (history.predatesBooks) {
+      return;
+    }
     Map<List<String>, Long> due = new HashMap<>();
     gains.forEach(gain -> due.put(List.of(gain.party(), gain.contract()), gain.cents()));
     Map<List<String>, Profit> profits = new HashMap<>();
@@ -25,21 +27,25 @@ final class Books {
             seen ->
                 profits.put(
                     List.of(seen.party(), seen.value().getContract()), seen.value().getProfit()));
-    for (History.Seen<StatementChunk> seen :
-        history.closing(history.statements, History.Seen::party)) {
-      // Release 0.4.0 had none of these columns.
+    Map<String, String> statements = new HashMap<>();
+    history
+        .closing(history.statements, History.Seen::party)
+        .forEach(seen -> statements.put(seen.party(), seen.value().getCsv()));
+    for (String party : history.summaries.stream().map(History.Seen::party).distinct().toList()) {
       List<NamedCsvRecord> rows =
-          Statements.rows(seen.value().getCsv())
-              .filter(row -> row.getHeader().contains("gain") && !row.getField("change").isEmpty())
+          Statements.rows(statements.getOrDefault(party, ""))
+              .filter(row -> row.getHeader().containsAll(COLUMNS))
+              .filter(row -> !row.getField("change").isEmpty())
               .toList();
-      rows.forEach(row -> checkRow(seen.party(), row, verdict));
+      verdict.that(
+          Promise.BOOKS, !rows.isEmpty(), party, "has no closing rows with the columns", COLUMNS);
+      rows.forEach(row -> checkRow(party, row, verdict));
       Map<List<String>, List<NamedCsvRecord>> trades =
           rows.stream()
               .filter(row -> !row.getField("contract").isEmpty())
-              .collect(
-                  Collectors.groupingBy(row -> List.of(seen.party(), row.getField("contract"))));
+              .collect(Collectors.groupingBy(row -> List.of(party, row.getField("contract"))));
       due.keySet().stream()
-          .filter(trade -> !rows.isEmpty() && trade.getFirst().equals(seen.party()))
+          .filter(trade -> trade.getFirst().equals(party))
           .forEach(trade -> trades.putIfAbsent(trade, List.of()));
       trades.forEach(
           (trade, own) ->

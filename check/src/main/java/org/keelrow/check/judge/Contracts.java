@@ -1,16 +1,12 @@
 package org.keelrow.check.judge;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractState;
@@ -21,35 +17,24 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.check.record.Entry;
 
-/** Replays each contract from what its clients were told, and compares that with all they saw. */
+/** Compares each contract's replay with all that its clients saw. */
 final class Contracts {
   record Gain(String party, String contract, long cents) {}
 
   private final Verdict verdict;
   private final Order open;
   private final String id;
-  private final Model model;
-  private final List<Order> done;
+  private final Replay replay;
 
-  /**
-   * By version, the states that the done requests allow. Steps of one version have no known order.
-   */
-  private final NavigableMap<Long, Set<ContractState>> allowed = new TreeMap<>();
-
-  private Contracts(Verdict verdict, Order open, List<Order> done, Fixings fixings) {
+  private Contracts(Verdict verdict, Order open, Replay replay) {
     this.verdict = verdict;
     this.open = open;
     this.id = open.contract();
-    this.model = new Model(open.request().getOpen().getTerms(), open.party(), fixings);
-    this.done = done;
+    this.replay = replay;
   }
 
   /** Returns what each end should have gained on each contract. */
   static List<Gain> check(History history, Verdict verdict) {
-    Map<String, List<Order>> done =
-        history.done(_ -> true).stream().collect(Collectors.groupingBy(Order::contract));
-    var reads =
-        history.contracts.stream().collect(Collectors.groupingBy(seen -> seen.value().getId()));
     var closing =
         history.closing(history.contracts, seen -> seen.party() + seen.value().getId()).stream()
             .map(History.Seen::value)
@@ -58,10 +43,8 @@ final class Contracts {
     List<Gain> gains = new ArrayList<>();
     for (Order open : history.done(Request::hasOpen)) {
       String id = open.contract();
-      Contracts contract =
-          new Contracts(verdict, open, done.getOrDefault(id, List.of()), history.posts);
-      contract.replay();
-      contract.compare(reads.getOrDefault(id, List.of()), stood.getOrDefault(id, Long.MAX_VALUE));
+      Contracts contract = new Contracts(verdict, open, new Replay(history, open));
+      contract.compare(stood.getOrDefault(id, Long.MAX_VALUE));
       long gain = contract.checkEnding(Objects.requireNonNullElse(closing.remove(id), List.of()));
       gains.add(new Gain(open.party(), id, gain));
       gains.add(new Gain(open.request().getOpen().getPeer(), id, -gain));
@@ -101,33 +84,8 @@ final class Contracts {
     return stood;
   }
 
-  private void replay() {
-    Set<ContractState> states = model.opened();
-    allowed.put(0L, states);
-    var byVersion =
-        done.stream()
-            .collect(
-                Collectors.groupingBy(
-                    order -> order.result().getNumber(), TreeMap::new, Collectors.toList()));
-    for (Map.Entry<Long, List<Order>> version : byVersion.entrySet()) {
-      // Payments commute, and a version of a forward has at most one update from each end.
-      Set<ContractState> next = new HashSet<>();
-      for (List<Order> steps : List.of(version.getValue(), version.getValue().reversed())) {
-        Set<ContractState> reached = states;
-        for (Order step : steps) {
-          reached = model.after(reached, step);
-        }
-        next.addAll(reached);
-      }
-      states = next;
-      allowed.put(version.getKey(), states);
-    }
-  }
-
-  private void compare(List<History.Seen<Contract>> reads, long stood) {
-    List<ContractState> shown = new ArrayList<>();
-    reads.forEach(seen -> shown.add(seen.value().getState()));
-    for (Order order : done) {
+  private void compare(long stood) {
+    for (Order order : replay.done) {
       for (Entry entry : order.tries()) {
         if (entry.answer() instanceof Result result && result.hasState()) {
           verdict.that(
@@ -136,13 +94,12 @@ final class Contracts {
               order,
               "got",
               result);
-          shown.add(result.getState());
         }
       }
     }
     Map<Long, ContractState> states = new HashMap<>();
     Map<Long, String> leases = new HashMap<>();
-    for (ContractState state : shown) {
+    for (ContractState state : replay.shown) {
       long version = state.getVersion();
       ContractState plain = Model.withoutMonths(state).toBuilder().clearLease().build();
       ContractState other = states.computeIfAbsent(version, _ -> plain);
@@ -158,10 +115,11 @@ final class Contracts {
           "and as",
           state);
       if (version > 0 && version <= stood) {
-        Set<ContractState> expected = requireNonNull(allowed.floorEntry(version)).getValue();
+        Set<ContractState> expected = replay.allowedAt(version);
         verdict.that(
             Promise.EXACTLY_ONCE,
-            isAmong(Model.bare(state), expected) && !model.isOverdrawn(state),
+            expected.stream().anyMatch(one -> Replay.isShownAs(one, state))
+                && !replay.model.isOverdrawn(state),
             id,
             "was shown as",
             state,
@@ -169,11 +127,6 @@ final class Contracts {
             expected);
       }
     }
-  }
-
-  private static boolean isAmong(ContractState shown, Set<ContractState> states) {
-    return states.contains(shown)
-        || states.stream().map(Model::withoutMonths).anyMatch(shown::equals);
   }
 
   /** Returns what the first end should have gained. */
@@ -186,15 +139,15 @@ final class Contracts {
     ContractState last = ends.getFirst().getState();
     verdict.that(
         Promise.KEPT,
-        last.getVersion() >= allowed.lastKey(),
+        last.getVersion() >= replay.lastConfirmed(),
         id,
         "ended at version",
         last.getVersion(),
         "but",
-        allowed.lastKey(),
+        replay.lastConfirmed(),
         "was confirmed");
     List<Long> agreed =
-        done.stream()
+        replay.done.stream()
             .map(Order::request)
             .filter(Request::hasSettle)
             .map(request -> request.getSettle().getGain())
@@ -202,7 +155,7 @@ final class Contracts {
             .toList();
     verdict.that(Promise.PAID, agreed.size() <= 1, id, "was settled at each of", agreed);
     // The last state has been checked against the done requests, like every other.
-    long gain = agreed.isEmpty() ? model.outcome(last) : agreed.getFirst();
+    long gain = agreed.isEmpty() ? replay.model.outcome(last) : agreed.getFirst();
     for (Contract end : ends) {
       verdict.that(
           Promise.ONE_HISTORY,

@@ -11,11 +11,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.ChannelPage;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractPage;
+import org.keelrow.api.v1.EventPage;
 import org.keelrow.api.v1.FixingPage;
 import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.Lease;
@@ -24,8 +26,10 @@ import org.keelrow.api.v1.LedgerParams;
 import org.keelrow.api.v1.LedgerStatus;
 import org.keelrow.api.v1.Lock;
 import org.keelrow.api.v1.MoneyPage;
+import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartySummary;
 import org.keelrow.api.v1.ProfitPage;
+import org.keelrow.api.v1.ProfitQuery;
 import org.keelrow.api.v1.Quote;
 import org.keelrow.api.v1.QuoteQuery;
 import org.keelrow.api.v1.Request;
@@ -54,11 +58,19 @@ public final class History {
   final List<Seen<ProfitPage.Trade>> profits = new ArrayList<>();
   final List<Seen<StatementChunk>> statements = new ArrayList<>();
   final Fixings posts;
+
+  /** Whether its clients were 0.4.0's, which asked for no profit and read shorter statements. */
+  final boolean predatesBooks;
+
+  private final Map<String, List<Order>> doneOn;
+  private final Map<String, List<Seen<Contract>>> readsOf;
+  private final Map<String, List<Seen<PartyEvent>>> eventsOf;
   private final long tradingAt;
   final long closingAt;
 
   public History(List<Entry> entries) {
     this.entries = entries;
+    List<Seen<PartyEvent>> events = new ArrayList<>();
     Map<Request, Order> byRequest = new LinkedHashMap<>();
     for (Entry entry : entries) {
       if (entry.query() instanceof Request request) {
@@ -72,6 +84,7 @@ public final class History {
         case Contract contract -> add(contracts, entry, List.of(contract));
         case ContractPage page -> add(contracts, entry, page.getContractsList());
         case ChannelPage page -> add(channels, entry, page.getChannelsList());
+        case EventPage page -> add(events, entry, page.getEventsList());
         case LeasePage page -> add(leases, entry, page.getLeasesList());
         case PartySummary summary -> add(summaries, entry, List.of(summary));
         case MoneyPage page -> add(locks, entry, page.getLocksList());
@@ -86,6 +99,10 @@ public final class History {
     }
     orders = List.copyOf(byRequest.values());
     posts = new Fixings(done(Request::hasPostFixings));
+    predatesBooks = entries.stream().noneMatch(entry -> entry.query() instanceof ProfitQuery);
+    doneOn = done(_ -> true).stream().collect(Collectors.groupingBy(Order::contract));
+    readsOf = contracts.stream().collect(Collectors.groupingBy(seen -> seen.value().getId()));
+    eventsOf = events.stream().collect(Collectors.groupingBy(seen -> seen.value().getSubject()));
     tradingAt = timeOf(Entry.TRADING);
     closingAt = timeOf(Entry.CLOSING);
   }
@@ -117,6 +134,18 @@ public final class History {
 
   List<Order> done(Predicate<Request> which) {
     return orders.stream().filter(order -> which.test(order.request()) && order.isDone()).toList();
+  }
+
+  List<Order> doneOn(String contract) {
+    return doneOn.getOrDefault(contract, List.of());
+  }
+
+  List<Seen<Contract>> readsOf(String contract) {
+    return readsOf.getOrDefault(contract, List.of());
+  }
+
+  List<Seen<PartyEvent>> eventsOf(String contract) {
+    return eventsOf.getOrDefault(contract, List.of());
   }
 
   /** The last reading of each thing before trading began. */

@@ -11,12 +11,13 @@ import org.keelrow.api.v1.Terms;
 
 /** The kinds of contract, written from docs/forward.md and the schema's comments. */
 record Model(Terms terms, String firstEnd, Fixings fixings) {
-  /** The states in which it may be before any step. */
-  Set<ContractState> opened() {
-    return withMaturedMonths(start());
+  ContractState opened() {
+    return terms.hasBalance()
+        ? ContractState.newBuilder().setBalance(0).build()
+        : stateOf(isStrip() ? strip().start() : forward().start());
   }
 
-  /** The states that a step can lead to. A strip has several, as its months mature unasked. */
+  /** The states that a step can lead to. */
   Set<ContractState> after(Set<ContractState> before, Order order) {
     Operation operation = order.request().getUpdate().getOperation();
     Set<ContractState> states = new HashSet<>();
@@ -25,9 +26,7 @@ record Model(Terms terms, String firstEnd, Fixings fixings) {
         long paid = order.party().equals(firstEnd) ? -operation.getPay() : operation.getPay();
         states.add(state.toBuilder().setBalance(state.getBalance() + paid).build());
       } else if (isStrip()) {
-        strip()
-            .after(state.getForward(), operation)
-            .ifPresent(held -> states.addAll(withMaturedMonths(stateOf(held))));
+        strip().after(state.getForward(), operation).ifPresent(held -> states.add(stateOf(held)));
       } else {
         states.add(
             terms.hasBalance() ? state : stateOf(forward().after(state.getForward(), operation)));
@@ -69,16 +68,13 @@ record Model(Terms terms, String firstEnd, Fixings fixings) {
     return terms.getForward().getBuyer() == End.FIRST ? gain : -gain;
   }
 
-  private ContractState start() {
-    return terms.hasBalance()
-        ? ContractState.newBuilder().setBalance(0).build()
-        : stateOf(isStrip() ? strip().start() : forward().start());
-  }
-
-  private Set<ContractState> withMaturedMonths(ContractState state) {
-    Set<ContractState> states = new HashSet<>(Set.of(state));
+  /** Adds the states in which a strip's months that have matured by this height are unwound. */
+  Set<ContractState> withMonthsEnded(Set<ContractState> before, long height) {
+    Set<ContractState> states = new HashSet<>(before);
     if (isStrip()) {
-      strip().matured(state.getForward()).forEach(held -> states.add(stateOf(held)));
+      for (ContractState state : before) {
+        strip().matured(state.getForward(), height).forEach(held -> states.add(stateOf(held)));
+      }
     }
     return states;
   }

@@ -32,7 +32,7 @@ final class Statements {
         check(query, statement.getCsv(), events.of(query.getParty()), verdict);
         rows(statement.getCsv())
             // Release 0.4.0 had only an estimate, which promised nothing.
-            .filter(row -> row.getHeader().contains("time"))
+            .filter(_ -> !history.predatesBooks)
             .filter(row -> !row.getField("kind").matches("(OPENING|CLOSING)_BALANCE"))
             .forEach(row -> checkUnchanged(query.getParty(), row, rows, times, verdict));
       }
@@ -137,10 +137,11 @@ final class Statements {
         rows.computeIfAbsent(List.of(party, row.getField("event")), _ -> row.getFields());
     verdict.that(
         Promise.ROWS, first.equals(row.getFields()), party, "read", first, "and", row.getFields());
-    String time = times.computeIfAbsent(row.getField("height"), _ -> row.getField("time"));
+    String shown = row.findField("time").orElse("");
+    String time = times.computeIfAbsent(row.getField("height"), _ -> shown);
     verdict.that(
         Promise.ROWS,
-        !time.isEmpty() && time.equals(row.getField("time")),
+        !time.isEmpty() && time.equals(shown),
         party,
         "has the row",
         row.getFields(),

@@ -58,12 +58,18 @@ record StripModel(Forward terms, Fixings fixings) {
     return named.isEmpty() ? Optional.empty() : Optional.of(sharedOut(next));
   }
 
-  /** The position after each month but the last is unwound in turn, at its settlement price. */
-  List<ForwardPosition> matured(ForwardPosition held) {
+  /**
+   * The position after each month but the last is unwound in turn at its settlement price, as far
+   * as they have matured by this height.
+   */
+  List<ForwardPosition> matured(ForwardPosition held, long height) {
     List<ForwardPosition> positions = new ArrayList<>();
     ForwardPosition now = held;
     while (withLots(now).size() > 1) {
       int n = withLots(now).getFirst();
+      if (height < fixings.maturity(month(n).terms())) {
+        break;
+      }
       ForwardPosition month = now.getMonths(n).getPosition();
       Operation.Builder unwind = Operation.newBuilder().setMonth(name(n).toString());
       unwind.getUnwindBuilder().setLots(month.getLots()).setPrice(month(n).price(month));

@@ -1,13 +1,11 @@
 package org.keelrow.check.judge;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.End;
+import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.PartyEvent;
 import org.keelrow.api.v1.PartyPolicy;
@@ -51,12 +49,9 @@ final class Trust {
       case MARK -> false;
       case UNWIND -> operation.getUnwind().getPrice() <= Consent.FAR_PRICE;
       case COLLATERAL ->
-          before(order, open).stream()
-              .map(ContractState::getForward)
-              .anyMatch(
-                  held ->
-                      operation.getCollateral().getBuyer() >= held.getBuyerCollateral()
-                          && operation.getCollateral().getSeller() >= held.getSellerCollateral());
+          new Replay(history, open)
+              .before(order).stream()
+                  .anyMatch(state -> lowersNeither(operation.getCollateral(), state.getForward()));
       default ->
           !order.request().hasSettle()
               || open.request().getOpen().getTerms().hasForward()
@@ -107,27 +102,15 @@ final class Trust {
 
   private boolean asksNoMoreThanIsOwed(Order settlement, Order open) {
     End asker = settlement.party().equals(open.party()) ? End.FIRST : End.SECOND;
-    return before(settlement, open).stream()
-        .map(state -> settlement.request().getSettle().getGain() - state.getBalance())
-        .anyMatch(more -> asker == End.FIRST ? more <= 0 : more >= 0);
+    return new Replay(history, open)
+        .last().stream()
+            .map(state -> settlement.request().getSettle().getGain() - state.getBalance())
+            .anyMatch(more -> asker == End.FIRST ? more <= 0 : more >= 0);
   }
 
-  private Set<ContractState> before(Order order, Order open) {
-    Model model = new Model(open.request().getOpen().getTerms(), open.party(), history.posts);
-    Set<ContractState> states = model.opened();
-    List<Order> earlier =
-        history.done(Asks::isChange).stream()
-            .filter(change -> change.contract().equals(open.contract()))
-            .filter(
-                change ->
-                    order.request().hasSettle()
-                        || change.result().getNumber() < order.result().getNumber())
-            .sorted(Comparator.comparingLong(change -> change.result().getNumber()))
-            .toList();
-    for (Order change : earlier) {
-      states = model.after(states, change);
-    }
-    return states;
+  private static boolean lowersNeither(Operation.Collateral asked, ForwardPosition held) {
+    return asked.getBuyer() >= held.getBuyerCollateral()
+        && asked.getSeller() >= held.getSellerCollateral();
   }
 
   private static long secondStake(Order open) {

@@ -19,6 +19,7 @@ public final class Verdict {
   public static Verdict of(History history) {
     Verdict verdict = new Verdict();
     Answers.check(history, verdict);
+    Routes.check(history, verdict);
     Reads.check(history, verdict);
     Events events = new Events(history, verdict);
     Consent.check(history, events, verdict);

@@ -155,7 +155,10 @@ class DealVerdictTest {
         operation -> {
           Request.Builder request = Request.newBuilder().setParty(open.party());
           request.getUpdateBuilder().setContract(open.contract()).setOperation(operation);
-          return trust.covers(new Order(request.build(), List.of()));
+          var done = Result.newBuilder().setOutcome(Result.Outcome.DONE).setNumber(1_000_000);
+          Entry step = new Entry("Execute", 1, 1, request.build(), done.build(), "");
+          History later = new History(Stream.concat(trusting.stream(), Stream.of(step)).toList());
+          return new Trust(later).covers(later.orders.getLast());
         };
     assertThat(trust.covers(open)).isFalse();
     assertThat(covers)
@@ -289,6 +292,21 @@ class DealVerdictTest {
   @Test
   void aRowWhoseColumnsDoNotAddUp() {
     says(Promise.BOOKS, "does not add up", closingRows("(,DEPOSITED,.*),0\\.00,", "$1,0.01,"));
+  }
+
+  @Test
+  void aStatementWithNoGainColumn() {
+    says(Promise.BOOKS, "has no closing rows", closingRows(",gain,", ",other,"));
+  }
+
+  @Test
+  void aStatementWithNoRows() {
+    says(Promise.BOOKS, "has no closing rows", closingRows("(?s)\\n.*", "\n"));
+  }
+
+  @Test
+  void aStatementWithNoTimeColumn() {
+    says(Promise.ROWS, "in a block of", closingRows(",time,", ",other,"));
   }
 
   /** An end that loses all of its stake is paid nothing, so that row changes no balance. */
