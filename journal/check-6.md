@@ -4,7 +4,7 @@
 
 **How it showed.** `docs/bounds.md` had marked thirteen bounds as untested, and the marks had been removed.
 
-**Tests.** Eight of them now have one that goes past the limit.
+**Tests.** Eight of them first got one that goes past the limit.
 
 | bound | test |
 |---|---|
@@ -15,8 +15,21 @@
 | The audit trail | `AuditTest.aTokenThatHasFilledItsDaysTrailIsRefusedAlsoAfterARestartAndOthersGoOn` and `AuditLogTest` |
 | Unread refusals and public pages, with the limit set to 100 | `ConnectionsTest.aConnectionThatLeavesTooManyPublicPagesUnreadIsClosed` |
 
-For proposals the test passes the 1,024 changes, and does not try that a newer proposal replaces an older one. The handshakes' CPU, readers' checkpoints, a
-keeper's reply, failed paths and paid events are still untried, and the page says so.
+For proposals the test passes the 1,024 changes, and does not try that a newer proposal replaces an older one.
+
+The other five got their tests later. Each test failed once the product's bound was loosened by hand.
+
+| bound | test |
+|---|---|
+| Handshakes | `HandshakesTest`: one address gets 256 and no more, and another is still served. |
+| Checkpoints that readers cause | `ReaderCheckpointsTest` |
+| A keeper's reply | `LongReplyTest` |
+| Failed paths | `PathFailuresTest` for the 10 windows, and `BlackHoleTest.aSilenceIsForgottenAfterSixtyWindows` |
+| Events that others pay for | `PartyBoundsTest.aFloodLeavesNoMoreEventsThanItPaysCents` floods with payments and marks. The rule for proxies was only read. |
+
+Those five showed no bug. The page had no row for failed paths, and has one now. It also says now that nothing limits how often an address repeats a
+handshake, and no test measures the CPU that such a flood takes. `PathFailures` takes a height and a window in place of its party's context, so that a
+test can drive it.
 
 **What they showed, and the fixes.**
 
@@ -31,3 +44,5 @@ keeper's reply, failed paths and paid events are still untried, and the page say
 
 **Wrong guesses.** The mark on the keeper's accounts was out of date: `VaultTest` already passed that limit, though it did not ask whether the earlier accounts
 are still defended.
+
+`LongReplyTest` first passed with the bound loosened, because its long reply was also malformed. It now checks that the reply decodes.

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
+import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.seal.RecordCipher;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Scrape;
@@ -207,12 +210,33 @@ class KeeperServerTest {
     try (FileChannel file = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
       file.truncate(file.size() - 100);
     }
+    RecordCipher cipher = new RecordCipher(keepers.node);
+    List<byte[]> keys =
+        latest.records.keySet().stream()
+            .map(key -> cipher.seal(new Write(key.bytes(), null)).key())
+            .toList();
     keepers.start(0);
-    keepers.awaitCounting(0);
+    KeeperServer server = keepers.get(0);
+    // Both are read in one step of its loop, so no copy can come in between.
+    Keepers.await(
+        "keeper 0 counts",
+        () ->
+            server
+                .loop()
+                .call(() -> countsWith(server.vault(), keys))
+                .map(held -> assertThat(held).as("records as it counts").isEqualTo(keys.size()))
+                .isPresent());
 
     MapCache copied = new MapCache();
     Keepers.await("its own copy is whole", () -> copiesFrom(0, copied));
     assertThat(copied.records).isEqualTo(latest.records);
+  }
+
+  /** How many of the keys it has, once it counts. */
+  private Optional<Long> countsWith(Vault vault, List<byte[]> keys) {
+    return vault.replica(keepers.node.fingerprint()).counts()
+        ? Optional.of(keys.stream().filter(key -> !vault.values(key).isEmpty()).count())
+        : Optional.empty();
   }
 
   private boolean copiesFrom(int keeper, MapCache into) {
@@ -314,6 +338,14 @@ class KeeperServerTest {
 
         node.save(100);
         Keepers.await("all are in step", () -> node.log.keepersInStep() == 3);
+
+        // With another keeper away, only the new one can be the second to hold a save.
+        int other = (keeper + 1) % 3;
+        keepers.awaitCounting(keeper);
+        keepers.stop(other);
+        node.save(100);
+        keepers.start(other);
+        keepers.awaitCounting(other);
       }
     }
     assertRestores(latest);

@@ -151,7 +151,7 @@ class StrangersTest {
     return out;
   }
 
-  private static SSLSocketFactory tls() throws Exception {
+  static SSLSocketFactory tls() throws Exception {
     Identity identity = Identity.generate();
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);

@@ -78,6 +78,29 @@ class BlackHoleTest {
     assertThat(triedThroughIt).hasSize(1);
   }
 
+  @Test
+  void aSilenceIsForgottenAfterSixtyWindows() {
+    fundItsChannels();
+    long before = world.height();
+    open();
+    long after = world.height();
+
+    // The hub has closed the channel in which it got no answer, so the stranger opens another.
+    world.run(30 * WINDOW);
+    int channel = world.genesis.channels().size();
+    assertThat(world.chain.channel(channel).closed()).isTrue();
+    submit(new Item.OpenChannel(HUB, 2, 10 * STAKE));
+    scene.done(scene.clients.ask(HUB, new Command.Deposit(channel + 2, 10 * STAKE)));
+
+    world.run(before + 59 * WINDOW - world.height());
+    open();
+    assertThat(triedThroughIt).hasSize(1);
+
+    world.run(Math.max(0, after + 60 * WINDOW - world.height()));
+    open();
+    assertThat(triedThroughIt).hasSize(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aHubCannotHaveAnotherShunnedByBlamingIt(int blamed) {

@@ -14,9 +14,11 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.TokenLimit;
@@ -30,8 +32,9 @@ import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
+import org.keelrow.rules.ForwardOperation;
 
-/** A party is taken past its bounds on proposals, unread messages and a token's deals. */
+/** A party is taken past its bounds on proposals, unread messages, events and a token's deals. */
 class PartyBoundsTest {
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
@@ -96,6 +99,43 @@ class PartyBoundsTest {
       parties.settle();
     }
     assertThat(parties.done).isOne();
+  }
+
+  @Test
+  void aFloodLeavesNoMoreEventsThanItPaysCents() {
+    Hash balance = scene.open(3 * LEASE);
+    Hash forward = scene.openForward(3 * LEASE);
+    world.run(2);
+    int before = eventsOf(BOB).size();
+
+    List<Clients.Request> flood = new ArrayList<>();
+    for (int i = 0; i < 5000; i++) {
+      flood.add(scene.pay(ALICE, balance, 1));
+      if (i % 10 == 0) {
+        Blob mark = new ForwardOperation.Mark(Scene.PRICE + i).toBlob();
+        flood.add(scene.clients.ask(ALICE, new Command.Update(forward, mark)));
+      }
+    }
+    flood.forEach(scene::done);
+    Blob nothing = new Blob(new byte[1]);
+    assertThat(scene.ended(scene.clients.ask(ALICE, new Command.Update(balance, nothing))).outcome)
+        .isInstanceOf(Reply.Failed.class);
+    scene.restart(BOB);
+    scene.done(scene.pay(ALICE, balance, 1));
+    world.run(1);
+
+    List<Event> events = eventsOf(BOB);
+    assertThat(scene.gain(BOB, balance)).isEqualTo(-5001);
+    assertThat(events.getLast().number()).isEqualTo(events.size());
+    assertThat(events.subList(before, events.size()))
+        .hasSize(5001)
+        .allMatch(event -> event.subject().equals(balance));
+  }
+
+  private List<Event> eventsOf(int party) {
+    List<Event> events = new ArrayList<>();
+    world.host(party).views().events(0, events::add);
+    return events;
   }
 
   @Test

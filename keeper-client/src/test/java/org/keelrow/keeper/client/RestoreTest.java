@@ -64,7 +64,7 @@ class RestoreTest {
     lie.accept(copy);
     for (Disk disk : List.of(new Disk(), diskAt(1))) {
       Map<Blob, Blob> before = Map.copyOf(disk.records);
-      Restore restore = new Restore(NODE, disk);
+      Restore restore = start(disk);
       assertThatThrownBy(() -> restore.from(keeper(2, copy), position(2)))
           .isInstanceOf(IOException.class);
       assertThat(disk.records).isEqualTo(before);
@@ -77,7 +77,7 @@ class RestoreTest {
   @Test
   void aTrueCopyOfAnEarlierStateDoesNotReplaceTheDisk() throws Exception {
     Disk disk = diskAt(2);
-    assertThatThrownBy(() -> new Restore(NODE, disk).from(keeper(1, copyOf(NODE, 1)), position(3)))
+    assertThatThrownBy(() -> start(disk).from(keeper(1, copyOf(NODE, 1)), position(3)))
         .isInstanceOf(IOException.class);
     assertThat(disk.records).isEqualTo(diskAt(2).records);
   }
@@ -86,12 +86,12 @@ class RestoreTest {
   void aCrashWhileACopyReplacesTheRecordsLosesNeither() throws Exception {
     Disk disk = diskAt(1);
     disk.failing = true;
-    assertThatThrownBy(() -> new Restore(NODE, disk).from(keeper(2, copyOf(NODE, 2)), position(2)))
+    assertThatThrownBy(() -> start(disk).from(keeper(2, copyOf(NODE, 2)), position(2)))
         .hasMessage("the power is cut");
     assertThat(disk.records).isEmpty();
 
     disk.failing = false;
-    assertThat(new Restore(NODE, disk).reached()).isEqualTo(position(2));
+    assertThat(start(disk).reached()).isEqualTo(position(2));
     assertThat(disk.records).isEqualTo(diskAt(2).records);
     assertThat(folder).isEmptyDirectory();
   }
@@ -99,10 +99,10 @@ class RestoreTest {
   @Test
   void aPowerCutJustAfterACopyDoesNotLeaveTheDiskEmpty() throws Exception {
     Disk disk = diskAt(1);
-    new Restore(NODE, disk).from(keeper(2, copyOf(NODE, 2)), position(2));
+    start(disk).from(keeper(2, copyOf(NODE, 2)), position(2));
     disk.cutPower();
 
-    assertThat(new Restore(NODE, disk).reached()).isEqualTo(position(2));
+    assertThat(start(disk).reached()).isEqualTo(position(2));
     assertThat(disk.records).isEqualTo(diskAt(2).records).hasSize(3);
   }
 
@@ -110,7 +110,7 @@ class RestoreTest {
   void aCopyThatIsDamagedWhileItWaitsOnTheDiskIsNotInstalled() throws Exception {
     Disk disk = diskAt(1);
     disk.failing = true;
-    assertThatThrownBy(() -> new Restore(NODE, disk).from(keeper(2, copyOf(NODE, 2)), position(2)));
+    assertThatThrownBy(() -> start(disk).from(keeper(2, copyOf(NODE, 2)), position(2)));
     disk.failing = false;
     byte[] whole = Files.readAllBytes(disk.spareFile());
 
@@ -118,9 +118,17 @@ class RestoreTest {
       byte[] damaged = whole.clone();
       damaged[at] ^= 4;
       Files.write(disk.spareFile(), damaged);
-      assertThat(new Restore(NODE, disk).reached()).as("byte %d", at).isEqualTo(Position.START);
+      assertThat(start(disk).reached()).as("byte %d", at).isEqualTo(Position.START);
       assertThat(disk.records).isEmpty();
     }
+  }
+
+  /** A start reads the disk in order to check it. A copy that follows needs no old record. */
+  private static Restore start(Disk disk) {
+    disk.mayScan = true;
+    Restore restore = new Restore(NODE, disk);
+    disk.mayScan = false;
+    return restore;
   }
 
   private static Position position(int state) {
@@ -148,7 +156,7 @@ class RestoreTest {
 
   private Disk diskAt(int state) throws IOException, InterruptedException {
     Disk disk = new Disk();
-    new Restore(NODE, disk).from(keeper(state, copyOf(NODE, state)), position(state));
+    start(disk).from(keeper(state, copyOf(NODE, state)), position(state));
     return disk;
   }
 
@@ -169,6 +177,7 @@ class RestoreTest {
   private final class Disk implements Cache {
     final Map<Blob, Blob> records = new HashMap<>();
     boolean failing;
+    boolean mayScan;
     private boolean synced;
     private long epoch;
     private volatile byte @Nullable [] lastSave;
@@ -252,6 +261,7 @@ class RestoreTest {
 
     @Override
     public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+      assertThat(mayScan).as("a copy needs no old record").isTrue();
       var _ =
           records.entrySet().stream()
               .allMatch(each -> visitor.test(each.getKey().bytes(), each.getValue().bytes()));

@@ -242,7 +242,7 @@ final class ContractMoves {
     List<Integer> hubs = chosen ? move.route().via() : List.of();
     if (!chosen) {
       if (failed != null) {
-        c.pathFailures.failed(c, failed);
+        c.pathFailures.failed(c.height(), c.margins.window(), failed);
       } else if (contract.routing.attempts() == 0) {
         c.pathFailures.forget(contract.address);
       }

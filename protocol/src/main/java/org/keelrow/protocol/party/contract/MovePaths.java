@@ -98,7 +98,8 @@ final class MovePaths {
   private static Stream<List<Integer>> without(
       ContractContext c, ContractState contract, Amounts stakes, IntPredicate shunned) {
     return c.pathFailures.untried(
-        c,
+        c.height(),
+        c.margins.window(),
         contract.address,
         doubts -> {
           // The reserve is known only with the whole path.

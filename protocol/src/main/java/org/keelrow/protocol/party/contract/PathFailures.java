@@ -54,17 +54,18 @@ final class PathFailures {
     return isSilence(failed) ? -1 : failed.decliningHub().orElse(-1);
   }
 
-  void failed(ContractContext c, LeaseFacts lease) {
-    while (!byContract.isEmpty() && !isRecent(c, byContract.firstEntry().getValue().getLast())) {
+  void failed(long height, int window, LeaseFacts lease) {
+    while (!byContract.isEmpty()
+        && !isRecent(height, window, byContract.firstEntry().getValue().getLast())) {
       byContract.pollFirstEntry();
     }
-    List<Failure> failures = new ArrayList<>(of(c, lease.terms().contract()));
+    List<Failure> failures = new ArrayList<>(of(height, window, lease.terms().contract()));
     if (failures.stream().noneMatch(failure -> failure.lease.equals(lease.address()))) {
 
-      failures.add(new Failure(lease.address(), lease.hubs(), blamedFor(lease), c.height()));
+      failures.add(new Failure(lease.address(), lease.hubs(), blamedFor(lease), height));
       byContract.putLast(lease.terms().contract(), failures);
       if (isSilence(lease)) {
-        long until = c.height() + (long) WINDOWS_FOR_A_SILENCE * c.margins.window();
+        long until = height + (long) WINDOWS_FOR_A_SILENCE * window;
         lease.hubs().forEach(hub -> silentUntil.put(hub, until));
       }
     }
@@ -85,24 +86,24 @@ final class PathFailures {
    * the deposits, and then whatever befell other contracts. Each is found only when it is needed.
    */
   Stream<List<Integer>> untried(
-      ContractContext c, Hash contract, Function<Paths.Doubts, List<Integer>> search) {
-    List<Failure> failures = of(c, contract);
+      long height, int window, Hash contract, Function<Paths.Doubts, List<Integer>> search) {
+    List<Failure> failures = of(height, window, contract);
     return Stream.of(
-            new Doubts(failures, silentUntil, c.height(), true),
-            new Doubts(failures, silentUntil, c.height(), false),
-            new Doubts(failures, Map.of(), c.height(), false))
+            new Doubts(failures, silentUntil, height, true),
+            new Doubts(failures, silentUntil, height, false),
+            new Doubts(failures, Map.of(), height, false))
         .map(search)
         .filter(hubs -> failures.stream().noneMatch(failure -> failure.hubs.equals(hubs)));
   }
 
-  private List<Failure> of(ContractContext c, Hash contract) {
+  private List<Failure> of(long height, int window, Hash contract) {
     return byContract.getOrDefault(contract, List.of()).stream()
-        .filter(failure -> isRecent(c, failure))
+        .filter(failure -> isRecent(height, window, failure))
         .toList();
   }
 
-  private static boolean isRecent(ContractContext c, Failure failure) {
-    return c.height() - failure.height <= (long) WINDOWS_FOR_A_CONTRACT * c.margins.window();
+  private static boolean isRecent(long height, int window, Failure failure) {
+    return height - failure.height <= (long) WINDOWS_FOR_A_CONTRACT * window;
   }
 
   private static boolean isSilence(LeaseFacts failed) {

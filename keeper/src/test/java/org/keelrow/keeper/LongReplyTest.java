@@ -1,0 +1,60 @@
+package org.keelrow.keeper;
+
+import org.keelrow.protocol.store.Write;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.keeper.wire.Writes;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.keeper.quorum.Message.Copy;
+import org.keelrow.keeper.quorum.Position;
+import org.keelrow.keeper.wire.Packet;
+import org.keelrow.net.Connection;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.FrameHandler;
+import org.keelrow.net.Identity;
+import org.keelrow.net.Transport;
+
+@Timeout(180)
+class LongReplyTest {
+  @Test
+  void aKeeperWhoseReplyIsOverEightKilobytesIsCutOffAndTheOthersSave(@TempDir Path folder)
+      throws Exception {
+    try (Keepers keepers = new Keepers(folder);
+        Transport wordy = new Transport(Identity.generate(), null, 1)) {
+      Write large = new Write(Records.key(1, Records.Kind.NOTE, 1), new byte[8 << 10]);
+      Copy reply = new Copy(Position.START, 0, true, Writes.encode(List.of(large)));
+      byte[] tooLong = new Packet(keepers.node.fingerprint(), reply).encode();
+      assertThat(Packet.decode(tooLong).message()).as("it is well formed").isInstanceOf(Copy.class);
+      CountDownLatch closed = new CountDownLatch(2);
+      FrameHandler handler =
+          new FrameHandler() {
+            @Override
+            public void onFrame(Connection connection, byte[] frame) {
+              connection.send(tooLong);
+            }
+
+            @Override
+            public void onClose(Connection connection) {
+              closed.countDown();
+            }
+          };
+      keepers.awaitCounting(0, 1, 2);
+      List<Endpoint> endpoints = new ArrayList<>(keepers.endpoints());
+      endpoints.set(2, wordy.listen(Keepers.freeAddress(), _ -> true, handler).endpoint());
+
+      try (TestNode node = new TestNode(keepers.node, endpoints, new MapCache())) {
+        assertThat(closed.await(60, SECONDS)).as("it is cut off each time").isTrue();
+        node.save(20);
+        assertThat(node.log.keepersOutOfStep()).contains(endpoints.get(2));
+      }
+    }
+  }
+}
