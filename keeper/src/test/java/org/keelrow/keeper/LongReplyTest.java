@@ -1,8 +1,5 @@
 package org.keelrow.keeper;
 
-import org.keelrow.protocol.store.Write;
-import org.keelrow.protocol.store.Records;
-import org.keelrow.keeper.wire.Writes;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,11 +13,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.quorum.Message.Copy;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.wire.Packet;
+import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
 
 @Timeout(180)
 class LongReplyTest {
