@@ -1,4 +1,4 @@
-# second-2: a row's offer outlived its month after the ledger had stood still
+# second-2: a row's offer outlived its month after the ledger had stood still (partly open)
 
 **Found by** a model that tried to break this round's fixes on real processes.
 
@@ -11,11 +11,12 @@ then.
 **Fix.** The blotter watches the month that ends first, and makes a pass as soon as the ledger's time is past it. That also withdraws an offer that
 0.5.0 made.
 
-**Test.** The finder's script holds. The project has no test of the watch, since a row does not expire while the ledger's time is far from the
-machine's clock, and its tests cannot set that clock. `TradeMatchingTest.aRowExpiresAsItsMonthEndsAndNothingIsSignedForItAfterThat` covers what the
-pass then does.
+**Test.** `BlotterPassTest.aRowExpiresAtItsMonthsEndThoughNoBlockHasComeSinceTheLastPass`, which failed without it.
 
-**Cost.** None. A node that starts after such a stall can still sign before its first pass, for as long past the month's end as the ledger stood
-still.
+**Cost.** None.
+
+**Still open.** A node that starts after such a stall can sign before its first pass, for as long past the month's end as the ledger stood still. The party
+knows only the height at which an ask ends. A rule on the terms alone would also refuse a late trade that a person opens on purpose, so the ask must save a
+time as well. `TrustLimitsTest.anOfferThatWasToEndWithItsMonthIsNotSignedAfterThat` is expected to fail.
 
 **Wrong guesses.** I took a forecast of a height for a time.

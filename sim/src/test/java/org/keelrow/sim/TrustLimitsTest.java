@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
@@ -99,6 +100,28 @@ class TrustLimitsTest {
     trust(STAKE + PRICE / 20);
     assertThat(takes(contract, new ForwardOperation.Unwind(1, PRICE * 21 / 20))).isTrue();
     assertThat(takes(contract, new ForwardOperation.Unwind(1, PRICE * 21 / 20))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("second-2: an ask ends at a height, which a ledger that stands still puts off")
+  void anOfferThatWasToEndWithItsMonthIsNotSignedAfterThat() {
+    world.chain.epochMs = Instant.parse("1970-01-31T23:00:00Z").toEpochMilli();
+    world.run(2);
+    ForwardTerms terms = terms(ALICE, STAKE, YearMonth.of(1970, 1));
+    long monthEnd = world.height() + Duration.ofHours(1).toMillis() / Plan.BLOCK_MS;
+    var scope = new Ask.Scope(0, Long.MAX_VALUE, null, 0, monthEnd - 1);
+    trust(0);
+    Clients.Request open =
+        scene.clients.ask(
+            ALICE,
+            new Command.Open(BOB, terms.rules(), terms.toBlob(), "", Route.via(PATH), scope));
+    world.run(2);
+    world.chain.epochMs += Duration.ofHours(2).toMillis();
+    world.run(2);
+    long ask = scene.view(BOB, open.contract()).asks().getFirst().step().id();
+    scene.clients.ask(BOB, new Command.Decide(open.contract(), ask, true));
+    world.run(4);
+    assertThat(scene.view(ALICE, open.contract()).isOpened()).isFalse();
   }
 
   private Hash endingBeforeItsDates() {
@@ -240,23 +263,26 @@ class TrustLimitsTest {
   }
 
   private Clients.Request forward(int publisher, long alices, YearMonth month) {
-    long cutOff = world.height() + LEASE;
-    ForwardTerms terms =
-        new ForwardTerms(
-                Side.FIRST,
-                Workload.INDEX,
-                publisher,
-                PricingDates.weekdaysOf(month),
-                cutOff,
-                10,
-                LotUnit.DAY,
-                PRICE,
-                1,
-                alices,
-                STAKE)
-            .with(Waits.usual(cutOff, LEASE));
+    ForwardTerms terms = terms(publisher, alices, month);
     return scene.clients.ask(
         ALICE, new Command.Open(BOB, terms.rules(), terms.toBlob(), "", Route.via(PATH)));
+  }
+
+  private ForwardTerms terms(int publisher, long alices, YearMonth month) {
+    long cutOff = world.height() + LEASE;
+    return new ForwardTerms(
+            Side.FIRST,
+            Workload.INDEX,
+            publisher,
+            PricingDates.weekdaysOf(month),
+            cutOff,
+            10,
+            LotUnit.DAY,
+            PRICE,
+            1,
+            alices,
+            STAKE)
+        .with(Waits.usual(cutOff, LEASE));
   }
 
   /** Whether it opens with no person. If not, it must wait for one. */

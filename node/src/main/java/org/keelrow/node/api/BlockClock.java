@@ -20,8 +20,12 @@ record BlockClock(long height, Instant now, int blockMs, BlockTimes times) {
   }
 
   static BlockClock of(Host host) {
+    return of(host, Instant.now());
+  }
+
+  static BlockClock of(Host host, Instant now) {
     int blockMs = host.network().params().blockMs();
-    return new BlockClock(host.health().height(), Instant.now(), blockMs, host.directory().times());
+    return new BlockClock(host.health().height(), now, blockMs, host.directory().times());
   }
 
   /** Whether the ledger's time is so far from this machine's that one of them is wrong. */

@@ -2,6 +2,7 @@ package org.keelrow.node.api;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ final class Blotter {
   private final Host host;
   private final Names names;
   private final int account;
+  private final InstantSource wall;
   private final OfferPace pace;
   private final SavedTrades rows;
 
@@ -79,7 +81,8 @@ final class Blotter {
   private long lastEvent;
   private long restUntilNanos = System.nanoTime();
 
-  Blotter(Host host, Names names, int account) {
+  Blotter(Host host, Names names, int account, InstantSource wall) {
+    this.wall = wall;
     this.host = host;
     this.names = names;
     this.account = account;
@@ -405,7 +408,8 @@ final class Blotter {
   }
 
   private TradeMatching matching() {
-    return new TradeMatching(BlockClock.of(host), host.network().params().lease(), names::nameOf);
+    return new TradeMatching(
+        BlockClock.of(host, wall.instant()), host.network().params().lease(), names::nameOf);
   }
 
   /** Its contract may have opened since the last pass. */

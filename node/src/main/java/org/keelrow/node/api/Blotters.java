@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -95,7 +96,7 @@ final class Blotters implements AutoCloseable {
     return blotters.computeIfAbsent(
         account,
         _ -> {
-          Blotter blotter = new Blotter(host, names, account);
+          Blotter blotter = new Blotter(host, names, account, InstantSource.system());
           Thread.startVirtualThread(() -> keepMatching(account, blotter));
           return blotter;
         });

@@ -341,6 +341,12 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void anIndexThatIsNotPostedYetKeepsItsOwnWayToWriteAnAccent() {
+    TradeNote row = imported(upload(HEADER + GOOD.replace("C5", "Ge\u0301nova")), null, 0);
+    assertThat(row.trade().index()).isEqualTo("Ge\u0301nova");
+  }
+
+  @Test
   void whatAHeadingHasInBracketsCanBeItsMeaning() {
     assertThat(receiptWith("Trade (Status):Cancelled", GOOD).getCancelled()).isEqualTo(1);
     assertThat(receiptWith("Price (Currency):EUR", GOOD).getBad()).isEqualTo(1);

@@ -8,6 +8,7 @@ import static org.keelrow.node.api.ScriptedHost.BOB;
 
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,7 @@ class BlotterPassTest {
   private final ScriptedHost scripted;
   private final Host host;
   private final Blotter blotter;
+  private Instant now = Instant.parse("2099-03-31T23:00:00Z");
   private int offers;
   private int passes;
 
@@ -53,7 +55,7 @@ class BlotterPassTest {
                 new Class<?>[] {Host.class},
                 (_, method, args) ->
                     method.getName().equals("views") ? views : method.invoke(scripted, args));
-    blotter = new Blotter(host, new Names(host.directory()), ALICE);
+    blotter = new Blotter(host, new Names(host.directory()), ALICE, () -> now);
   }
 
   @Test
@@ -118,6 +120,19 @@ class BlotterPassTest {
             sent ->
                 assertThatThrownBy(() -> Inputs.text("request_id", sent.requestId(), 100))
                     .hasMessageContaining("not text"));
+  }
+
+  @Test
+  void aRowExpiresAtItsMonthsEndThoughNoBlockHasComeSinceTheLastPass() throws Exception {
+    save("T1", 1);
+    pass();
+    now = Instant.parse("2099-04-01T00:00:00Z");
+    SavedTrades rows = new SavedTrades(host, ALICE);
+    for (int tries = 0; tries < 1000 && !requireNonNull(rows.find("T1")).isClosed(); tries++) {
+      blotter.matchIfDue();
+      Thread.sleep(10);
+    }
+    assertThat(requireNonNull(rows.find("T1")).state()).isEqualTo(State.EXPIRED);
   }
 
   private void pass() throws InterruptedException {
