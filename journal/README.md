@@ -175,7 +175,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [check-4](check-4.md): The party's invariants were off in real processes.
 - [check-5](check-5.md): A fix that only a pinned seed held.
 - [check-6](check-6.md): Thirteen bounds had never been tried past their limit.
-- [check-7](check-7.md): Changes to tests that nobody else had reviewed (partly open).
+- [check-7](check-7.md): Changes to tests that nobody else had reviewed.
 - [ci-1](ci-1.md): Merged files that were never deleted.
 - [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
 - [client-1](client-1.md): A repeat by reference turned DONE or PENDING into FAILED.
@@ -325,7 +325,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [review-5](review-5.md): A change to a token that timed out took effect at the next restart.
 - [review-6](review-6.md): A disk that 0.5.0 closed in good order was said not to have been.
 - [second-1](second-1.md): A publisher that changed its form of an accent starved the other form.
-- [second-2](second-2.md): A row's offer outlived its month after the ledger had stood still.
+- [second-2](second-2.md): A row's offer outlived its month after the ledger had stood still (partly open).
 - [second-3](second-3.md): An ended contract kept an offer under the same id from being cancelled.
 - [second-4](second-4.md): Dropping a heading's brackets dropped its meaning.
 - [second-5](second-5.md): Entries of a new day were hidden after the audit disk was full over midnight.
