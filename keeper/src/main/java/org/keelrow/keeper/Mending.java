@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.quorum.Replica;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * What a keeper does about files that it has set aside. The folder {@code mending} has a mark for
  * each node that it has not caught up for since. Until it has caught up for any, it takes back
- * files that can be read again.
+ * files that can be read again. An operator may also put them back later.
  */
 record Mending(Path data) {
   private static final Logger LOG = LoggerFactory.getLogger(Mending.class);
@@ -30,15 +31,36 @@ record Mending(Path data) {
   /** The mark that says that the files in use have confirmed nothing. */
   private static final String UNUSED = "unused";
 
+  /** It lies among the marks and among the records that they speak of. */
+  private static final String TIE = "incomplete";
+
   /** Comes before the files are opened. */
   void prepare(Collection<Fingerprint> nodes) throws IOException {
     damage().setAside(MARKS, LOG_FILES, RECORDS);
-    if (Files.notExists(data.resolve(RECORDS)) && Files.exists(damage().aside().folder())) {
-      nodes.forEach(node -> PlainFiles.write(mark(node.toString()), new byte[0]));
-      PlainFiles.write(mark(UNUSED), new byte[0]);
+    if (Files.notExists(data.resolve(RECORDS))) {
+      unmark(TIE);
+      if (Files.exists(damage().aside().folder())) {
+        nodes.forEach(node -> PlainFiles.write(mark(node.toString()), new byte[0]));
+        PlainFiles.write(mark(UNUSED), new byte[0]);
+      }
     }
     for (Optional<Path> set; (set = toTakeBack()).isPresent(); ) {
       takeBack(set.get());
+    }
+    if (Files.exists(mark(TIE)) && Files.notExists(data.resolve(RECORDS).resolve(TIE))) {
+      onPutBack(nodes);
+    }
+  }
+
+  /** Comes after the files are opened, so that a later start can tell if they were exchanged. */
+  void tieMarksToFiles() throws IOException {
+    Path inRecords = data.resolve(RECORDS).resolve(TIE);
+    if (markedNodes().isEmpty()) {
+      unmark(TIE);
+      Files.deleteIfExists(inRecords);
+    } else if (Files.notExists(mark(TIE))) {
+      PlainFiles.write(inRecords, new byte[0]);
+      PlainFiles.write(mark(TIE), new byte[0]);
     }
   }
 
@@ -81,12 +103,41 @@ record Mending(Path data) {
     damage().aside().drop(set);
   }
 
+  /** The old files hold all saves of the marked nodes, but the others may have saved since. */
+  private void onPutBack(Collection<Fingerprint> nodes) throws IOException {
+    LOG.warn("The files in {} have been put back", data);
+    List<String> whole = markedNodes();
+    unmark(UNUSED);
+    unmark(TIE);
+    nodes.forEach(node -> PlainFiles.write(mark(node.toString()), new byte[0]));
+    for (String node : whole) {
+      unmark(node);
+    }
+  }
+
+  private List<String> markedNodes() throws IOException {
+    if (Files.notExists(data.resolve(MARKS))) {
+      return List.of();
+    }
+    try (Stream<Path> marks = Files.list(data.resolve(MARKS))) {
+      return marks
+          .map(mark -> mark.toFile().getName())
+          .filter(name -> !name.equals(UNUSED) && !name.equals(TIE))
+          .toList();
+    }
+  }
+
+  private void unmark(String name) throws IOException {
+    if (Files.deleteIfExists(mark(name))) {
+      PlainFiles.syncFolder(data.resolve(MARKS));
+    }
+  }
+
   private void onMended(Fingerprint node) {
     try {
       Files.deleteIfExists(mark(UNUSED));
-      if (Files.deleteIfExists(mark(node.toString()))) {
-        PlainFiles.syncFolder(data.resolve(MARKS));
-      }
+      unmark(node.toString());
+      tieMarksToFiles();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write in " + data.resolve(MARKS), e);
     }

@@ -198,6 +198,36 @@ class LastCopyTest {
   }
 
   @Test
+  void filesThatAreMovedBackByHandCountExceptForNodesThatHaveSavedWithoutThem() throws Exception {
+    try (TestNode other = new TestNode(keepers.otherNode, keepers.endpoints(), new MapCache())) {
+      keepers.stop(0, 1);
+      crash(0, new Damage.Found("a flipped bit"));
+      crash(1, new Damage.Found("a flipped bit"));
+      keepers.start(0, 1);
+      other.save(1);
+      for (int keeper : List.of(0, 1)) {
+        Keepers.await("it counts", () -> keepers.get(keeper).counts(keepers.otherNode.fingerprint()));
+      }
+    }
+    keepers.stop(0, 1, 2);
+    for (int keeper : List.of(0, 1)) {
+      Path data = keepers.data(keeper);
+      try (Stream<Path> sets = Files.list(data.resolve("damaged"))) {
+        Path set = sets.findAny().orElseThrow();
+        for (String part : List.of("log", "records")) {
+          PlainFiles.deleteTree(data.resolve(part));
+          Files.move(set.resolve(part), data.resolve(part));
+        }
+      }
+    }
+    keepers.start(0, 1, 2);
+    keepers.awaitCounting(0, 1, 2);
+    assertKeepersHaveTheGoodLog();
+    assertThat(keepers.get(0).counts(keepers.otherNode.fingerprint())).isFalse();
+    assertThat(keepers.get(1).counts(keepers.otherNode.fingerprint())).isFalse();
+  }
+
+  @Test
   void keepersTakeBackFilesThatCanBeReadAgain() throws Exception {
     keepers.stop(0, 1, 2);
     for (int keeper = 0; keeper < 3; keeper++) {

@@ -23,7 +23,7 @@ final class OtherKeepers {
   void change(List<Integer> formerly) {
     peers = formerly.stream().map(peer -> peer < 0 ? new Peer() : peers.get(peer)).toList();
     // What one said before the change does not add up to a merge with what another says after it.
-    peers.forEach(peer -> peer.lowestHead = null);
+    peers.forEach(Peer::forgetAnswers);
   }
 
   boolean holdOurPledge() {
@@ -45,7 +45,7 @@ final class OtherKeepers {
   /** Whether they have told of every promise that the replica may have lost. */
   boolean haveToldAllPromises() {
     return peers.stream().anyMatch(peer -> peer.vouches)
-        || peers.stream().allMatch(peer -> peer.lowestHead != null);
+        || peers.stream().allMatch(peer -> peer.hasAnswered);
   }
 
   /**
@@ -96,9 +96,9 @@ final class OtherKeepers {
     List<Holdup> holdups = new ArrayList<>();
     for (int index = 0; index < Replica.PEERS; index++) {
       Peer peer = get(index);
-      if (peer.lowestHead == null || (peer.isAway() && !peer.isMergedInto(head))) {
+      if (!peer.hasAnswered || (peer.isAway() && !peer.isMergedInto(head))) {
         holdups.add(new Holdup(index, Reason.SILENT));
-      } else if (!peer.isMergedInto(head) && haveToldAllPromises()) { // Or else it is not asked.
+      } else if (peer.claimsMoreThan(head) && haveToldAllPromises()) { // Or else it is not asked.
         holdups.add(new Holdup(index, Reason.CLAIMS_MORE));
       } else if (peer.waitsForThird) {
         holdups.add(new Holdup(index, Reason.WAITS_FOR_THIRD));

@@ -39,7 +39,11 @@ final class Peer {
   /** Its head when it last answered. */
   @Nullable Position lastHead;
 
-  @Nullable Position lowestHead;
+  /** Whether it has answered since the replica's start, or the last change of keepers. */
+  boolean hasAnswered;
+
+  /** The lowest of those heads that proved anything. */
+  private @Nullable Position lowestHead;
 
   /** Whether we hold a pledge of its. */
   boolean hasPledged;
@@ -90,11 +94,22 @@ final class Peer {
       pledgedInView = 0;
     }
     keepsUsIdle &= mayHoldOurPledge();
-    // Any answer since our start covers what we may have lost. The lowest is a target that stands
-    // still under load, and that drops if the peer loses a tail that was never saved.
-    if (lowestHead == null || lowestHead.isAfter(summary.head())) {
+    hasAnswered = true;
+    // Any such answer since our start covers what we may have lost. The lowest is a target that
+    // stands still under load, and that drops if the peer loses a tail that was never saved.
+    if ((covers || !waitsForThird) && (lowestHead == null || lowestHead.isAfter(summary.head()))) {
       lowestHead = summary.head();
     }
+  }
+
+  void forgetAnswers() {
+    hasAnswered = false;
+    lowestHead = null;
+  }
+
+  /** Whether a log that ends here falls short of a head that this peer has stood by. */
+  boolean claimsMoreThan(Position ourHead) {
+    return lowestHead != null && lowestHead.isAfter(ourHead);
   }
 
   /** One that no longer answers is no source. */

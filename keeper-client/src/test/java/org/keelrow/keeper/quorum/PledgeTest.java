@@ -107,6 +107,27 @@ class PledgeTest {
     assertThat(keepers[0].counts()).isFalse();
   }
 
+  @Test
+  void theHeadThatAPeerGaveWhileItsFilesWereAsideIsNotMergedWith() {
+    Replica.Stored filesOfB = keepers[1].stored();
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers[keeper] = started(400 + keeper);
+    }
+    keepers[0].mend(() -> {});
+    keepers[1].mend(() -> {});
+    probe(0, 0, 1);
+    probe(2, 0, 1);
+
+    keepers[1] = new Replica(500, filesOfB, new NoDisk());
+    probe(0, 0, 1);
+    assertThat(keepers[0].counts()).isFalse();
+    keepers[0].onEntries(new Message.Entries(FIRST.position(), 1, List.of(FIRST)));
+    assertThat(keepers[0].counts()).isTrue();
+
+    probe(2, 0, 1);
+    assertThat(keepers[2].counts()).isFalse();
+  }
+
   private void idle() {
     for (int tick = 0; tick < 20; tick++) {
       keepers[0].tick();

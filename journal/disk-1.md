@@ -1,0 +1,16 @@
+# disk-1: keepers whose files were put back by hand still did not count
+
+**Found by** a model that tried to break this round's fixes to keepers. The fix of [retry-1](retry-1.md) caused it.
+
+**How it showed.** Two keepers set their files aside, and caught up for one of their nodes. The operator moved the files back, as the manual said, and
+their other node still waited for them.
+
+**Cause.** The marks in `data/mending` were tied to no files.
+
+**Fix.** While any mark is left, a file named `incomplete` lies both among the marks and in `records`. A start that finds it only among the marks knows
+that other files have been put in. The marked nodes then lose their marks, since those files hold all their saves. The other nodes get one, since they
+may have saved without those files. Files that were themselves set aside while incomplete change no mark.
+
+**Test.** `LastCopyTest.filesThatAreMovedBackByHandCountExceptForNodesThatHaveSavedWithoutThem`, which failed before.
+
+**Cost.** One more empty file. A keeper that has caught up for any node still does not take its files back by itself, and they defend nothing meanwhile.
