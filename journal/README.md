@@ -218,6 +218,8 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [desk-10](desk-10.md): Cancelled blotter trades opened from ordinary files.
 - [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
 - [disagreements](disagreements.md): Where the documents of 0.5.0 disagreed.
+- [disk-1](disk-1.md): Keepers whose files were put back by hand still did not count.
+- [disk-3](disk-3.md): A keeper counted on the head that its peer gave while that one's files were aside.
 - [ends-1](ends-1.md): With the archive lost, past days looked empty.
 - [ends-2](ends-2.md): A transfer was netted with a pot's payout in the same block.
 - [ends-3](ends-3.md): Money that arrived while a node was off was booked at its next start.

@@ -206,7 +206,8 @@ class LastCopyTest {
       keepers.start(0, 1);
       other.save(1);
       for (int keeper : List.of(0, 1)) {
-        Keepers.await("it counts", () -> keepers.get(keeper).counts(keepers.otherNode.fingerprint()));
+        Keepers.await(
+            "it counts", () -> keepers.get(keeper).counts(keepers.otherNode.fingerprint()));
       }
     }
     keepers.stop(0, 1, 2);
