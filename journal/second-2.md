@@ -1,4 +1,4 @@
-# second-2: a row's offer outlived its month after the ledger had stood still (partly open)
+# second-2: a row's offer outlived its month after the ledger had stood still
 
 **Found by** a model that tried to break this round's fixes on real processes.
 
@@ -13,10 +13,10 @@ then.
 
 **Test.** `BlotterPassTest.aRowExpiresAtItsMonthsEndThoughNoBlockHasComeSinceTheLastPass`, which failed without it.
 
-**Cost.** None.
+**Cost.** A contract's record has one more field.
 
-**Still open.** A node that starts after such a stall can sign before its first pass, for as long past the month's end as the ledger stood still. The party
-knows only the height at which an ask ends. A rule on the terms alone would also refuse a late trade that a person opens on purpose, so the ask must save a
-time as well. `TrustLimitsTest.anOfferThatWasToEndWithItsMonthIsNotSignedAfterThat` is expected to fail.
+**A node that is off.** It could still sign at its next start, before its first pass, since the party knew only the height at which an ask ends. A rule on
+the terms alone would also have refused a late trade that a person opens on purpose. So the party now saves the time for which that height stood, and holds
+to the ask only until the earlier of the two. `TrustLimitsTest.anOfferThatWasToEndWithItsMonthIsNotSignedAfterThat` failed without that.
 
 **Wrong guesses.** I took a forecast of a height for a time.

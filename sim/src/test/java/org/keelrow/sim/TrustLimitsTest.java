@@ -18,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
@@ -103,7 +102,6 @@ class TrustLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("second-2: an ask ends at a height, which a ledger that stands still puts off")
   void anOfferThatWasToEndWithItsMonthIsNotSignedAfterThat() {
     world.chain.epochMs = Instant.parse("1970-01-31T23:00:00Z").toEpochMilli();
     world.run(2);
@@ -116,6 +114,7 @@ class TrustLimitsTest {
             ALICE,
             new Command.Open(BOB, terms.rules(), terms.toBlob(), "", Route.via(PATH), scope));
     world.run(2);
+    scene.restart(ALICE);
     world.chain.epochMs += Duration.ofHours(2).toMillis();
     world.run(2);
     long ask = scene.view(BOB, open.contract()).asks().getFirst().step().id();

@@ -15,9 +15,22 @@ final class Asks extends Stored.Part {
   /** The prices that this end's re-routes name. They are not sent, and end with their asks. */
   private Map<StepId, Long> prices;
 
-  Asks(List<Ask> all, Map<StepId, Long> prices) {
+  /** The ledger's time after which this end signs no open, if its owner set an end; otherwise 0. */
+  private long openUntilMs;
+
+  Asks(List<Ask> all, Map<StepId, Long> prices, long openUntilMs) {
+    this.openUntilMs = openUntilMs;
     this.all = List.copyOf(all);
     this.prices = Map.copyOf(prices);
+  }
+
+  long openUntilMs() {
+    return openUntilMs;
+  }
+
+  void openUntil(long epochMs) {
+    openUntilMs = epochMs;
+    save();
   }
 
   @Nullable Long priceOf(StepId id) {

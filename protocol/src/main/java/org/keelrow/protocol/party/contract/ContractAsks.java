@@ -60,6 +60,7 @@ final class ContractAsks {
             free ? Ask.Stage.GRANTED : Ask.Stage.SENT,
             AskBases.basisFor(contract, step, scope));
     contract.asks.put(ask);
+    noteTheTime(c, contract, scope.until());
     if (ContractMoves.isOwnersChoice(step) && step.kind() == Step.Kind.MOVE) {
       HubPrices.onAsked(c, contract, step, scope);
     }
@@ -146,6 +147,7 @@ final class ContractAsks {
       }
       Refusal.EXPIRED.unless(c.height() <= decision.until(), "the time to approve it has passed");
       AskBases.spend(c, contract, id);
+      noteTheTime(c, contract, decision.until());
       // The other end's ask is kept for a window after its expiry.
       grant(c, contract, ask.until(Math.max(0, decision.until() - c.margins.window())));
       reply(c, contract, ask.at(Ask.Stage.GRANTED));
@@ -192,8 +194,25 @@ final class ContractAsks {
 
   /** The last height at which this end holds to an ask. */
   static long lastHeight(ContractContext c, ContractState contract, Ask ask) {
-    return (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
-        + (ask.step().by() == contract.side ? 0 : c.margins.window());
+    long last =
+        (Endings.isByRelease(contract, ask) ? c.margins.expiry(ask.expiry() + 1) : ask.expiry())
+            + (ask.step().by() == contract.side ? 0 : c.margins.window());
+    long untilMs = contract.isOpened() ? 0 : contract.asks.openUntilMs();
+    return untilMs == 0
+        ? last
+        : Math.min(last, c.directory.times().heightAt(untilMs, c.params.blockMs()).orElse(last));
+  }
+
+  /**
+   * An owner's end for an open stands for a time, which comes no later if the ledger stands still.
+   */
+  private static void noteTheTime(ContractContext c, ContractState contract, long until) {
+    if (until != Long.MAX_VALUE && !contract.isOpened()) {
+      c.directory
+          .times()
+          .of(until, c.params.blockMs())
+          .ifPresent(ms -> contract.asks.openUntil(Math.max(1, ms)));
+    }
   }
 
   /** Ends asks that are expired or stale, repeats this end's, and queues those that are granted. */

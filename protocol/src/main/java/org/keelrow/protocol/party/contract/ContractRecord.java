@@ -167,6 +167,7 @@ public final class ContractRecord {
             : new Resize(in.choice(NEEDS), in.id(), in.count());
     recent = in.isDone() ? recent : RecentSteps.readMarks(in, recent);
     long agedSince = in.isDone() ? 0 : in.count();
+    long openUntilMs = in.isDone() ? 0 : in.count();
 
     ContractState contract =
         new ContractState(
@@ -174,7 +175,7 @@ public final class ContractRecord {
             fixed,
             brief,
             versions,
-            new Asks(asks, prices),
+            new Asks(asks, prices, openUntilMs),
             new RecentSteps(recent, overflowed, agedSince),
             new Funding(stakes, leases, leasesMade, payout, trustStake),
             new Routing(stays, candidate, declinedBy, attempts, price, pricedAt),
@@ -226,7 +227,7 @@ public final class ContractRecord {
     Resize resize = contract.resize;
     out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
     contract.recent.writeMarks(out);
-    out.count(contract.recent.agedSince());
+    out.count(contract.recent.agedSince()).count(contract.asks.openUntilMs());
     return out.toBytes();
   }
 
