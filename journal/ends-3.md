@@ -17,5 +17,15 @@ now checks that a party's events add up to its ledger balance at the end of each
 
 **Cost.** A replica uses up to a sixteenth of its heap for postings, and its snapshots grow by as much. A start takes one more request to the ledger.
 
-**What is left.** Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known. What a stale close
-failed to pay is booked when the party finds that out. A hub that is paused, and gets no snapshot, books a closed channel's interest when it goes on.
+**A paused hub** at first still booked a closed channel's interest late: in block 102 of a simulated run, where it was paid in block 19. A hub that has
+had no turn with a fresh view since a block now books that block's payouts before the next, as an end does. That work comes before its hand-offs when
+it goes on. The test is `ReportsTest.aPausedHubBooksAClosedChannelsInterestInTheBlockThatPaidIt`.
+
+**Still open.** The amounts are right in each of these cases, and only the date is late.
+
+- Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known. Nobody has their dates any more.
+  `ReportsTest.moneyIsDatedByItsOwnBlockThoughTheReplicasHaveDroppedItsPosting` is marked as expected to fail.
+- What a stale close failed to pay is booked when the party has watched the empty channel for long enough, so later if its node was off. No block
+  moves that money. `StaleCloseTest.aWriteOffIsDatedAsIfTheNodeHadNotBeenOff` is marked as expected to fail.
+
+By reading, a running hub with more payouts than its turns can take also books the rest in a later block, since its hand-offs come first.

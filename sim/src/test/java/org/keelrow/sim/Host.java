@@ -59,6 +59,9 @@ final class Host {
 
   long feedFrozenUntil;
 
+  /** Whether it is sent every block, however far it is behind. */
+  boolean getsEveryBlock;
+
   /** What a cheat lets its own party see of a block. */
   UnaryOperator<Block> blinkers = NO_BLINKERS;
 

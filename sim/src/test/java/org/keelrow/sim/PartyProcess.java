@@ -166,7 +166,7 @@ final class PartyProcess {
     if (alive && block.height() > height) {
       // A follower that is far behind is sent a snapshot in place of the blocks that it missed.
       boolean farBehind = world.clock.now() - made > 2 * Clock.BLOCK && dice.percent(20);
-      Block next = farBehind ? snapshot() : host.blinkers.apply(block);
+      Block next = farBehind && !host.getsEveryBlock ? snapshot() : host.blinkers.apply(block);
       directory.apply(world.plan.isInARush() ? busy(next) : next);
       show(next, height);
     }

@@ -11,10 +11,12 @@ import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
@@ -144,6 +146,36 @@ class ReportsTest {
           .as("%s", kind)
           .containsExactly(events(HUB, kind).getFirst().height());
     }
+  }
+
+  @Test
+  void aPausedHubBooksAClosedChannelsInterestInTheBlockThatPaidIt() {
+    scene.open(LEASE);
+    world.run(WINDOW);
+    world.host(HUB).getsEveryBlock = true;
+    world.host(HUB).feedFrozenUntil = world.clock.now() + (LEASE + 8L * WINDOW) * Clock.BLOCK;
+    scene.done(scene.clients.ask(ALICE, new Command.CloseChannel(channel, "")));
+    world.run(LEASE + 9 * WINDOW);
+
+    assertThat(events(HUB, Event.Kind.PROXY_PAID))
+        .filteredOn(event -> event.channel() == channel && event.interest() > 0)
+        .map(Event::height)
+        .containsExactly(events(ALICE, Event.Kind.PROXY_PAID).getFirst().height());
+  }
+
+  @Test
+  @ExpectedToFail("ends-3: money whose postings the replicas no longer have is booked later")
+  void moneyIsDatedByItsOwnBlockThoughTheReplicasHaveDroppedItsPosting() {
+    world.run(1);
+    long after = scene.summary(ALICE).lastEvent();
+    world.host(ALICE).kill();
+    long paid = landed(new Item.Transfer(0, ALICE, 500));
+    world.run(WINDOW);
+    world.chain.postings.restore(Collections.emptyIterator());
+    world.host(ALICE).start();
+    world.run(WINDOW);
+
+    assertThat(ledgerEvents(after)).map(Event::height).containsExactly(paid);
   }
 
   @Test

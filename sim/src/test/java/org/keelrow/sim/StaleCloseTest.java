@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
@@ -111,6 +112,25 @@ class StaleCloseTest {
     assertThat(told + reserve).isEqualTo(gross(end) - before);
     assertThat(channel(end).proxies()).isZero();
     assertThat(channel(end).owed()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("ends-3: a write-off is dated when the party has seen that nothing more comes")
+  void aWriteOffIsDatedAsIfTheNodeHadNotBeenOff() {
+    scene.open(4 * WINDOW);
+    scene.world.run(1);
+    claimUnanswered(BOB, null);
+    assertThat(scene.world.runUntil(LEASE, () -> channel(BOB).status().closed())).isTrue();
+    scene.world.host(BOB).kill();
+    scene.world.run(2 * LEASE);
+    long back = scene.world.height();
+    scene.world.host(BOB).start();
+    scene.world.run(2 * LEASE);
+
+    assertThat(events(BOB))
+        .filteredOn(event -> event.text().equals(Event.UNPAID))
+        .isNotEmpty()
+        .allMatch(event -> event.height() < back);
   }
 
   /** The later lease's pot empties the channel, so the earlier proxy is written off. */

@@ -252,6 +252,7 @@ public final class Party {
 
   private void work(int mostInputs, int mostDue) {
     machines.leases.limitReady();
+    machines.leases.leaveHubPayoutsToTurns();
     long longAgo = c.height() - c.params.window() / 3 - 1;
     if (machines.leases.hasDue(longAgo) || machines.contracts.hasDue(longAgo)) {
       time.fellBehind(2L * c.params.window());

@@ -53,6 +53,9 @@ public final class LeaseMachine extends Machine<LeaseState> {
   /** Those of the last block, of the leases of which this party is an end. */
   private List<Posting.Payout> payouts = new ArrayList<>();
 
+  /** The others of that block, until the party has a turn with a fresh view. */
+  private List<Posting.Payout> payoutsAsHub = new ArrayList<>();
+
   private Set<Hash> potsToCome = Set.of();
 
   public LeaseMachine(MachineContext shared, Setup setup, LeasePort port) {
@@ -98,14 +101,13 @@ public final class LeaseMachine extends Machine<LeaseState> {
     if (Posting.Payout.in(status) instanceof Posting.Payout payout) {
       unbooked.add(payout);
       List<Integer> path = status.accounts();
-      if (path.getFirst() == c.account || path.getLast() == c.account) {
-        payouts.add(payout);
-      }
+      boolean isEnd = path.getFirst() == c.account || path.getLast() == c.account;
+      (isEnd ? payouts : payoutsAsHub).add(payout);
     }
   }
 
   /**
-   * An end books a block's payouts before the next one, even if its view has been too stale for
+   * A party books a block's payouts before the next one, even if its view has been too stale for
    * other work.
    *
    * @param inStep whether the channels and the account have taken that block
@@ -113,8 +115,15 @@ public final class LeaseMachine extends Machine<LeaseState> {
   public void endBlock(boolean inStep) {
     if (inStep) {
       payouts.forEach(this::book);
+      payoutsAsHub.forEach(this::book);
     }
     payouts = payouts.isEmpty() ? payouts : new ArrayList<>();
+    leaveHubPayoutsToTurns();
+  }
+
+  /** A hub that can act books them as its turns allow, since its hand-offs must come first. */
+  public void leaveHubPayoutsToTurns() {
+    payoutsAsHub = payoutsAsHub.isEmpty() ? payoutsAsHub : new ArrayList<>();
   }
 
   /** Books what the ledger has paid out of a lease, unless that has been booked. */
