@@ -14,3 +14,12 @@ in the same way, also if the replica died just after moving it there, which made
 **Test.** `DamagedFilesTest.twoReplicasWhoseFullDisksEmptiedTheirTermsKeepTheirLogs`.
 
 **Cost.** Such a start causes an election.
+
+**Could it vote twice?** A model that read this fix asked that. With one such file lost it cannot, since a replica votes only above the terms of a
+majority's worth of others, and any election that it helped to win has a voter among them. With three replicas it hears both others, so it also hears
+any live candidate.
+
+With five there was a gap, found by reading and not shown on processes. Two replicas that lost the file twice, with no entry between, came back in the
+same term both times. They could then vote again in a term whose leader was cut off. The new term is now also at least the clock's milliseconds, which
+grow faster than elections are held. A clock that is far behind leaves the old rule. `DamagedFilesTest.aTermThatIsLostTwiceWithNoEntryBetweenIsNotUsedAgain`
+failed before. Terms then have thirteen digits.

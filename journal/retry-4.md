@@ -13,3 +13,6 @@ had run on.
 
 **Cost.** By reading, it still exits at its next term or new file, and then catches up from the others. Putting an empty file back would avoid that,
 but its name is not always known.
+
+**Votes.** A lead asked whether such a replica could vote twice. By reading it cannot. The fix deletes nothing and leaves `raft-meta` alone, and after
+any start `Standing` lets a replica vote only above the terms that the others give it.

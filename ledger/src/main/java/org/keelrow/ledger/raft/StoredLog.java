@@ -217,7 +217,9 @@ record StoredLog(Path storage) {
       checkTermAndVote();
     } catch (Damage lost) {
       LOG.warn("{}, so it is written again", lost.getMessage());
-      String fresh = "term=" + (last.getTerm() + TERMS_TO_SKIP) + "\nvotedFor=\n";
+      // A second loss may come before any entry does. The clock outruns the elections in between.
+      long term = Math.max(last.getTerm() + TERMS_TO_SKIP, System.currentTimeMillis());
+      String fresh = "term=" + term + "\nvotedFor=\n";
       PlainFiles.write(current("raft-meta"), fresh.getBytes(US_ASCII));
     }
   }

@@ -89,6 +89,31 @@ class DamagedFilesTest {
   }
 
   @Test
+  void aTermThatIsLostTwiceWithNoEntryBetweenIsNotUsedAgain() throws Exception {
+    try (var group = new LogGroup(folder, 3, ENTRIES_PER_SNAPSHOT)) {
+      group.write(0, "confirmed");
+      group.settle();
+      group.stop(group.all());
+      long mayHaveVotedIn = termAfterALoss(group.storage(1)) + 1;
+      Thread.sleep(50); // Less than an election and a restart take.
+
+      assertThat(termAfterALoss(group.storage(1))).isGreaterThan(mayHaveVotedIn);
+
+      group.start(group.all());
+      List<String> words = fillUntilPurged(group);
+      group.stop(group.all());
+      group.start(group.all());
+      assertThat(group.read(1)).startsWith("confirmed").endsWith(words.getLast());
+    }
+  }
+
+  private static long termAfterALoss(Path storage) throws Exception {
+    Path file = Files.write(storage.resolve("current/raft-meta"), new byte[0]);
+    new StoredLog(storage).prepare();
+    return Long.parseLong(Files.readAllLines(file).getFirst().replace("term=", ""));
+  }
+
+  @Test
   void filesThatNoReplicaCouldReadAreUsedOnceTheyCanBe() throws Exception {
     try (var group = new LogGroup(folder, 3, ENTRIES_PER_SNAPSHOT)) {
       group.write(0, "confirmed");
