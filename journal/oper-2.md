@@ -9,6 +9,7 @@
 **Fix.** The command refuses a pinned node. A supervisor of 0.5.0 starts that release with no pin, so the block that [oper-1](oper-1.md) adds to
 `identity.pem` comes first, where 0.5.0 expects the key. That release then refuses to start until it is upgraded.
 
-**Test.** `ProceduresTest.aBackupOfTheNewIdentityAloneBringsBackANodeThatWasLostInMidChange` checks the refusal and the start of the file.
+**Test.** `ProceduresTest.aBackupOfTheNewIdentityAloneBringsBackANodeThatWasLostInMidChange` checks the refusal and the start of the file. It was seen to
+fail with either guard taken out.
 
 **Cost.** A node must be upgraded before its identity is changed.

@@ -7,7 +7,7 @@
 **Cause.** The operator's commands noted no effects before their end.
 
 **Fix.** From the moment that the new identity is saved, every failure exits with 3 and says that a repeat goes on with it. See also
-[the other commands](outcome-leads.md). A party that is listed anew is still cut off until the repeat has finished, since the command does not look at
-the parties' balances first.
+[the other commands](outcome-leads.md). A party that is listed anew is cut off until all are, so the command first looks up each party's balance, and
+changes nothing if one cannot pay its fee. A balance that is spent just after that look still ends in exit code 3.
 
-**Test.** `ExitCodesTest.anIdentityChangeThatHasBegunIsNoRefusal`.
+**Tests.** `ExitCodesTest.anIdentityChangeThatHasBegunIsNoRefusal` and `ProceduresTest.noPartyIsListedAnewWhileAnotherOfItsNodeCannotPayTheFee`.

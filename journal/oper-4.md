@@ -13,4 +13,4 @@ fenced. Such a disk may begin the new log although the keepers show a later run,
 
 **Cost.** A fenced node exits one sync later.
 
-**Not changed.** `status` shows such a node as `down`, with the last line of its log, and not as `fenced`.
+**Later.** `status` showed such a node only as `down`. It now also gives the fault `fenced`, from the mark on the node's disk, and the same test checks that.

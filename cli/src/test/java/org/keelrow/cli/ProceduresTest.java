@@ -129,11 +129,23 @@ class ProceduresTest extends OnAMachineTestBase {
       new Succession(alice.config()::keepers, disk).catchUp(thief);
     }
     process.onExit().join();
+    assertThat(keelrow("status").out()).contains("[fenced]");
 
     keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
     Files.delete(new IdentityFiles(alice.identityFile()).previous());
     keelrow("restart alice").done();
     assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+  }
+
+  @Test
+  void noPartyIsListedAnewWhileAnotherOfItsNodeCannotPayTheFee() throws Exception {
+    Home others = Layout.write(blueprint(new Party("carol", "others", 0, null)), folder).home("others");
+    keelrow("up").done();
+
+    assertThat(keelrow("keys new-identity others").failed(1)).contains("carol cannot pay");
+    assertThat(new IdentityFiles(others.identityFile()).next()).doesNotExist();
+    done("hub", "transfer: {to: 'carol', amount: 1}");
+    keelrow("keys new-identity others").done();
   }
 
   private void aNodeThatLacksTheJarIsNotReady() throws IOException {
@@ -344,7 +356,7 @@ class ProceduresTest extends OnAMachineTestBase {
         .isZero();
   }
 
-  private Blueprint blueprint() {
+  private Blueprint blueprint(Party... more) {
     Amounts deposits = new Amounts(FUNDS, FUNDS);
     return new Blueprint(
         new Params(100, 300, 40, 9000, Params.AS_MANY_AS_FIT, 1, 500),
@@ -354,10 +366,10 @@ class ProceduresTest extends OnAMachineTestBase {
         Stream.of("alice", "others")
             .map(name -> new Node(server(name), ports.next(), KEEPERS, Map.of()))
             .toList(),
-        List.of(
+        Stream.concat(Stream.of(
             new Party("alice", "alice", FUNDS, null),
             new Party("hub", "others", FUNDS, new Profile.Offer(0, 1, FUNDS)),
-            new Party("bob", "others", FUNDS, null)),
+            new Party("bob", "others", FUNDS, null)), Stream.of(more)).toList(),
         List.of(new Genesis.Channel(0, 1, deposits), new Genesis.Channel(1, 2, deposits)));
   }
 

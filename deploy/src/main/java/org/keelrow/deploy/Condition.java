@@ -13,6 +13,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.Monitor;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.node.CleanStop;
 
 /**
  * How one of a supervisor's processes is doing, in its own words if it answers.
@@ -51,7 +52,10 @@ public record Condition(long pid, String version, List<Problem> problems) {
           : running;
     }
     boolean supervised = RunLock.holder(site).isPresent();
-    return silent(0, config, "down", "is down" + (supervised ? lastWords(home) : ""));
+    Condition down = silent(0, config, "down", "is down" + (supervised ? lastWords(home) : ""));
+    return home.isNode() && new CleanStop(config).wasFenced()
+        ? down.with(Problem.fault("fenced", "has stopped, as a newer copy of it has started"))
+        : down;
   }
 
   public boolean isReady() {

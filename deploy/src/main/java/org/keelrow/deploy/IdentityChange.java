@@ -8,13 +8,18 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.keelrow.ledger.client.Held;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.Subject;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig;
@@ -121,6 +126,27 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     files.noteEarlier(replaced);
   }
 
+  /** A party that is listed anew is cut off until all are, so none begins unless all can. */
+  private static void requireFee(LedgerClient ledger, Network network, Status.Listing party)
+      throws InterruptedException {
+    String name = party.profile().name();
+    Optional<Held> account;
+    try {
+      account =
+          ledger
+              .lookUp(new Subject.Account(party.account()))
+              .get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new DeployException(
+          "The ledger did not give the balance of " + name + ". Check that it runs.");
+    }
+    if (account.orElseThrow().status() instanceof Status.Balance balance
+        && balance.free() < network.params().fee()) {
+      throw new DeployException(
+          name + " cannot pay the fee for its listing. Transfer money to it, and run this again.");
+    }
+  }
+
   private static void publish(
       LedgerClient ledger,
       Network network,
@@ -132,6 +158,7 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     Map<Blob, Status.Listing> behind = new HashMap<>();
     BlockingQueue<Block> blocks = new LinkedBlockingQueue<>();
     long giveUp = System.nanoTime() + PATIENCE.toNanos();
+    boolean checked = false;
     try (var _ = ledger.follow(List.of(), blocks::add)) {
       do {
         long left = giveUp - System.nanoTime();
@@ -147,6 +174,12 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
           }
         }
         behind.values().removeIf(listing -> listing.profile().node().equals(node));
+        if (!checked) {
+          for (Status.Listing listing : behind.values()) {
+            requireFee(ledger, network, listing);
+          }
+          checked = true;
+        }
         beforeSending.accept(
             behind.values().stream()
                 .map(listing -> Fingerprint.of(listing.profile().node().encode()))

@@ -42,7 +42,8 @@ public record CleanStop(ProcessConfig config) {
     PlainFiles.write(file(), FENCED.getBytes(US_ASCII));
   }
 
-  boolean wasFenced() {
+  /** Whether its last run that opened the log ended because a newer copy had started. */
+  public boolean wasFenced() {
     return Files.exists(file()) && PlainFiles.read(file()).equals(FENCED);
   }
 
