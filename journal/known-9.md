@@ -20,5 +20,13 @@ With today's pledge it may not count. Say that A is absent, B was killed and C r
 the node could, and saved with A and B while C lagged; B then came back on an old disk. B and C see the same in both, and so does a node on an old disk.
 To count in the first is to lose a save in the second, with only one keeper's disk at fault.
 
-A stronger pledge would end that: B confirms only what C holds too. But then B cannot save with A until C has let it off, so a node would stop when A
-comes back just as C goes, which it now survives. That trades one wait for another, and was not tried.
+No other rule avoids a wait either, as long as any one keeper's disk and the node's may be old:
+
+1. For B to count on C's word alone, that word must mean that B has saved nothing without C.
+2. So once B has let C say that, B may save with A only after it has reached C and taken that back. Telling A, the node or its own disk will not do,
+   since in the case above A is absent and the other two may be old.
+3. A kill gives no warning, so B must let C say that for the whole time that A is away.
+4. Then if C dies while A is cut off, and A comes back, the running node saves nothing although A and B are whole. Today it goes on.
+
+So every rule waits in one of the two cases. Today's waits only after three faults at once, with the node already down. The other would stop a running
+hub after two, so it was not built. To trust the node's `last-save` instead would lose a save when that disk and B's are both old.

@@ -22,6 +22,7 @@ A keeper whose whole `data` is gone has no mark. It cannot tell that from its fi
 before. The second now uses real damage, since files that can be read are no longer set aside, and asks that no keeper counts. New are
 `keepersTakeBackFilesThatCanBeReadAgain`, `aRunningNodeBringsBackTwoKeepersThatSetTheirFilesAside`,
 `twoKeepersThatSetTheirFilesAsideWaitThroughARestartUntilTheOperatorAcceptsTheLoss` and `DamageTest.filesThatCanBeReadAtTheNextStartStayUnlessDamageWasFoundToo`.
+The first of those was seen to fail without the taking back, and `RestoreTest.aCopyThatWaitsOnTheDiskIsReadAgainAfterAFailedRead` without the second read.
 
 **Cost.** A start after a failed read reads all files once. With two damaged keepers, a node that is down waits for the operator. With one, keepers
 that restart meanwhile wait for its copy, unless their node runs.

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.client.Succession;
 import org.keelrow.keeper.damage.Damage;
@@ -154,11 +155,7 @@ class LastCopyTest {
   void anOldDiskDoesNotRefillKeepersThatAllSetTheirFilesAside() throws Exception {
     MapCache old = disk.copy();
     run(keepers.node, disk, 1);
-    keepers.stop(0, 1, 2);
-    for (int keeper = 0; keeper < 3; keeper++) {
-      crash(keeper, new Damage.Found("a flipped bit"));
-    }
-    keepers.start(0, 1, 2);
+    damageAll();
     assertDoesNotStart(old);
   }
 
@@ -194,6 +191,32 @@ class LastCopyTest {
     }
     keepers.stop(0, 1, 2);
     keepers.start(0, 1, 2);
+    assertKeepersHaveTheGoodLog();
+  }
+
+  @Test
+  @ExpectedToFail("disk-2: only a node that is starting sends its keepers a full copy")
+  void aRunningNodeBringsBackThreeKeepersThatSetTheirFilesAside() throws Exception {
+    try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), disk)) {
+      damageAll();
+      node.write(1);
+      Thread.sleep(6000); // Twice as long as a node leaves its keepers to themselves.
+      assertThat(node.unsaved()).isZero();
+    }
+  }
+
+  @Test
+  void aNodeThatRanThroughDamageAtAllThreeRefillsThemOnceTheirMarksAreDeleted() throws Exception {
+    try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), disk)) {
+      node.save(1);
+      damageAll();
+    }
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      PlainFiles.deleteTree(keepers.data(keeper).resolve("mending"));
+    }
+    keepers.start(0, 1, 2);
+    run(keepers.node, disk, 1);
     assertKeepersHaveTheGoodLog();
   }
 
@@ -307,6 +330,14 @@ class LastCopyTest {
   private void restartOn(List<Path> disks) throws IOException {
     for (int keeper = 0; keeper < 3; keeper++) {
       keepers.rollBack(keeper, disks.get(keeper));
+    }
+    keepers.start(0, 1, 2);
+  }
+
+  private void damageAll() throws IOException {
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      crash(keeper, new Damage.Found("a flipped bit"));
     }
     keepers.start(0, 1, 2);
   }

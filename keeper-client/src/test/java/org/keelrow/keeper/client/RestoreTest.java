@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -131,6 +132,27 @@ class RestoreTest {
     return restore;
   }
 
+  @Test
+  void aCopyThatWaitsOnTheDiskIsReadAgainAfterAFailedRead() throws Exception {
+    Disk disk = diskAt(1);
+    disk.failing = true;
+    assertThatThrownBy(() -> start(disk).from(keeper(2, copyOf(NODE, 2)), position(2)));
+    disk.failing = false;
+    Path whole = Files.move(disk.spareFile(), folder.resolve("whole"));
+    Files.createDirectory(disk.spareFile()); // Every read of a folder fails.
+    AtomicInteger tries = new AtomicInteger();
+    disk.whenCleared =
+        () -> {
+          if (tries.incrementAndGet() == 2) {
+            assertThat(disk.spareFile().toFile().delete()).isTrue();
+            assertThat(whole.toFile().renameTo(disk.spareFile().toFile())).isTrue();
+          }
+        };
+
+    assertThat(start(disk).reached()).isEqualTo(position(2));
+    assertThat(disk.records).isEqualTo(diskAt(2).records);
+  }
+
   private static Position position(int state) {
     return new Position(Position.FIRST_SEALED_EPOCH, state);
   }
@@ -177,6 +199,7 @@ class RestoreTest {
   private final class Disk implements Cache {
     final Map<Blob, Blob> records = new HashMap<>();
     boolean failing;
+    Runnable whenCleared = () -> {};
     boolean mayScan;
     private boolean synced;
     private long epoch;
@@ -237,6 +260,7 @@ class RestoreTest {
 
     @Override
     public void clear() {
+      whenCleared.run();
       synced = false;
       records.clear();
       watermark = null;
