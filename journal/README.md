@@ -219,6 +219,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
 - [disagreements](disagreements.md): Where the documents of 0.5.0 disagreed.
 - [disk-1](disk-1.md): Keepers whose files were put back by hand still did not count.
+- [disk-2](disk-2.md): Three keepers that set their files aside did not count again while their node ran.
 - [disk-3](disk-3.md): A keeper counted on the head that its peer gave while that one's files were aside.
 - [ends-1](ends-1.md): With the archive lost, past days looked empty.
 - [ends-2](ends-2.md): A transfer was netted with a pot's payout in the same block.
@@ -327,7 +328,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [review-5](review-5.md): A change to a token that timed out took effect at the next restart.
 - [review-6](review-6.md): A disk that 0.5.0 closed in good order was said not to have been.
 - [second-1](second-1.md): A publisher that changed its form of an accent starved the other form.
-- [second-2](second-2.md): A row's offer outlived its month after the ledger had stood still (partly open).
+- [second-2](second-2.md): A row's offer outlived its month after the ledger had stood still.
 - [second-3](second-3.md): An ended contract kept an offer under the same id from being cancelled.
 - [second-4](second-4.md): Dropping a heading's brackets dropped its meaning.
 - [second-5](second-5.md): Entries of a new day were hidden after the audit disk was full over midnight.

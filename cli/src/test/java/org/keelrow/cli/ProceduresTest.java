@@ -139,7 +139,8 @@ class ProceduresTest extends OnAMachineTestBase {
 
   @Test
   void noPartyIsListedAnewWhileAnotherOfItsNodeCannotPayTheFee() throws Exception {
-    Home others = Layout.write(blueprint(new Party("carol", "others", 0, null)), folder).home("others");
+    Home others =
+        Layout.write(blueprint(new Party("carol", "others", 0, null)), folder).home("others");
     keelrow("up").done();
 
     assertThat(keelrow("keys new-identity others").failed(1)).contains("carol cannot pay");
@@ -366,10 +367,13 @@ class ProceduresTest extends OnAMachineTestBase {
         Stream.of("alice", "others")
             .map(name -> new Node(server(name), ports.next(), KEEPERS, Map.of()))
             .toList(),
-        Stream.concat(Stream.of(
-            new Party("alice", "alice", FUNDS, null),
-            new Party("hub", "others", FUNDS, new Profile.Offer(0, 1, FUNDS)),
-            new Party("bob", "others", FUNDS, null)), Stream.of(more)).toList(),
+        Stream.concat(
+                Stream.of(
+                    new Party("alice", "alice", FUNDS, null),
+                    new Party("hub", "others", FUNDS, new Profile.Offer(0, 1, FUNDS)),
+                    new Party("bob", "others", FUNDS, null)),
+                Stream.of(more))
+            .toList(),
         List.of(new Genesis.Channel(0, 1, deposits), new Genesis.Channel(1, 2, deposits)));
   }
 
