@@ -1,5 +1,6 @@
 package org.keelrow.node;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Succession;
 import org.keelrow.ledger.client.GenesisFile;
@@ -57,7 +59,7 @@ public final class Node implements Host, AutoCloseable {
   private static final long TICK_MS = 10;
 
   private final ProcessConfig config;
-  private final Problems problems = new Problems().watch(() -> health().problem());
+  private final Problems problems = new Problems().watch(this::whyNotServing);
   private final Genesis genesis;
   private final Network network;
   private final Duration staleAfter;
@@ -74,6 +76,7 @@ public final class Node implements Host, AutoCloseable {
   private final AtomicReference<State> state = new AtomicReference<>(State.RESTORING);
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
   private final RocksCache cache;
+  private final StartAttempts attempts;
   private final WriteBehindStore store;
   private final Archiver archiver;
   private final Store books;
@@ -106,7 +109,9 @@ public final class Node implements Host, AutoCloseable {
     Map<Blob, Signer> signers = NodeFiles.signers(config.nodeSettings().keys());
     Identity identity = Identity.read(config.identity());
 
-    this.cache = new RocksCache(config.data().resolve("records"));
+    Path records = config.data().resolve("records");
+    this.cache = new RocksCache(records);
+    this.attempts = new StartAttempts(records);
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.archiver = new Archiver(this);
     this.books = new WithArchive(store, archiver.archive());
@@ -165,8 +170,11 @@ public final class Node implements Host, AutoCloseable {
     long began = System.nanoTime();
     var takeover = new IdentityTakeover(config, transport, new Succession(() -> keepers, cache));
     try (var _ = new StartingWatch(cache, ledger, this::toLedger)) {
-      takeover.prepare();
-      saver.open(transport, () -> keepers, cache);
+      attempts.untilAccepted(
+          () -> {
+            takeover.prepare();
+            saver.open(transport, () -> keepers, cache);
+          });
     }
     takeover.finish();
     bookmarks.restore(store);
@@ -366,6 +374,11 @@ public final class Node implements Host, AutoCloseable {
     if (crew.isAtWork()) {
       crew.call();
     }
+  }
+
+  private @Nullable Problem whyNotServing() {
+    Problem refusal = attempts.refusal();
+    return refusal != null ? refusal : health().problem();
   }
 
   private void requireServing() {

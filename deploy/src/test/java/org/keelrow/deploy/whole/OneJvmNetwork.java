@@ -3,6 +3,7 @@ package org.keelrow.deploy.whole;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -100,6 +101,24 @@ final class OneJvmNetwork implements AutoCloseable {
 
   void stopKeepers() throws Exception {
     stopAll(KeeperMain.class);
+  }
+
+  void stopAKeeper() throws Exception {
+    AutoCloseable keeper =
+        servers.stream().filter(KeeperMain.class::isInstance).findFirst().orElseThrow();
+    servers.remove(keeper);
+    keeper.close();
+  }
+
+  /** Stops the keepers, and starts them on empty disks. */
+  void emptyKeepers() throws Exception {
+    stopKeepers();
+    for (Home home : site.homes()) {
+      if (home.config().role() == ProcessConfig.Role.KEEPER) {
+        Files.move(home.data(), home.data().resolveSibling("lost"));
+        servers.push(new KeeperMain(home.configFile(), home.config()));
+      }
+    }
   }
 
   void stopReplicas() throws Exception {

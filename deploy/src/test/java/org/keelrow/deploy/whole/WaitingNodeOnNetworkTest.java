@@ -3,12 +3,14 @@ package org.keelrow.deploy.whole;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.deploy.whole.OneJvmNetwork.ALICE;
 import static org.keelrow.deploy.whole.OneJvmNetwork.BOB;
 import static org.keelrow.deploy.whole.OneJvmNetwork.FAR_HUB;
 import static org.keelrow.deploy.whole.OneJvmNetwork.NEAR_HUB;
 import static org.keelrow.deploy.whole.OneJvmNetwork.await;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.ledger.client.Follower;
+import org.keelrow.net.Problem;
 import org.keelrow.node.Host;
 import org.keelrow.node.Node;
 import org.keelrow.node.NodeFiles;
@@ -27,6 +30,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
@@ -61,6 +65,47 @@ class WaitingNodeOnNetworkTest {
     }
   }
 
+  @Test
+  void aNodeThatRefusesToStartAnswersAStaleClaimAndServesOnceTheCauseIsGone(@TempDir Path folder)
+      throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      ContractView paid = aliceHasPaidBob(network);
+      Path lastSave = bobLosesHisLastSave(network);
+
+      whileBobIsRefused(
+          network,
+          (bob, start) -> {
+            aliceClaimsNothingUntilItIsAnswered(network, paid);
+            assertThat(bob.health().state()).isEqualTo(Host.State.RESTORING);
+
+            Files.delete(lastSave);
+            start.get();
+            assertThat(bob.problems().now()).noneMatch(p -> p.cause().equals("start_refused"));
+          });
+    }
+  }
+
+  @Test
+  void aNodeThatRefusesToStartDoesNotGoOnInDataThatWasMovedAway(@TempDir Path folder)
+      throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      aliceHasPaidBob(network);
+      bobLosesHisLastSave(network);
+      Path data = network.home("bob").data();
+
+      whileBobIsRefused(
+          network,
+          (_, start) -> {
+            Path moved = Files.move(data, folder.resolve("moved"));
+            Files.createDirectories(data.resolve("records"));
+            assertThatThrownBy(start::get).hasMessageContaining("has been replaced");
+            assertThat(moved.resolve("last-save")).exists();
+          });
+    }
+  }
+
   /** A newer copy of the node may have that contract, and may have made that payment. */
   @Test
   void aNodeThatIsCutOffFromItsKeepersRefusesNoCommandForGood(@TempDir Path folder)
@@ -76,6 +121,46 @@ class WaitingNodeOnNetworkTest {
       var reply = network.submit("alice", ALICE, "second", pay);
       assertThatThrownBy(() -> reply.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
+  }
+
+  private interface Scene {
+    void play(Node bob, FutureTask<Node> start) throws Exception;
+  }
+
+  private static void whileBobIsRefused(OneJvmNetwork network, Scene scene)
+      throws Exception {
+    try (Node bob = new Node(network.home("bob").config())) {
+      FutureTask<Node> start = new FutureTask<>(() -> started(bob));
+      Thread thread = Thread.ofPlatform().start(start);
+      try {
+        await("the refusal", () -> start.isDone() || bob.problems().whyNotReady().contains("data/last-save"));
+        assertThat(start).isNotDone();
+        assertThat(bob.problems().now())
+            .filteredOn(Problem::preventsReadiness)
+            .extracting(Problem::kind, Problem::cause)
+            .containsExactly(tuple(Problem.Kind.FAULT, "start_refused"));
+        scene.play(bob, start);
+      } finally {
+        thread.interrupt();
+        thread.join();
+      }
+    }
+  }
+
+  /** Returns the file that remembers it. */
+  private static Path bobLosesHisLastSave(OneJvmNetwork network) throws Exception {
+    network.stop("alice");
+    network.stop("bob");
+    Path records = network.home("bob").data().resolve("records");
+    Path earlier = Files.move(records, records.resolveSibling("earlier"));
+    network.stopAKeeper();
+    network.start("bob");
+    network.run("bob", BOB, "last", new Command.SetPolicy(Policy.DEFAULT));
+    network.stop("bob");
+    Files.move(records, records.resolveSibling("lost"));
+    Files.move(earlier, records);
+    network.emptyKeepers();
+    return records.resolveSibling("last-save");
   }
 
   private static ContractView aliceHasPaidBob(OneJvmNetwork network) throws Exception {

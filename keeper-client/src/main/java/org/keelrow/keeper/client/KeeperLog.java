@@ -26,8 +26,8 @@ public interface KeeperLog extends AutoCloseable {
    * takes, which needs two keepers that have caught up. The node is known to its keepers by the
    * transport's identity, from which its records' keys are derived.
    *
-   * @throws IllegalStateException if a newer copy of the node starts meanwhile, or the keepers hold
-   *     a later log that lacks the cache's records
+   * @throws IllegalStateException if a newer copy of the node starts meanwhile
+   * @throws StartRefused if an operator must choose which records to go on from
    */
   static KeeperLog open(Transport transport, List<Endpoint> keepers, Cache cache, Listener listener)
       throws InterruptedException {

@@ -88,7 +88,7 @@ public final class Restore {
    * Reads a sealed log up to where its keeper says that it ends. After a failure the cache is still
    * whole, and another keeper can go on.
    *
-   * @throws IllegalStateException if that log is later but was begun without the cache's records
+   * @throws StartRefused if that log is later but was begun without the cache's records
    */
   public void from(Source keeper, Position claim) throws IOException, InterruptedException {
     if (damaged && at.saved() && at.position().isAfter(claim)) {
@@ -122,28 +122,28 @@ public final class Restore {
   }
 
   /**
-   * Throws {@link IllegalStateException} unless the log may go on from the cache.
+   * Throws {@link StartRefused} unless the log may go on from the cache.
    *
    * @param claims where the keepers' logs end
    */
   void requireAdoptable(List<Position> claims) {
     if (damaged) {
-      throw new IllegalStateException(lessThanDamaged());
+      throw new StartRefused(lessThanDamaged());
     }
     if (reached().equals(Position.START) && cache.hasDamagedRecords()) {
-      throw new IllegalStateException(
+      throw new StartRefused(
           "this node has set damaged records aside, and its keepers have none, so it begins no empty"
               + " log. Put back the files in data/damaged, here or at the keepers, or restore a"
               + " backup. To begin with nothing, move data/damaged away");
     }
     if (reached().equals(Position.START) && Files.exists(Spool.givenUp(cache))) {
-      throw new IllegalStateException(
+      throw new StartRefused(
           "this node's keepers have no records, so it begins no empty log. Restore their disks, or"
               + " to begin with nothing, move away "
               + Spool.givenUp(cache));
     }
     if (LastSave.read(cache, node.fingerprint()).isAfter(reached())) {
-      throw new IllegalStateException(
+      throw new StartRefused(
           "this node has confirmed saves that neither its disk nor any of its keepers holds."
               + " Nothing was changed. Restore the keepers' disks. To go on without those saves, and"
               + " risk signing from old versions, delete this node's data/last-save");
@@ -154,7 +154,7 @@ public final class Restore {
                 .filter(end -> !isRefillFromThisDisk(end))
                 .count()
             > 1) {
-      throw new IllegalStateException(
+      throw new StartRefused(
           "this disk was written under another identity and is ahead of keepers that have records,"
               + " so it may be another node's. Nothing was changed. "
               + CHOICE);
@@ -331,13 +331,13 @@ public final class Restore {
     }
     // At a change of identity, release 0.5 made the disk's last epoch the origin.
     if (origin != at.origin() && !(foreign && origin == at.position().epoch())) {
-      throw new IllegalStateException(
+      throw new StartRefused(
           "a keeper holds a later log of this node, begun on an empty disk or from other records"
               + " than this disk's. Nothing was changed. "
               + CHOICE);
     }
     if (forked && at.saved()) {
-      throw new IllegalStateException(
+      throw new StartRefused(
           "a keeper holds a later log of this node that lacks this disk's last saves, as when the"
               + " node has run on keepers with old disks. Nothing was changed. "
               + CHOICE);

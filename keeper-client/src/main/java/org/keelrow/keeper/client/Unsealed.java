@@ -65,7 +65,7 @@ record Unsealed(Identity node, Cache cache, Restore restore) {
   void seal(List<Position> claims) {
     if (claims.stream().allMatch(restore.reached()::isAfter)
         && claims.stream().filter(claim -> !claim.equals(Position.START)).count() > 1) {
-      throw new IllegalStateException(
+      throw new StartRefused(
           "this disk is of an earlier release and is ahead of its keepers, so it may be another"
               + " node's. Nothing was changed. If it is this node's, empty all three keepers");
     }
