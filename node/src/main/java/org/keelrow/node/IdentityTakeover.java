@@ -17,6 +17,8 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
   void prepare() throws InterruptedException {
     files().recoverChange();
     if (!files().isChangingTo(transport.identity()) || succession.hasBegun(transport)) {
+      // A copy of the disk that has both the mark and this start's epoch would pass as the latest.
+      new CleanStop(config).forget();
       return;
     }
     if (Files.exists(files().previous())) {

@@ -3,6 +3,7 @@ package org.keelrow.deploy.whole;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.deploy.whole.OneJvmNetwork.ALICE;
 import static org.keelrow.deploy.whole.OneJvmNetwork.BOB;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.net.Problem;
+import org.keelrow.node.CleanStop;
 import org.keelrow.node.Host;
 import org.keelrow.node.Node;
 import org.keelrow.node.NodeFiles;
@@ -103,6 +105,30 @@ class WaitingNodeOnNetworkTest {
             assertThatThrownBy(start::get).hasMessageContaining("has been replaced");
             assertThat(moved.resolve("last-save")).exists();
           });
+    }
+  }
+
+  /** Such a copy knows the start's epoch, so the keepers could not show that it is old. */
+  @Test
+  void aDiskThatIsCopiedDuringAStartDoesNotPassAsStoppedInGoodOrder(@TempDir Path folder)
+      throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      network.stop("bob");
+      network.stopKeepers();
+      CleanStop stop = new CleanStop(network.home("bob").config());
+      stop.requireOrWaived();
+
+      try (Node bob = new Node(network.home("bob").config())) {
+        Thread start = Thread.ofPlatform().start(new FutureTask<>(() -> started(bob)));
+        try {
+          await("the mark to go", () -> catchThrowable(stop::requireOrWaived) != null);
+          assertThat(bob.health().state()).isEqualTo(Host.State.RESTORING);
+        } finally {
+          start.interrupt();
+          start.join();
+        }
+      }
     }
   }
 
