@@ -19,5 +19,4 @@ written once more.
 **Wrong guesses.** Holding the reply until `height` had caught up looked enough. But that counts statuses taken in and not leases booked, and in a mass
 exit the statuses never stop.
 
-**Not covered.** By reading, the proxies of a channel that closed at a stale version are still booked only in their turn, with a fresh view, since
-what they paid depends on more than the payout. That was not run.
+**Not covered.** A channel that closed at a stale version is [still open](audit-8-stale.md).
