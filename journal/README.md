@@ -169,6 +169,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [audit-6](audit-6.md): An id that was reused with another price was not refused.
 - [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
 - [audit-8](audit-8.md): A summary counted a block's payouts twice.
+- [audit-8-stale](audit-8-stale.md): A summary counts twice a stake that a stale close gave back (open).
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
@@ -221,6 +222,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [disk-1](disk-1.md): Keepers whose files were put back by hand still did not count.
 - [disk-2](disk-2.md): Three keepers that set their files aside did not count again while their node ran.
 - [disk-3](disk-3.md): A keeper counted on the head that its peer gave while that one's files were aside.
+- [disk-4](disk-4.md): A node that refused to start answered no dispute.
 - [ends-1](ends-1.md): With the archive lost, past days looked empty.
 - [ends-2](ends-2.md): A transfer was netted with a pot's payout in the same block.
 - [ends-3](ends-3.md): Money that arrived while a node was off was booked at its next start.

@@ -72,7 +72,8 @@ final class StartAttempts {
     try {
       return Files.readAttributes(records, BasicFileAttributes.class).fileKey();
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + records + ", so the node must start again", e);
+      throw new UncheckedIOException(
+          "cannot read " + records + ", so the node must start again", e);
     }
   }
 }

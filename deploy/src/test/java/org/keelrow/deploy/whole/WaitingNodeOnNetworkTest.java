@@ -153,13 +153,14 @@ class WaitingNodeOnNetworkTest {
     void play(Node bob, FutureTask<Node> start) throws Exception;
   }
 
-  private static void whileBobIsRefused(OneJvmNetwork network, Scene scene)
-      throws Exception {
+  private static void whileBobIsRefused(OneJvmNetwork network, Scene scene) throws Exception {
     try (Node bob = new Node(network.home("bob").config())) {
       FutureTask<Node> start = new FutureTask<>(() -> started(bob));
       Thread thread = Thread.ofPlatform().start(start);
       try {
-        await("the refusal", () -> start.isDone() || bob.problems().whyNotReady().contains("data/last-save"));
+        await(
+            "the refusal",
+            () -> start.isDone() || bob.problems().whyNotReady().contains("data/last-save"));
         assertThat(start).isNotDone();
         assertThat(bob.problems().now())
             .filteredOn(Problem::preventsReadiness)
