@@ -319,6 +319,10 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [record-4](record-4.md): `back_by` slid, and was missed when the other end was away.
 - [record-5](record-5.md): A re-route's `stay` was ignored.
 - [record-6](record-6.md): `money` lost a pending withdrawal, and counted an installing stake twice.
+- [repeat-1](repeat-1.md): A repeated bulk settlement exited with 1 under a new token.
+- [repeat-2](repeat-2.md): A repeat exited with 1 once its name meant another contract.
+- [repeat-4](repeat-4.md): A pending command's repeat was refused under a weaker token.
+- [repeat-5](repeat-5.md): A failed request became done when a mark of 0.5.0 was filed (partly open).
 - [retry-1](retry-1.md): One failed read made keepers set whole files aside.
 - [retry-2](retry-2.md): A log that had forked erased the keepers' good disks.
 - [retry-3](retry-3.md): A node refused its own disk after a power cut in a change of identity.

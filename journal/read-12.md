@@ -6,7 +6,7 @@
 
 **Cause.** A starting replica treats its disk as old, and so needs both others (`Standing`, `Ballot`).
 
-**Why three replicas allow no fix.** Take two histories in which A is silent and B has just started. In the first, B's disk is current and A is dead.
+**Why no rule covers every case with three replicas.** Take two histories in which A is silent and B has just started. In the first, B's disk is current and A is dead.
 In the second, A and B confirmed a block that had not reached C, and B then came back on a copy of its disk from just before. B's disk and all that C
 knows are the same in both. If B and C go on in the first, they also go on in the second, and lose a confirmed block to one bad disk.
 
@@ -14,6 +14,9 @@ I had thought that C could rule the second out if it had led throughout. It cann
 what it hears while it is cut off and A and B elect a leader. B could promise never to go on with A alone, but a ledger whose A comes back as C is cut
 off would then stop with a majority running. So three replicas must either stop in one of these cases or lose a block in the other, and they stop. Five
 replicas do not have the problem.
+
+A model that reviewed this page found it too strong for the case that was reported, in which A goes first and B and C run on. They could pledge that
+neither goes on with A alone, but only while A's port refuses connections, since a starting A needs both anyway. That is a sketch, and has not been built.
 
 **Test.** `ReplicatedLogTest.aRestartBesideADeadReplicaDoesNotStopTheLog` is expected to fail. `aBadDiskAndALaggardCannotOutvoteTheOnlyCopy` is the
 second history.

@@ -34,6 +34,8 @@ and therefore starts in the second.
 - More evidence must come from outside. Four keepers with three to a save would do. So would a note on the ledger, made before the node saves without
   one keeper. But every save would then wait for all three, and for a block whenever one fails.
 
-The table of trust in docs/protocol.md excepts this case. `UntrustedKeepersTest.aLiarCannotHideASaveWhileItsHonestHolderIsAway` is expected to fail.
+So fixes exist, and each costs availability. A model that reviewed this page held that the cost is no reason to leave the empty disk open, since a start
+that waits for all three keepers, until the operator waives one, closes the case that was shown. That has not been tried. The table of trust in
+docs/protocol.md excepts this case, which is no fix. `UntrustedKeepersTest.aLiarCannotHideASaveWhileItsHonestHolderIsAway` is expected to fail.
 
 The other half of the report, a version that is shown though it was never saved, has not been shown on real processes. See [known-2](known-2.md).

@@ -224,6 +224,47 @@ class ExitCodesTest {
   }
 
   @Test
+  void aRepeatUnderAnotherTokenIsNoRefusal() throws IOException {
+    String first = " --token-file " + token("first", "charterer", "trading");
+    String second = " --token-file " + token("second", "charterer", "trading");
+    open("twice");
+    Path file = Files.writeString(folder.resolve("twice.csv"), "contract,price\ntwice,15000\n");
+    String bulk = "bulk settle " + file + " --request-id twice";
+    as("charterer", bulk + first).done();
+    open("twice");
+    as("charterer", bulk + second).failed(3);
+
+    String transfer = "transfer london 5 --wait 1s --request-id ";
+    as("charterer", transfer + "sent").done();
+    as("charterer", transfer + "sent" + second).failed(3);
+    as("charterer", transfer + "unsent" + second).failed(1);
+    as("charterer", transfer + "sent --token-file " + token("other", "miller", "admin")).failed(3);
+  }
+
+  @Test
+  void aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer() {
+    String offer = OPEN.replace("shipowner", "tanker-pool") + "anew --wait 1s";
+    String reject = "contract reject anew --request-id no --token-file ";
+    for (String label : List.of("early", "late")) {
+      as("miller", offer).failed(3);
+      await("tanker-pool", "contract list --waiting", "anew");
+      Outcome outcome = as("tanker-pool", reject + token(label, "tanker-pool", "trading"));
+      assertThat(outcome.exit()).isEqualTo(label.equals("early") ? 0 : 3);
+      if (label.equals("early")) {
+        await("miller", "contract list --phase failed", "anew");
+      }
+    }
+    as("tanker-pool", "contract reject anew").done();
+  }
+
+  private static Path token(String label, String party, String role) {
+    Path file = folder.resolve(label + ".token");
+    PrivateFiles.write(
+        file, as(party, "token create --role %s --label %s".formatted(role, label)).done());
+    return file;
+  }
+
+  @Test
   void aMarkThatMayHaveBeenDoneIsNoRefusal() {
     String mark = "contract mark " + open("old") + " 15,000";
     for (int step = 0; step < 9; step++) {

@@ -35,7 +35,7 @@ public final class AcceptRateCommand implements Runnable {
 
   @Override
   public void run() {
-    order.resume();
+    order.resumeInParts();
     if (all != names.isEmpty()) {
       throw Failure.refused("Name the contracts, or give --all.");
     }

@@ -48,7 +48,7 @@ public final class BulkCommands {
       @Parameters(paramLabel = "FILE", description = PRICES + ", and for a strip perhaps month")
           Path file,
       @Mixin Order order) {
-    order.resume();
+    order.resumeInParts();
     List<Order.Part> parts = new ArrayList<>();
     for (Priced row : prices(file, order, true)) {
       var update =
@@ -65,7 +65,7 @@ public final class BulkCommands {
       @Parameters(paramLabel = "FILE", description = PRICES) Path file,
       @Mixin AskOptions ask,
       @Mixin Order order) {
-    order.resume();
+    order.resumeInParts();
     Session session = order.session();
     List<Order.Part> parts = new ArrayList<>();
     prices(file, order, false)

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
 import org.keelrow.cli.client.FirstChoices.Earlier;
@@ -57,8 +58,11 @@ public final class Order {
   private boolean newId;
   private @Nullable FirstChoices choices;
 
-  /** Whether the request holds a number that was not typed. */
+  /** Whether the request holds a number or an id that was not typed. */
   private boolean guessed;
+
+  /** Whether its requests' ids come from the state, so that the node cannot be asked about them. */
+  private boolean inParts;
 
   Session session() {
     return session;
@@ -79,8 +83,15 @@ public final class Order {
     }
   }
 
+  /** The same for a command with a request for each contract that it finds. */
+  void resumeInParts() {
+    inParts = true;
+    resume();
+  }
+
   /** The contract or lease that a name stood for in the first run under this id. */
   String chooseId(String name, Supplier<String> now) {
+    guessed = true;
     return choices().choose(name, () -> Hash.parse(now.get())).toString();
   }
 
@@ -113,7 +124,9 @@ public final class Order {
     if (choices == null) {
       choices = new FirstChoices(session, id(), newId);
       // The first try of a printed repeat may be on its way, having kept nothing.
-      if (choices.earlier() == Earlier.NOTHING && RequestIds.ageMs(requestId).isEmpty()) {
+      if (!inParts
+          && choices.earlier() == Earlier.NOTHING
+          && RequestIds.ageMs(requestId).isEmpty()) {
         session.screen().effects().answered();
       }
     }
@@ -160,6 +173,7 @@ public final class Order {
                                     Math.max(LEAST_WAIT.toNanos(), giveUp - System.nanoTime())))
                             : first.getValue()))
             .toList();
+    results.stream().findFirst().ifPresent(this::requireStanding);
     long doneRows = results.stream().filter(row -> row.getOutcome() == Result.Outcome.DONE).count();
     session.screen().effects().answered();
     if (doneRows > 0) {
@@ -223,8 +237,16 @@ public final class Order {
       }
       throw turnedAway;
     }
+    requireStanding(result);
     effects.answered();
     return result;
+  }
+
+  /** Throws if the token is another party's, whose refusal says nothing of an earlier run. */
+  private void requireStanding(Result result) {
+    if (!newId && result.getCode() == ErrorCode.FORBIDDEN) {
+      var _ = session.calls().getSummary(PartyQuery.newBuilder().setParty(session.party()).build());
+    }
   }
 
   private Request identified(Request.Builder request, String part) {
@@ -264,7 +286,7 @@ public final class Order {
   private Failure failureOf(Result result) {
     if (result.getCode() == ErrorCode.REQUEST_REUSED
         && guessed
-        && choices().earlier() == Earlier.UNKNOWN) {
+        && (choices().earlier() == Earlier.UNKNOWN || (inParts && !newId))) {
       return new Failure(
           Exit.PENDING,
           "This request id has been used (REQUEST_REUSED), perhaps by this command, but the node has"

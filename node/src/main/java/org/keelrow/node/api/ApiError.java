@@ -21,8 +21,15 @@ final class ApiError extends RuntimeException {
   private final ErrorCode code;
   private final String detail;
 
+  private final boolean withheld;
+
   ApiError(ErrorCode code, String detail) {
+    this(code, detail, false);
+  }
+
+  private ApiError(ErrorCode code, String detail, boolean withheld) {
     super(detail, null, false, false);
+    this.withheld = withheld;
     this.code = code;
     this.detail = detail;
   }
@@ -49,6 +56,15 @@ final class ApiError extends RuntimeException {
 
   static ErrorCode codeOf(Refusal refusal) {
     return ErrorCode.valueOf(refusal.name());
+  }
+
+  /** For a caller that is refused, though an earlier try under its id may have been taken. */
+  ApiError withholding() {
+    return new ApiError(code, detail + "; this id is in use, so ask with that role", true);
+  }
+
+  boolean isWithheld() {
+    return withheld;
   }
 
   ErrorCode code() {

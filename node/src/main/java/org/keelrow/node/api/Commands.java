@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
+import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.ErrorCode;
@@ -120,8 +121,19 @@ final class Commands {
     } catch (ApiError refused) {
       if (refused.code() == ErrorCode.FORBIDDEN) {
         audit.forbidden(caller, request, refused.detail());
+        throw isKnown(caller, request) ? refused.withholding() : refused;
       }
       throw refused;
+    }
+  }
+
+  /** Whether the party has the request's id. A caller that may not read the party is not told. */
+  private boolean isKnown(Caller caller, Request request) {
+    try {
+      int account = access.reader(caller, request.getParty(), Role.READ_ONLY);
+      return MarkAges.hasRecord(request.getRequestId(), host.views(account));
+    } catch (ApiError refused) {
+      return Errors.isTransient(refused.code());
     }
   }
 
@@ -342,7 +354,7 @@ final class Commands {
     if ((code == ErrorCode.NOT_FOUND || code == ErrorCode.OVERLOADED) && !access.isServing()) {
       return refused(result, new ApiError(ErrorCode.NOT_READY, "the node is starting or stopping"));
     }
-    boolean unknown = Errors.isTransient(code) || code == ErrorCode.INTERNAL;
+    boolean unknown = Errors.isTransient(code) || code == ErrorCode.INTERNAL || error.isWithheld();
     return result
         .setOutcome(unknown ? Result.Outcome.PENDING : Result.Outcome.FAILED)
         .setCode(code)

@@ -43,6 +43,7 @@ class HalfDayPositionsTest {
     book.add(strip(Side.FIRST, 15, LotUnit.HALF_DAY, 8_000_00));
     book.add(strip(Side.SECOND, 10, LotUnit.DAY, price));
     Position row = book.show().getPositions(0);
+    assertThat(row.getAverageSold()).isBetween(price / 2, (price + 1) / 2);
     return row.getByDay().getAverageSold();
   }
 

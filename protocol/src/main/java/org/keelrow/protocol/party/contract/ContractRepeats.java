@@ -161,7 +161,9 @@ final class ContractRepeats {
     contract.recent.overflow();
     for (RecentSteps.Done recent : contract.recent.all()) {
       if (recent.step().by() == contract.side) {
-        c.requests.fileIfNew(recent.step().id(), recent.mark(), recent.number());
+        long id = recent.step().id();
+        boolean replying = contract.inFlight.unconfirmed.stream().anyMatch(one -> one.id() == id);
+        c.requests.fileIfNew(id, recent.mark(), recent.number(), replying);
       }
     }
   }

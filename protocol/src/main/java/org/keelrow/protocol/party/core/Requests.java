@@ -152,12 +152,21 @@ public final class Requests {
     }
   }
 
-  /** The same for a step that may have a record, or whose id another request has taken since. */
-  public void fileIfNew(long id, long digest, long number) {
+  /**
+   * The same for a step that may have a record, or whose id another request has taken since. With
+   * no digest, a record that has failed, or whose client waits for something else, is not the
+   * step's.
+   *
+   * @param replying whether the step's own reply is still to be sent
+   */
+  public void fileIfNew(long id, long digest, long number, boolean replying) {
     RequestState known = digest == RequestState.SOME_MARK ? table.get(id) : findMark(id, digest);
     if (known == null) {
       file(id, digest, number);
-    } else if (known.done() == null) {
+    } else if (known.done() == null
+        && (digest != RequestState.SOME_MARK
+            || (known.failed() == null
+                && (replying || !waiters.containsKey(new Awaited(id, Hash.ZERO)))))) {
       known.succeed(Reply.Done.with(number));
     }
   }

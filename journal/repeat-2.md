@@ -1,0 +1,16 @@
+# repeat-2: a repeat exited with 1 once its name meant another contract
+
+**Found by** a model that tried to break this round's fixes on real processes.
+
+**How it showed.** `contract reject` was done, the reference was offered again, and the same command under a new token was refused with
+`REQUEST_REUSED`.
+
+**Cause.** Only a number that the command line had chosen counted as a guess, and not a contract that a name stood for.
+
+**Fix.** Both do, so the repeat exits with 3.
+
+**Test.** `ExitCodesTest.aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer`. Only the script was seen to fail without the fix.
+
+**Cost.** None.
+
+**Wrong guesses.** None.

@@ -1,0 +1,58 @@
+package org.keelrow.protocol.party.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Store;
+
+/** A mark that 0.5.0 saved has no digest, and is filed long after another request took its id. */
+class RequestsTest {
+  private static final long ID = 7;
+  private static final Command.Once TRANSFER = new Command.Transfer(1, 500);
+
+  /** Nothing here replies or writes. */
+  @SuppressWarnings("NullAway")
+  private final Requests requests =
+      new Requests(new Empty(), 0, new Batches(), new LedgerTime(), null);
+
+  @Test
+  void itLeavesAFailedRequestFailed() {
+    requests.refused(ID, TRANSFER, new Reply.Failed(Refusal.INSUFFICIENT_FUNDS, "too little"));
+    requests.fileIfNew(ID, RequestState.SOME_MARK, 2, false);
+    assertThatThrownBy(() -> requests.begin(ID, TRANSFER)).hasMessageContaining("too little");
+  }
+
+  @Test
+  void itLeavesARequestThatIsWaitedForPending() {
+    assertThat(requests.begin(ID, TRANSFER)).isNull();
+    requests.await(ID, Hash.ZERO, 1);
+    requests.fileIfNew(ID, RequestState.SOME_MARK, 2, false);
+    assertThat(requests.begin(ID, TRANSFER)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("repeat-5: after a restart, a pending record may be the old step's own")
+  void itLeavesARequestThatNobodyWaitsForPending() {
+    assertThat(requests.begin(ID, TRANSFER)).isNull();
+    requests.fileIfNew(ID, RequestState.SOME_MARK, 2, false);
+    assertThat(requests.begin(ID, TRANSFER)).isNull();
+  }
+
+  private static final class Empty implements Store {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return null;
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {}
+  }
+}
