@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -150,7 +151,17 @@ class UpgradeTest {
                     .anyMatch(listing -> listing.profile().equals(listed)));
       }
 
-      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release: party-1.");
+      try (var old = new Caller(net.transport, net.seats.get(0), net.network.id())) {
+        Await.until("it connects", old::isConnected);
+        old.call(new Request.Follow(List.of(), null), BlockPart::read, Duration.ofMinutes(1)).get();
+      }
+
+      // While its connection lasts, the refusal is that of a follower which is present.
+      Await.until(
+          "it counts as absent",
+          () ->
+              String.valueOf(catchThrowable(() -> upgrade(net)))
+                  .contains("earlier release: party-1."));
       assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
 
       if (!without) {
