@@ -156,7 +156,7 @@ class LastCopyTest {
     MapCache old = disk.copy();
     run(keepers.node, disk, 1);
     damageAll();
-    assertDoesNotStart(old);
+    assertDoesNotStart(old, 60);
   }
 
   @Test
@@ -171,7 +171,7 @@ class LastCopyTest {
     }
     keepers.stop(0, 1);
     keepers.start(0, 1);
-    assertDoesNotStart(new MapCache());
+    assertDoesNotStart(new MapCache(), 6);
 
     keepers.stop(0);
     PlainFiles.deleteTree(keepers.data(0).resolve("mending"));
@@ -347,11 +347,11 @@ class LastCopyTest {
     new Damage(keepers.data(keeper)).note(failure);
   }
 
-  /** A start on keepers that count takes a fraction of this time. */
-  private void assertDoesNotStart(MapCache cache) throws InterruptedException {
+  /** A start on keepers that count takes a fraction of six seconds. */
+  private void assertDoesNotStart(MapCache cache, int seconds) throws InterruptedException {
     FutureTask<Void> start = startOf(cache);
     Thread thread = Thread.ofPlatform().daemon().start(start);
-    assertThatThrownBy(() -> start.get(6, SECONDS)).isInstanceOf(TimeoutException.class);
+    assertThatThrownBy(() -> start.get(seconds, SECONDS)).isInstanceOf(TimeoutException.class);
     thread.interrupt();
     thread.join();
     assertThat(IntStream.range(0, 3).filter(keepers::counts)).isEmpty();
