@@ -13,4 +13,8 @@ may have saved without those files. Files that were themselves set aside while i
 
 **Test.** `LastCopyTest.filesThatAreMovedBackByHandCountExceptForNodesThatHaveSavedWithoutThem`, which failed before.
 
-**Cost.** One more empty file. A keeper that has caught up for any node still does not take its files back by itself, and they defend nothing meanwhile.
+**Cost.** One more empty file.
+
+**Still open.** A keeper that has caught up for any node does not take its files back by itself, and they defend nothing meanwhile. To do so would set
+aside that node's latest saves instead, and was not tried. `LastCopyTest.aKeeperTakesBackItsFilesForOneNodeThoughItHasCaughtUpForAnother` is marked as
+expected to fail.

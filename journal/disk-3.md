@@ -13,6 +13,9 @@ as an answer about promises, so a running node brings two such keepers back as b
 
 **Test.** `PledgeTest.theHeadThatAPeerGaveWhileItsFilesWereAsideIsNotMergedWith`, which failed before.
 
+**On processes.** The tester's script then ended with no verdict, because the node waited: both keepers had caught up for other nodes, which is what is
+left of [disk-1](disk-1.md). In a copy of the script the operator put their files back, and the node started with the payment.
+
 **Cost.** A keeper that waits for a peer's pledge to end now catches up to that peer's later head.
 
 **Not changed.** The report also names `Hearing`, which keeps a mending keeper's head, and an unreadable `last-save`, which is taken for a missing one.

@@ -252,6 +252,26 @@ class LastCopyTest {
   }
 
   @Test
+  @ExpectedToFail("disk-1: a keeper that has caught up for any node leaves its files aside")
+  void aKeeperTakesBackItsFilesForOneNodeThoughItHasCaughtUpForAnother() throws Exception {
+    try (TestNode other = new TestNode(keepers.otherNode, keepers.endpoints(), new MapCache())) {
+      keepers.stop(0, 1);
+      for (int keeper : List.of(0, 1)) {
+        Files.createSymbolicLink(keepers.data(keeper).resolve("log/unreadable"), Path.of("none"));
+        crash(keeper, new Damage.Found("a file cannot be read"));
+      }
+      keepers.start(0, 1);
+      other.save(1);
+      Keepers.await("it counts", () -> keepers.get(0).counts(keepers.otherNode.fingerprint()));
+    }
+    try (Stream<Path> files = Files.walk(keepers.data(0))) {
+      Files.delete(files.filter(Files::isSymbolicLink).findAny().orElseThrow());
+    }
+    assertThatThrownBy(new Mending(keepers.data(0))::stopIfReadableAgain)
+        .hasMessageContaining("take back");
+  }
+
+  @Test
   void keepersTakeBackFilesThatCanBeReadAgain() throws Exception {
     keepers.stop(0, 1, 2);
     for (int keeper = 0; keeper < 3; keeper++) {
