@@ -284,6 +284,9 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [ops-15](ops-15.md): `keeper serve` rewrote a config's paths.
 - [ops-16](ops-16.md): `keys encrypt` left linked keys in clear.
 - [outcome-leads](outcome-leads.md): Leads on outcomes and exit codes.
+- [path-1](path-1.md): Mail that had waited through a pause got a payment signed for an end that had gone.
+- [path-2](path-2.md): Opens that were sent together failed, though a hub that had been busy had room.
+- [path-3](path-3.md): An end that could not save still answered a ping, and its contract froze.
 - [price-1](price-1.md): An end that resumed from a pause joined a lease under an approval that had lapsed.
 - [price-2](price-2.md): A re-route's price overrode a lower rate that was accepted later.
 - [promise-1](promise-1.md): A mark acted twice if only its first try gave an age.
@@ -293,7 +296,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [promise-5](promise-5.md): One party had three live contracts under one reference.
 - [promise-6a](promise-6a.md): Events came from before a `from_height` that was still ahead.
 - [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
-- [read-2](read-2.md): A richer party's claims hold up everyone else's (open, and no ceiling is possible).
+- [read-2](read-2.md): A richer party's claims hold up everyone else's (open, and no ceiling is possible against many accounts).
 - [read-3](read-3.md): A node that never ran 0.4 took made-up records.
 - [read-4](read-4.md): One lying keeper hides a save while its honest holder is away (partly open).
 - [read-5](read-5.md): The names of the ledger's log files were not synced.

@@ -13,7 +13,8 @@ the waiting and failed requests of all the node's parties against that, at 4 kB 
 when there are none. An account that the party trusts by name is not held to it. All requests are set against the room, also those that the keepers
 have counted, since a keeper counts only its files and can be far behind.
 
-**Test.** `SafeDefaultsTest.aStrangersInvitationsTakeOnlyAShareOfTheNodesRoom` is the earlier test of this bug, with a room of 4 MB and a restart.
+**Test.** `SafeDefaultsTest.aStrangersInvitationsTakeOnlyAShareOfTheNodesRoom` gives the node a room of 4 MB, and restarts it.
+It is narrower than the test that it replaced, which set no quota and would still fail.
 `manyStrangersCannotTakeMoreRoomThanThereIsNorKeepATrustedSenderOut` and `KeeperServerTest.anIdleNodeIsToldHowMuchRoomItHasLeft` hold the rest.
 
 **Cost.** With 500 MB of room, one account that is not trusted by name can have about 24,000 requests waiting or failed, where it could have 100,000

@@ -9,7 +9,7 @@
 A payment was signed with no ping if the contract had been active in the last 20 s, so it could be signed for an end that had gone already.
 
 **What is fixed.** A payment is now signed only in the batch in which mail about its contract is read from the other end, and a ping brings such mail.
-So an end that is away when a payment is asked for freezes nothing, however recently it went.
+So an end that has gone before a payment is asked for gets none signed, within what [path-1](path-1.md) and [path-3](path-3.md) leave open.
 `OptionsTest.aPaymentToAnEndThatHasJustGoneAwayFreezesNothing` is the earlier test of this bug, and now passes.
 
 **What is left.** An end that goes away between its last message and its answer to the signature, which is about one round trip and one save. A contract

@@ -1,4 +1,4 @@
-# read-2: a richer party's claims hold up everyone else's (open, and no ceiling is possible)
+# read-2: a richer party's claims hold up everyone else's (open, and no ceiling is possible against many accounts)
 
 **Found by** a model that read 0.5.0's documents. Another showed it on real processes.
 
@@ -6,7 +6,9 @@
 flood. That was in two runs of three.
 
 **Cause.** `FairLane` gives turns by weight, so the richest sender takes the block's whole ration. Every other sender then opens one claim, and its
-turn is over for that block. A single claim is not delayed, and no answer is.
+turn is over for that block. No answer is delayed. A single claim was not delayed by the flood that was run, but by reading it can be: a flood
+that sends one claim to a transaction takes the block's places by weight. A sender with a thousandth of its money then gets about 0.3 of 300 places a
+block, and a poorer one fewer.
 
 **Why no rule gives a ceiling.** A block can open only so many windows, say R, since promise 7 needs room and time for each answer. Let a victim have
 n claims waiting. A party with k times its money can keep k accounts that each look like the victim's: the same balance, age and channels, and n claims
@@ -15,7 +17,7 @@ of them has its last claim in only after (k + 1) n / R blocks, and that one can 
 of places is no different, since the richer party wins it. A window that opens outside the ration gives up promise 7, which protects principal.
 
 So the most that any rule can promise is a share of the ration in proportion to money. In the run above that share was half a claim a block, and the
-victim was due one.
+victim was due one. The argument does not cover that run itself, whose flood came from one account. A fix for that case is possible.
 
 **Remedies that I weighed, and did not build.**
 
@@ -24,4 +26,5 @@ victim was due one.
 - *One claim to a transaction,* which a party can do by itself, since each place may open one claim beyond the ration. The flood can do the same for a
   cent a claim, and places also go by weight.
 
-**Test.** `FastHandOffsTest.aRicherSendersClaimsLeaveOthersAShareOfThatRation`, which is expected to fail.
+**Test.** `FastHandOffsTest.aRicherSendersClaimsLeaveOthersAShareOfThatRation`, which is expected to fail. An equal share would pass it and
+leave the bug open for many accounts, so a pass must not be read as a fix.

@@ -131,8 +131,11 @@ final class Shard {
     return work;
   }
 
-  /** Looks again at what held it back, since its disk tells nobody when it has room. */
+  /**
+   * Looks at its keepers, and at what held it back, since its disk tells nobody when it has room.
+   */
   void onTick() {
+    engine.onKeepers(outlets.saver.keepersInStep() >= 2);
     if (heldBack) {
       seat.ready();
       crew.call();

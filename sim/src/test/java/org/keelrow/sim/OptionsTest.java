@@ -85,6 +85,21 @@ class OptionsTest {
   }
 
   @Test
+  void mailThatWaitedThroughAPauseGetsNoPaymentSigned() {
+    Hash contract = scene.open(LIFE);
+    world.host(ALICE).feedFrozenUntil = world.clock.now() + 2L * WINDOW * Clock.BLOCK;
+    world.run(WINDOW);
+    sendAsBob(new ContractMessage.Ping(contract, true));
+    world.host(BOB).kill();
+    Clients.Request payment = scene.pay(ALICE, contract, 1);
+    world.run(OPTION + 3 * WINDOW);
+    world.host(BOB).start();
+    world.run(WINDOW);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
+    scene.done(payment);
+  }
+
+  @Test
   @ExpectedToFail("read-12: only a claim decides a signed step, and a claim freezes for good")
   void aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned() {
     Hash contract = scene.open(LIFE);

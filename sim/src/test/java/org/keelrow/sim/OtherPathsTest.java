@@ -11,6 +11,7 @@ import static org.keelrow.sim.Scene.SPARE_HUB;
 import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.ForwardOperation;
 
@@ -71,6 +73,66 @@ class OtherPathsTest {
     Amounts stakes = new Amounts(STAKE, STAKE);
     Hash contract = scene.done(scene.askToOpen(ALICE, Route.ANY, stakes, LEASE)).contract();
     assertThat(partiesOf(contract).get(1)).isNotEqualTo(SPARE_HUB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOpenGoesBackToAHubThatWasOnlyBusy(boolean theOtherIsBusy) {
+    publish(PATH.getLast(), null);
+    publish(SPARE_HUB, CHEAP);
+    List<Hash> tries = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> {
+          if (letter.from() != ALICE || !(letter.message() instanceof LeaseMessage.Offer offer)) {
+            return true;
+          }
+          Hash lease = offer.terms().address();
+          if (!tries.contains(lease)) {
+            tries.add(lease);
+          }
+          boolean other = letter.to() != SPARE_HUB;
+          if (!other && !lease.equals(tries.getFirst())) {
+            return true;
+          }
+          Refusal code = other && !theOtherIsBusy ? Refusal.NO_CAPACITY : Refusal.OVERLOADED;
+          var decline = new LeaseMessage.Decline(lease, 1, 1, code);
+          world.wires.deliver(new Wires.Letter(letter.to(), ALICE, decline));
+          return false;
+        });
+    Clients.Request open = scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE, STAKE), LEASE);
+    Hash contract = scene.done(open).contract();
+    assertThat(partiesOf(contract)).containsExactly(ALICE, SPARE_HUB, BOB);
+    assertThat(tries).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void anOpenGoesBackToAChannelThatWasFullOfALeaseThatFailed() {
+    PATH.forEach(hub -> publish(hub, null));
+    leaveFree(SPARE_HUB, 3 * STAKE / 2);
+    List<Hash> offered = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> {
+          if (letter.from() != ALICE || !(letter.message() instanceof LeaseMessage.Offer offer)) {
+            return true;
+          }
+          offered.add(offer.terms().address());
+          if (!offered.getLast().equals(offered.getFirst())) {
+            return true;
+          }
+          var decline = new LeaseMessage.Decline(offered.getFirst(), 1, 1, Refusal.DECLINED);
+          var reply = new Wires.Letter(SPARE_HUB, ALICE, decline);
+          world.clock.after(Clock.BLOCK / 4, () -> world.wires.deliver(reply));
+          return false;
+        });
+    // Both are granted in one batch, so each finds room in the channel.
+    world.host(ALICE).feedFrozenUntil = world.clock.now() + 4 * Clock.BLOCK;
+    world.host(BOB).savesStalledUntil = world.clock.now() + 3 * Clock.BLOCK;
+    Amounts stakes = new Amounts(STAKE, STAKE);
+    List<Clients.Request> opens =
+        List.of(
+            scene.askToOpen(ALICE, Route.ANY, stakes, LEASE),
+            scene.askToOpen(ALICE, Route.ANY, stakes, LEASE + 1));
+    assertThat(opens.stream().filter(open -> scene.ended(open).isDone())).hasSize(1);
   }
 
   private Hash openWithACheaperPathBeside() {

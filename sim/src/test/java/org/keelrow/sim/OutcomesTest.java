@@ -274,7 +274,7 @@ class OutcomesTest {
         .startsWith(scene.channel(ALICE, HUB).id());
   }
 
-  /** Loses all that Alice says about contracts, and gives the versions that she proposes. */
+  /** Loses what Alice says about contracts, except pings, and gives the versions she proposes. */
   private List<ContractVersion> silenceAlice() {
     List<ContractVersion> proposed = new ArrayList<>();
     world.wires.gates.add(

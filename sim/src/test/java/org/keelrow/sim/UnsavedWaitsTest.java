@@ -55,6 +55,18 @@ class UnsavedWaitsTest {
   }
 
   @Test
+  void aPaymentToAnEndThatCannotSaveWaitsUnsigned() {
+    long stall = stall(BOB, MARGINS.optionWait() + 2 * WINDOW);
+    world.host(BOB).each(process -> process.give(engine -> engine.onKeepers(false)));
+    Clients.Request payment = scene.pay(ALICE, contract, 100);
+    world.run(stall - 1);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.LIVE);
+    assertThat(scene.view(ALICE, contract).pending()).isFalse();
+    world.host(BOB).each(process -> process.give(engine -> engine.onKeepers(true)));
+    scene.done(payment);
+  }
+
+  @Test
   void aHubGivesANeighbourThatCameBackTimeToPay() {
     world.host(ALICE).kill();
     Hash lease = world.host(HUB).leases().getFirst().address();

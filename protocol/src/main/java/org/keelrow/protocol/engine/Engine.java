@@ -11,6 +11,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.CreditMessage;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
@@ -22,7 +23,8 @@ import org.keelrow.protocol.party.core.Credit;
  * Runs some parties. The {@code on} methods route what arrives, and a {@link #turn} does a bounded
  * amount of work. What comes of it leaves through the {@link Ports}, once its writes are saved.
  *
- * <p>One thread at a time may use it, except that any may call {@link #onSaved}.
+ * <p>One thread at a time may use it, except that any may call {@link #onSaved} and {@link
+ * #onKeepers}.
  */
 public final class Engine {
   /** When it wants its next turn, if nothing more arrives. */
@@ -35,10 +37,14 @@ public final class Engine {
     NEVER
   }
 
+  /** The first of them may come at once, so this leaves a whole block's time to read old mail. */
+  private static final int BLOCKS_FOR_OLD_MAIL = 2;
+
   private final Params params;
   private final Credits credits;
   private final Ports ports;
   private final long staleAfterNanos;
+  private final long startedNanos;
   private final Int2ObjectMap<Hosted> parties = new Int2ObjectOpenHashMap<>();
   private final RunQueue<Hosted> queue;
   private final CommitBarrier barrier;
@@ -50,6 +56,8 @@ public final class Engine {
   private long currentAsOfNanos;
   private long unread;
   private long renewals;
+  private long mailIsNewFrom;
+  private volatile boolean canSave = true;
 
   /** Whether some party may have work that waits for a fresh view. */
   private boolean sawStale;
@@ -62,7 +70,8 @@ public final class Engine {
     this.credits = credits;
     this.ports = ports;
     this.staleAfterNanos = Duration.ofMillis(params.staleAfterMs()).toNanos();
-    this.currentAsOfNanos = ports.nanos() - staleAfterNanos;
+    this.startedNanos = ports.nanos();
+    this.currentAsOfNanos = startedNanos - staleAfterNanos;
     this.queue = new RunQueue<>(this::flush, ports::nanos);
     this.barrier = new CommitBarrier(ports, this::afterSave);
   }
@@ -71,7 +80,10 @@ public final class Engine {
   public void load(Setup setup) {
     Hosted hosted =
         new Hosted(
-            setup, credits.open(setup.account(), new Borrower(setup.account())), ports.nanos());
+            setup,
+            credits.open(setup.account(), new Borrower(setup.account())),
+            () -> mailIsNewFrom,
+            ports.nanos());
     parties.put(hosted.account, hosted);
     queue.add(hosted); // Even with no work, its first flush tells the number of its last event.
   }
@@ -99,11 +111,21 @@ public final class Engine {
 
   /** The blocks given so far were all that there were at this time. */
   public void onCurrent(long asOfNanos) {
+    boolean wasFresh = isFresh();
     currentAsOfNanos = asOfNanos;
+    // An engine starts stale, but no mail is older than the engine.
+    if (!wasFresh && isFresh() && ports.nanos() - startedNanos >= staleAfterNanos) {
+      mailIsNewFrom = height + BLOCKS_FOR_OLD_MAIL;
+    }
     if (sawStale && isFresh()) {
       sawStale = false;
       parties.values().forEach(this::queueIfWork);
     }
+  }
+
+  /** Whether enough keepers answer for a batch to be saved now. */
+  public void onKeepers(boolean enough) {
+    canSave = enough;
   }
 
   /**
@@ -117,6 +139,8 @@ public final class Engine {
       case CreditMessage.Ask ask ->
           hosted.grants.add(from, ask, arrivedNanos, hosted.read + hosted.unread);
       case CreditMessage.Grant grant -> credits.onGrant(from, grant);
+      // An answer would have the other end sign a payment whose acceptance cannot be saved.
+      case ContractMessage.Ping ping when ping.wantsReply() && !canSave -> {}
       default -> {
         hosted.grants.onMail(arrivedNanos);
         hosted.party.onMessage(from, message);

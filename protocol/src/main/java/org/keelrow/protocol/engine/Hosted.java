@@ -1,5 +1,6 @@
 package org.keelrow.protocol.engine;
 
+import java.util.function.LongSupplier;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
 
@@ -23,9 +24,9 @@ final class Hosted extends RunQueue.Member {
 
   long lastEvent;
 
-  Hosted(Setup setup, Credits.Account credit, long nowNanos) {
+  Hosted(Setup setup, Credits.Account credit, LongSupplier mailIsNewFrom, long nowNanos) {
     this.account = setup.account();
-    this.party = new Party(setup.with(credit));
+    this.party = new Party(setup.with(credit, mailIsNewFrom));
     this.bulk = new BulkUpdates(account, party, credit);
     this.grants = new Grants(setup.network().params(), nowNanos);
   }

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Policy;
@@ -19,6 +20,7 @@ import org.keelrow.protocol.store.Store;
  * @param overQuota whether its records take too much room, so that it should take on nothing new
  * @param invitations the room that its node has for requests to open
  * @param credit what its peers have room for
+ * @param mailIsNewFrom before this height, the mail that it reads may have waited through a pause
  */
 public record Setup(
     int account,
@@ -31,6 +33,7 @@ public record Setup(
     BooleanSupplier overQuota,
     InvitationRoom invitations,
     Credit credit,
+    LongSupplier mailIsNewFrom,
     Breaches.Listener onBreach) {
 
   /** With no limit on its rounds, until an engine takes it. A broken invariant fails it. */
@@ -54,10 +57,11 @@ public record Setup(
         overQuota,
         new InvitationRoom(() -> Long.MAX_VALUE),
         Credit.UNLIMITED,
+        () -> 0,
         Breaches.Listener.FAIL);
   }
 
-  public Setup with(Credit other) {
+  public Setup with(Credit other, LongSupplier newFrom) {
     return new Setup(
         account,
         signer,
@@ -69,12 +73,23 @@ public record Setup(
         overQuota,
         invitations,
         other,
+        newFrom,
         onBreach);
   }
 
   public Setup with(InvitationRoom other) {
     return new Setup(
-        account, signer, network, directory, rules, store, policy, overQuota, other, credit,
+        account,
+        signer,
+        network,
+        directory,
+        rules,
+        store,
+        policy,
+        overQuota,
+        other,
+        credit,
+        mailIsNewFrom,
         onBreach);
   }
 
@@ -90,6 +105,7 @@ public record Setup(
         overQuota,
         invitations,
         credit,
+        mailIsNewFrom,
         other);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.Event;
@@ -30,6 +31,7 @@ final class ContractContext extends MachineContext {
   final ContractPort port;
 
   final BooleanSupplier overQuota;
+  final LongSupplier mailIsNewFrom;
   final Store store;
   private final RuleBook rules;
 
@@ -39,6 +41,7 @@ final class ContractContext extends MachineContext {
 
     totals = new ContractTotals(setup.invitations());
     overQuota = setup.overQuota();
+    mailIsNewFrom = setup.mailIsNewFrom();
     rules = setup.rules();
     store = setup.store();
     contracts =

@@ -223,7 +223,7 @@ final class ContractMoves {
   private static void attempt(
       ContractContext c, ContractState contract, Ask move, @Nullable LeaseFacts failed) {
     boolean chosen = !move.route().via().isEmpty();
-    boolean busy = failed != null && codeOf(failed) == Refusal.OVERLOADED;
+    boolean busy = failed != null && PathFailures.isBusy(failed);
     if (contract.routing.candidate() != null) {
       Refusal code = failed == null ? Refusal.EXPIRED : codeOf(failed);
       code.unless(
@@ -253,16 +253,30 @@ final class ContractMoves {
               .or(() -> MovePaths.find(c, contract, stakes).findFirst())
               .orElseGet(() -> MovePaths.lastResort(c, contract, stakes));
     }
+    List<List<Integer>> again =
+        hubs.isEmpty()
+            ? c.pathFailures.onlyBusy(c.height(), c.margins.window(), contract.address)
+            : List.of();
     if (failed != null
-        && busy
-        && (chosen || hubs.isEmpty() || hubs.contains(PathFailures.blamedFor(failed)))) {
+        && (!again.isEmpty()
+            || (busy
+                && (chosen || hubs.isEmpty() || hubs.contains(PathFailures.blamedFor(failed)))))) {
       long at = c.margins.askAgain(failed.since(), contract.routing.attempts(), failed.address());
       if (c.height() < at) {
         contract.wakeBy(at);
         return;
       }
-      // Another path through the busy hub helps only if it was named falsely.
-      hubs = hubs.isEmpty() || contract.routing.attempts() == 1 ? failed.hubs() : hubs;
+      if (hubs.isEmpty()) {
+        hubs =
+            again.stream()
+                .filter(path -> MovePaths.isOpen(c, contract, path, stakes))
+                .findFirst()
+                .orElse(busy ? failed.hubs() : hubs);
+      } else if (contract.routing.attempts() == 1
+          && MovePaths.isOpen(c, contract, failed.hubs(), stakes)) {
+        // Another path through the busy hub helps only if it was named falsely.
+        hubs = failed.hubs();
+      }
     }
     Refusal.NO_PATH.unless(
         !hubs.isEmpty(),

@@ -69,10 +69,10 @@ final class MovePaths {
   }
 
   /**
-   * Whether the old path is one that a search could give. A lease that this party itself refuses
-   * ends its move, and no other path is tried.
+   * Whether a path that was taken before is one that a search could give. A lease that this party
+   * itself refuses ends its move, and no other path is tried.
    */
-  private static boolean isOpen(
+  static boolean isOpen(
       ContractContext c, ContractState contract, List<Integer> hubs, Amounts stakes) {
     for (int at = 0; at < hubs.size(); at++) {
       int hub = hubs.get(at);

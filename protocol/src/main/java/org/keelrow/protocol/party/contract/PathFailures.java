@@ -25,7 +25,8 @@ final class PathFailures {
   /** For so many a silence, which costs a window each time, counts for other contracts too. */
   private static final int WINDOWS_FOR_A_SILENCE = 60;
 
-  private record Failure(Hash lease, List<Integer> hubs, int blamed, long height) {}
+  private record Failure(
+      Hash lease, List<Integer> hubs, int blamed, boolean mayPass, long height) {}
 
   private record Doubts(
       List<Failure> failures, Map<Integer, Long> silentUntil, long height, boolean trustDeposits)
@@ -54,6 +55,11 @@ final class PathFailures {
     return isSilence(failed) ? -1 : failed.decliningHub().orElse(-1);
   }
 
+  static boolean isBusy(LeaseFacts failed) {
+    LeaseFacts.Decline decline = failed.decline();
+    return decline != null && decline.code() == Refusal.OVERLOADED;
+  }
+
   void failed(long height, int window, LeaseFacts lease) {
     while (!byContract.isEmpty()
         && !isRecent(height, window, byContract.firstEntry().getValue().getLast())) {
@@ -61,8 +67,8 @@ final class PathFailures {
     }
     List<Failure> failures = new ArrayList<>(of(height, window, lease.terms().contract()));
     if (failures.stream().noneMatch(failure -> failure.lease.equals(lease.address()))) {
-
-      failures.add(new Failure(lease.address(), lease.hubs(), blamedFor(lease), height));
+      failures.add(
+          new Failure(lease.address(), lease.hubs(), blamedFor(lease), mayPass(lease), height));
       byContract.putLast(lease.terms().contract(), failures);
       if (isSilence(lease)) {
         long until = height + (long) WINDOWS_FOR_A_SILENCE * window;
@@ -96,6 +102,17 @@ final class PathFailures {
         .filter(hubs -> failures.stream().noneMatch(failure -> failure.hubs.equals(hubs)));
   }
 
+  /** The paths that a contract has found only busy or full at this end, the longest ago first. */
+  List<List<Integer>> onlyBusy(long height, int window, Hash contract) {
+    List<Failure> failures = of(height, window, contract);
+    return failures.reversed().stream()
+        .map(Failure::hubs)
+        .distinct()
+        .filter(hubs -> failures.stream().allMatch(one -> one.mayPass || !one.hubs.equals(hubs)))
+        .toList()
+        .reversed();
+  }
+
   private List<Failure> of(long height, int window, Hash contract) {
     return byContract.getOrDefault(contract, List.of()).stream()
         .filter(failure -> isRecent(height, window, failure))
@@ -104,6 +121,12 @@ final class PathFailures {
 
   private static boolean isRecent(long height, int window, Failure failure) {
     return height - failure.height <= (long) WINDOWS_FOR_A_CONTRACT * window;
+  }
+
+  /** Its own channel may have been full only of other leases that were about to fail. */
+  private static boolean mayPass(LeaseFacts failed) {
+    return isBusy(failed)
+        || new LeaseFacts.Decline(0, Refusal.NO_CAPACITY).equals(failed.decline());
   }
 
   private static boolean isSilence(LeaseFacts failed) {

@@ -36,11 +36,13 @@ final class Unanswered {
   /**
    * Whether to sign nothing yet, because a payment is due to an end that may be away. Every other
    * option is signed on that end's grant, so a payment is signed only in the batch in which that
-   * end is heard. Unsigned, it can wait without a claim. One that was overtaken is signed again at
-   * once, or its wait would start anew.
+   * end is heard, and not on mail that may have waited through a pause. Unsigned, it can wait
+   * without a claim. One that was overtaken is signed again at once, or its wait would start anew.
    */
   static boolean holdsBack(ContractContext c, ContractState contract) {
-    if (contract.inFlight.heardIn == c.batches.current()
+    long newFrom = c.mailIsNewFrom.getAsLong();
+    boolean mailIsNew = c.height() >= newFrom;
+    if ((mailIsNew && contract.inFlight.heardIn == c.batches.current())
         || contract.waits.signedAt().isPresent()
         || !contract.versions.pending().isEmpty()
         || contract.inFlight.queue.values().stream().noneMatch(step -> isPayment(c, contract, step))
@@ -48,7 +50,9 @@ final class Unanswered {
       contract.inFlight.nextPing = OptionalLong.empty();
       return false;
     }
-    if (c.height() >= contract.inFlight.nextPing.orElse(c.height())) {
+    if (!mailIsNew) {
+      contract.inFlight.nextPing = OptionalLong.of(newFrom);
+    } else if (c.height() >= contract.inFlight.nextPing.orElse(c.height())) {
       contract.inFlight.nextPing =
           OptionalLong.of(c.margins.resend(contract.waits.since(), c.height()));
       c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, true));
