@@ -323,6 +323,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [record-5](record-5.md): A re-route's `stay` was ignored.
 - [record-6](record-6.md): `money` lost a pending withdrawal, and counted an installing stake twice.
 - [record-7](record-7.md): An open in half days under a used id stopped the node.
+- [record-8](record-8.md): A hub was promised its interest sooner than it might wait for it.
 - [repeat-1](repeat-1.md): A repeated bulk settlement exited with 1 under a new token.
 - [repeat-2](repeat-2.md): A repeat exited with 1 once its name meant another contract.
 - [repeat-4](repeat-4.md): A pending command's repeat was refused under a weaker token.

@@ -109,6 +109,22 @@ class AbsentNeighbourTest {
     assertCollectedOnTheLedger();
   }
 
+  @Test
+  void aHubIsNotPromisedItsInterestSoonerThanItMayWaitForIt() {
+    world.run(LEASE / 4);
+    long whileLive = lease().backBy();
+    long deadline = world.height() + LEASE / 2;
+    assertThat(whileLive).isGreaterThan(deadline + LEASE);
+    world.host(ALICE).kill();
+    world.host(BOB).kill();
+    scene.clients.ask(HUB, new Command.HandOff(lease().address()));
+    assertThat(world.runUntil(LEASE, () -> lease().verdict() != null)).isTrue();
+    long promised = lease().backBy();
+    world.host(BOB).start();
+    assertThat(world.runUntil(2 * LEASE, () -> scene.summary(HUB).reserved() == 0)).isTrue();
+    assertThat(world.height()).isLessThanOrEqualTo(promised);
+  }
+
   private void handOffWithInterestOwed() {
     world.run(LEASE / 4);
     world.host(ALICE).kill();

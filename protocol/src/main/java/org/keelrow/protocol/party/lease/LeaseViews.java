@@ -157,11 +157,13 @@ public final class LeaseViews implements SavedProxies {
     long ownClaim =
         Arrears.mayAwaitTheRation(lease) ? params.window() + margins.leastPatience() : 0;
     Verdict verdict = Grounds.likelyVerdict(lease, params);
+    // Until there is a verdict, any hub may come to be owed only interest by an absent neighbour.
     boolean onlyInterest =
-        lease.inFlight.counted.stage() == LeaseView.Stage.RECOVERING
-            && Arrays.stream(lease.hops())
+        verdict == null
+            ? lease.isHub()
+            : Arrays.stream(lease.hops())
                 .filter(hop -> lease.proxy(hop) != null)
-                .allMatch(hop -> Arrears.isOwedOnlyInterest(lease, hop, verdict));
+                .anyMatch(hop -> Arrears.isOwedOnlyInterest(lease, hop, verdict));
     long wait = Math.max(margins.patience(), onlyInterest ? params.lease() : 0);
     return decided + wait + ownClaim + 3L * params.window();
   }
