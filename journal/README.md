@@ -360,3 +360,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [stress-4](stress-4.md): A post of fixings was FAILED with most values on the ledger.
 - [suspended-views](suspended-views.md): A view of the ledger did not age while its machine was suspended.
 - [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.
+- [hold-5](hold-5.md): A hub whose offer was withdrawn in the middle of a draft took any rate.

@@ -16,5 +16,5 @@ it can pass by luck without the fix, and cannot fail by luck with it.
 
 **Cost.** A small map for each party, cleared at each flush.
 
-**Wrong guesses.** The simulator runs everything on one thread, so 200,000 seeds could not show this. Protocol code that reads the directory twice may
-have more such gaps.
+**Wrong guesses.** The simulator runs everything on one thread, so 200,000 seeds could not show this. [hold-5](hold-5.md) is another
+such gap.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,38 +79,60 @@ class HubPriceTest {
     assertPaidAtMost(BAIT);
   }
 
-  /** As in a node, where the ledger's feed has a thread of its own. */
   @Test
   void aRateThatChangesInTheMiddleOfADraftIsNeverOffered() throws InterruptedException {
+    openTwentyMore();
+    Set<Long> offered = ratesOfferedFromNowOn(_ -> true);
+    runATermWhileTheOfferFlips(ALICE, offerAt(DEAR), offerAt(BAIT));
+    assertThat(offered).doesNotContain(DEAR);
+  }
+
+  @Test
+  void aHubWhoseOfferIsWithdrawnInTheMiddleOfARenewalTakesNoLowerRate()
+      throws InterruptedException {
+    openTwentyMore();
+    Set<Long> asked = ratesOfferedFromNowOn(from -> from == ALICE);
+    Set<Long> passedOn = ratesOfferedFromNowOn(from -> from == HUB);
+    runATermWhileTheOfferFlips(HUB, null, offerAt(DEAR));
+    assertThat(asked).contains(BAIT);
+    assertThat(passedOn).doesNotContain(BAIT);
+  }
+
+  private void openTwentyMore() {
     for (int more = 0; more < 20; more++) {
       scene.done(scene.askToOpen(ALICE, Route.ANY, new Amounts(STAKE / 20, STAKE / 20), 2 * LEASE));
     }
-    List<Directory> directories = new ArrayList<>();
-    world.host(ALICE).each(process -> directories.add(process.directory));
-    Directory directory = directories.getFirst();
-    Status.Listing cheap = requireNonNull(directory.listing(HUB));
-    Profile was = cheap.profile();
-    var dearer =
-        new Profile(
-            was.name(), was.address(), was.node(), new Profile.Offer(DEAR, 1, In.MAX_CENTS));
-    var dear = new Status.Listing(HUB, cheap.key(), cheap.revision(), dearer);
+  }
+
+  private Set<Long> ratesOfferedFromNowOn(IntPredicate sender) {
     Set<Long> offered = new HashSet<>();
     world.wires.gates.add(
         letter -> {
-          if (letter.message() instanceof LeaseMessage.Offer offer
+          if (sender.test(letter.from())
+              && letter.message() instanceof LeaseMessage.Offer offer
               && offer.draft() instanceof LeaseVersion.Active term) {
             term.loans().forEach(loan -> offered.add(loan.ratePpm()));
           }
           return true;
         });
+    return offered;
+  }
+
+  /** As in a node, where the ledger's feed has a thread of its own. */
+  private void runATermWhileTheOfferFlips(
+      int reader, Profile.@Nullable Offer one, Profile.Offer other) throws InterruptedException {
+    List<Directory> directories = new ArrayList<>();
+    world.host(reader).each(process -> directories.add(process.directory));
+    Directory directory = directories.getFirst();
+    Status.Listing listed = requireNonNull(directory.listing(HUB));
+    List<Block> blocks = List.of(relisting(listed, one), relisting(listed, other));
+    blocks.forEach(directory::apply);
     Thread feed =
         Thread.ofPlatform()
             .start(
                 () -> {
                   while (!Thread.interrupted()) {
-                    for (Status listing : List.of(dear, cheap)) {
-                      directory.apply(new Block(0, false, List.of(), List.of(listing)));
-                    }
+                    blocks.forEach(directory::apply);
                   }
                 });
     try {
@@ -118,7 +141,17 @@ class HubPriceTest {
       feed.interrupt();
       feed.join();
     }
-    assertThat(offered).doesNotContain(DEAR);
+  }
+
+  private static Block relisting(Status.Listing listed, Profile.@Nullable Offer offer) {
+    Profile was = listed.profile();
+    var profile = new Profile(was.name(), was.address(), was.node(), offer);
+    var listing = new Status.Listing(listed.account(), listed.key(), listed.revision(), profile);
+    return new Block(0, false, List.of(), List.of(listing));
+  }
+
+  private static Profile.Offer offerAt(long ratePpm) {
+    return new Profile.Offer(ratePpm, 1, In.MAX_CENTS);
   }
 
   @Test
@@ -432,8 +465,8 @@ class HubPriceTest {
   }
 
   private void publish(int hub, long ratePpm) {
-    Profile.Offer offer = new Profile.Offer(ratePpm, 1, In.MAX_CENTS);
-    Profile profile = new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer);
+    Profile profile =
+        new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offerAt(ratePpm));
     scene.done(scene.clients.ask(hub, new Command.Publish(profile)));
     world.run(1);
   }

@@ -92,7 +92,7 @@ final class LeaseChecks {
    * nothing.
    */
   static boolean paysEnough(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
-    Profile.Offer offer = c.directory.offer(c.account);
+    Profile.Offer offer = c.offers.of(c.account);
     return !lease.isHub()
         || offer == null
         || (draft.loans().get(lease.position - 1).ratePpm() >= offer.ratePpm()
@@ -105,7 +105,7 @@ final class LeaseChecks {
         && (lease.isLeaving()
             || lending.draining()
             || !lending.renew()
-            || c.directory.offer(c.account) == null);
+            || c.offers.of(c.account) == null);
   }
 
   /** Moves a hub's deadline earlier, a window at a time, out of spans too full to exit in time. */
@@ -213,7 +213,7 @@ final class LeaseChecks {
 
   private static void admitAsHub(LeaseContext c, LeaseState lease, LeaseVersion.Active draft) {
     long total = lease.terms.total();
-    Profile.Offer offer = c.directory.offer(c.account);
+    Profile.Offer offer = c.offers.of(c.account);
     Policy.Lending lending = c.policy().lending();
     Refusal.DECLINED.unless(
         offer != null && offer.lends(total) && !lending.draining(), "not lending this");
