@@ -361,3 +361,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [suspended-views](suspended-views.md): A view of the ledger did not age while its machine was suspended.
 - [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.
 - [hold-5](hold-5.md): A hub whose offer was withdrawn in the middle of a draft took any rate.
+- [user-1](user-1.md): A renewed row forgot its cancelled terms.

@@ -100,21 +100,21 @@ record Trade(
         peer, !buying, index, publisher, period, lots, unit, price, theirCollateral, ownCollateral);
   }
 
-  /** Whether it undoes the other. A reversal may or may not swap the collateral with the side. */
-  boolean reverses(Trade other) {
-    return mirrored().isSameAs(other)
-        || new Trade(
-                peer,
-                !buying,
-                index,
-                publisher,
-                period,
-                lots,
-                unit,
-                price,
-                ownCollateral,
-                theirCollateral)
-            .isSameAs(other);
+  /** The trades that it undoes. A reversal may or may not swap the collateral with the side. */
+  List<Trade> reversed() {
+    return List.of(
+        mirrored(),
+        new Trade(
+            peer,
+            !buying,
+            index,
+            publisher,
+            period,
+            lots,
+            unit,
+            price,
+            ownCollateral,
+            theirCollateral));
   }
 
   /** Empty exactly when the two are the same trade. Both are from this desk's side. */

@@ -158,7 +158,8 @@ final class TradeImport {
           renews && known.state() == State.EXPIRED && !matching.isOver(known.trade())
               ? entered
               : entered.with(known.state(), known.contract(), known.detail());
-      return (renews ? matching.start(same, lifetimeMs) : same.standingAs(known)).on(known.trade());
+      TradeNote kept = same.standingAs(known).on(known.trade());
+      return renews ? matching.start(kept, lifetimeMs) : kept;
     }
     if (known != null && known.isOpened()) {
       List<String> changed = known.trade().differences(entered.trade(), matching.nameOf());

@@ -3,6 +3,7 @@ package org.keelrow.node.api;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.Forward;
@@ -94,9 +95,16 @@ record TradeNote(
     return new TradeNote(id, date, book, trade, state, contract, detail, to, from, stopped);
   }
 
+  /** With a saved row's lifetime, and the terms that it stops. */
   TradeNote standingAs(TradeNote known) {
+    List<Trade> all =
+        known.state == State.CANCELLED && state != State.CANCELLED
+            ? known.allStopped()
+            : known.stopped;
+    List<Trade> latest =
+        List.copyOf(all.subList(Math.max(0, all.size() - MOST_STOPPED), all.size()));
     return new TradeNote(
-        id, date, book, trade, state, contract, detail, known.until, known.pricedAt, known.stopped);
+        id, date, book, trade, state, contract, detail, known.until, known.pricedAt, latest);
   }
 
   /** With the date and the book of a line. */
@@ -131,13 +139,20 @@ record TradeNote(
         spelling, date, book, trade, state, contract, detail, until, pricedAt, stopped);
   }
 
-  /**
-   * Whether these terms are no amendment of a cancelled row. One that was never entered as live may
-   * have come from a reversal.
-   */
+  /** Whether these terms are no amendment of a cancelled row. */
   boolean stops(Trade terms) {
+    return allStopped().stream().anyMatch(terms::isSameAs);
+  }
+
+  /** A cancelled row that was never entered as live may have come from a reversal. */
+  private List<Trade> allStopped() {
     return cancelled().stopped.stream()
-        .anyMatch(one -> one.isSameAs(terms) || (until == 0 && one.reverses(terms)));
+        .flatMap(
+            one ->
+                Stream.concat(
+                    Stream.of(one), until == 0 ? one.reversed().stream() : Stream.empty()))
+        .distinct()
+        .toList();
   }
 
   TradeNote on(Trade terms) {

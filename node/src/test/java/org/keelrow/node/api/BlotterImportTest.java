@@ -340,6 +340,33 @@ class BlotterImportTest extends ScriptedApiTestBase {
     assertThat(changeBy(upload(HEADER + GOOD), row, 0).changes()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"WAITING, 0", "EXPIRED, 30"})
+  void aRenewedRowStillStopsItsCancelledTerms(BlotterRow.State state, int hours) {
+    String rebooked = HEADER + GOOD.replace("24.55", "24.70");
+    TradeNote row = imported(upload(HEADER + GOOD), null, 0).cancelled();
+    row = imported(upload(rebooked), row, 0).with(state, Hash.ZERO, "");
+    row = imported(upload(rebooked).setLifetimeMs(60_000), row, hours).cancelled();
+    assertThat(changeBy(upload(HEADER + GOOD), row, hours).changes()).isEmpty();
+  }
+
+  @Test
+  void aRowThatAnEarlierReleaseCancelledStillStopsItsTermsOnceItIsBookedAgain() {
+    TradeNote row =
+        imported(upload(HEADER + GOOD), null, 0).with(BlotterRow.State.CANCELLED, Hash.ZERO, "");
+    row = imported(upload(HEADER + GOOD.replace("24.55", "24.70")), row, 0).cancelled();
+    assertThat(changeBy(upload(HEADER + GOOD), row, 0).changes()).isEmpty();
+  }
+
+  @Test
+  void aReversalStillStopsItsTradeOnceTheRowIsBookedAgain() {
+    String reversal =
+        HEADER.strip() + ",status\n" + GOOD.strip().replace("buy", "sell") + ",void\n";
+    TradeNote row = imported(upload(reversal), null, 0);
+    row = imported(upload(HEADER + GOOD.replace("24.55", "24.70")), row, 0).cancelled();
+    assertThat(changeBy(upload(HEADER + GOOD), row, 0).changes()).isEmpty();
+  }
+
   @Test
   void anIndexThatIsNotPostedYetKeepsItsOwnWayToWriteAnAccent() {
     TradeNote row = imported(upload(HEADER + GOOD.replace("C5", "Ge\u0301nova")), null, 0);
