@@ -327,7 +327,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [repeat-1](repeat-1.md): A repeated bulk settlement exited with 1 under a new token.
 - [repeat-2](repeat-2.md): A repeat exited with 1 once its name meant another contract.
 - [repeat-4](repeat-4.md): A pending command's repeat was refused under a weaker token.
-- [repeat-5](repeat-5.md): A failed request became done when a mark of 0.5.0 was filed (partly open).
+- [repeat-5](repeat-5.md): A request became done when a mark of 0.5.0 was filed.
 - [retry-1](retry-1.md): One failed read made keepers set whole files aside.
 - [retry-2](retry-2.md): A log that had forked erased the keepers' good disks.
 - [retry-3](retry-3.md): A node refused its own disk after a power cut in a change of identity.
@@ -362,3 +362,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.
 - [hold-5](hold-5.md): A hub whose offer was withdrawn in the middle of a draft took any rate.
 - [user-1](user-1.md): A renewed row forgot its cancelled terms.
+- [ask-1](ask-1.md): A request that was refused for reusing a mark's id happened on a later repeat.

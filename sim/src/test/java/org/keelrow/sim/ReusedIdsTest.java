@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Command.Update.AgeBy;
@@ -26,9 +27,12 @@ import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.contract.OlderContracts;
 import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.ForwardOperation;
 
 /** An id that stands for two things never gets one of them the other's outcome. */
@@ -165,6 +169,122 @@ class ReusedIdsTest {
 
     assertRefused(run("first", mark(PRICE + 1).aged(0, AgeBy.HOST)), Refusal.TOO_OLD);
     assertThat(run("new", mark(PRICE + 3).aged(0, AgeBy.CLIENT))).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void aRequestUnderTheIdOfAnEarlierReleasesMarkIsNotDoneWhenThatIsFiled() {
+    Hash second = scene.openForward(3 * LEASE);
+    Command settle = new Command.Settle(second, 5L);
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    run("old", mark(PRICE + 1));
+    upgrade();
+    assertThat(run("old", settle)).isInstanceOf(Reply.Pending.class);
+    scene.restart(ALICE);
+    fillTheContractsRecord();
+    long ask = Requests.idOf(ALICE, "old");
+    scene.done(scene.clients.ask(BOB, new Command.Decide(second, ask, false)));
+    world.run(2);
+    assertThat(run("old", settle)).isInstanceOf(Reply.Failed.class);
+  }
+
+  @Test
+  void aFailedOneStaysFailed() {
+    run("old", mark(PRICE + 1));
+    upgrade();
+    Command transfer = new Command.Transfer(BOB, In.MAX_CENTS);
+    assertRefused(run("old", transfer), Refusal.INSUFFICIENT_FUNDS);
+    fillTheContractsRecord();
+    assertRefused(run("old", transfer), Refusal.INSUFFICIENT_FUNDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkElsewhereDoesNotGetTheOutcomeOfAnEarlierReleasesMark(boolean filed) {
+    Hash second = scene.openForward(3 * LEASE);
+    long number = ((Reply.Done) run("old", mark(PRICE + 1))).number();
+    upgrade();
+    if (filed) {
+      fillTheContractsRecord();
+    } else {
+      assertReused(run("old", new Command.Settle(contract, 5L)));
+    }
+    assertReused(run("old", new Command.Update(second, new ForwardOperation.Mark(PRICE).toBlob())));
+    assertThat(((Reply.Done) run("old", mark(PRICE + 1))).number()).isEqualTo(number);
+  }
+
+  @Test
+  void anEarlierReleasesMarkThatWasApprovedIsNotMadeAgain() {
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    send("old", mark(PRICE * 2));
+    world.run(2);
+    long ask = Requests.idOf(ALICE, "old");
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
+    long number = ((Reply.Done) run("old", mark(PRICE * 2))).number();
+    upgrade();
+    fillTheContractsRecord();
+    scene.restart(ALICE);
+    assertThat(((Reply.Done) run("old", mark(PRICE * 2))).number()).isEqualTo(number);
+  }
+
+  @Test
+  void aRequestThatWasRefusedWhileAMarkWasUnderWayStaysRefused() {
+    outliveMarks();
+    Command settle = new Command.Settle(contract, 5L);
+    send("shared", mark(PRICE + 1));
+    assertReused(run("shared", settle));
+    run("swept", mark(PRICE + 2));
+    fillTheContractsRecord();
+    world.run(new Margins(world.plan.params()).markRetention() + 1);
+    sendMarks(300);
+    assertThat(world.runUntil(LEASE, () -> !world.host(ALICE).views().knows("swept"))).isTrue();
+    assertReused(run("shared", settle));
+  }
+
+  @Test
+  void soDoesOneWhoseRefusalIsBeingSavedAsTheMarkIsSweptOut() {
+    outliveMarks();
+    Command settle = new Command.Settle(contract, 5L);
+    run("shared", mark(PRICE + 1));
+    run("swept", mark(PRICE + 2));
+    world.run(new Margins(world.plan.params()).markRetention() + 1);
+    sendMarks(230);
+    world.run(2);
+    // The marks that start the sweep complete while the refusal is not yet saved.
+    world.host(BOB).savesStalledUntil = world.clock.now() + 3 * Clock.BLOCK;
+    sendMarks(30);
+    world.run(1);
+    world.host(ALICE).savesStalledUntil = world.clock.now() + 4 * Clock.BLOCK;
+    assertReused(run("shared", settle));
+    assertThat(world.runUntil(LEASE, () -> !world.host(ALICE).views().knows("swept"))).isTrue();
+    assertReused(run("shared", settle));
+  }
+
+  /** Moves to a contract that lasts until its marks are swept out, and that files each. */
+  private void outliveMarks() {
+    contract = scene.openForward(3 * new Margins(world.plan.params()).markRetention());
+    fillTheContractsRecord();
+  }
+
+  private void fillTheContractsRecord() {
+    for (int i = 0; i < 12; i++) {
+      assertThat(run("later " + tickets, mark(PRICE + 2))).isInstanceOf(Reply.Done.class);
+    }
+  }
+
+  private void sendMarks(int count) {
+    for (int i = 0; i < count; i++) {
+      send("sweeping " + tickets, mark(PRICE + 2));
+    }
+  }
+
+  /** Restarts on the contract's record as 0.5.0 wrote it, without its marks' digests. */
+  private void upgrade() {
+    world.run(1);
+    world.host(ALICE).kill();
+    Disk disk = world.host(ALICE).keepers.disk;
+    byte[] key = Records.key(ALICE, Records.Kind.CONTRACT, contract);
+    disk.apply(List.of(new Write(key, OlderContracts.beforeResizes(disk, ALICE, contract))));
+    world.host(ALICE).start();
   }
 
   private List<Command> others() {

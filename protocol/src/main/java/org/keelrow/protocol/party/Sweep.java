@@ -1,5 +1,6 @@
 package org.keelrow.protocol.party;
 
+import java.nio.ByteBuffer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Event;
@@ -89,9 +90,11 @@ final class Sweep {
             nextRequest,
             most,
             (key, value) -> {
-              RequestState request = RequestState.decode(0, value);
+              long id = ByteBuffer.wrap(Records.id(key)).getLong();
+              RequestState request = RequestState.decode(id, value);
               long kept = request.isBrief() ? c.margins.markRetention() : c.margins.retention();
-              if (request.height + kept < c.height()) {
+              // One that is in memory may have a change that is not saved yet.
+              if (request.height + kept < c.height() && c.requests.table.peek(id) == null) {
                 c.outbox.write(new Write(key, null));
               }
               return true;

@@ -69,7 +69,7 @@ final class ContractCommands {
     boolean mark = manner == ContractRules.Manner.MARK;
     RequestState request =
         mark ? ContractRepeats.findMark(c, contract, step, update) : c.requests.tie(id, update);
-    if (ContractRepeats.isRepeat(contract, id, mark, request)) {
+    if (ContractRepeats.isRepeat(c, contract, id, mark, request)) {
       return underWay(contract, id);
     }
     Refusal.TOO_OLD.unless(
@@ -233,7 +233,7 @@ final class ContractCommands {
 
   private static boolean isRepeat(
       ContractContext c, ContractState contract, long id, Command.Once command) {
-    return ContractRepeats.isRepeat(contract, id, false, c.requests.tie(id, command));
+    return ContractRepeats.isRepeat(c, contract, id, false, c.requests.tie(id, command));
   }
 
   private static @Nullable Reply underWay(ContractState contract, long id) {

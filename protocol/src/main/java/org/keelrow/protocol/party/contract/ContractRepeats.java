@@ -39,7 +39,7 @@ final class ContractRepeats {
     Step waiting = contract.inFlight.queue.getOrDefault(stepId, contract.overtaken(stepId));
     if (recent != null) {
       if (recent.mark() != Requests.digestOf(command) && c.requests.table.get(id) == null) {
-        c.requests.file(id, recent.mark(), recent.number());
+        file(c, contract, recent);
       }
     } else if (waiting != null
         && Requests.digestOf(commandOf(contract, waiting)) != Requests.digestOf(command)) {
@@ -52,8 +52,9 @@ final class ContractRepeats {
    */
   static @Nullable RequestState findMark(
       ContractContext c, ContractState contract, Step step, Command.Update mark) {
-    if (c.requests.table.get(step.id()) == null) {
-      return null;
+    RequestState known = c.requests.table.get(step.id());
+    if (known == null || known.command == Requests.someMarkOn(contract.address)) {
+      return known;
     }
     long digest = Requests.digestOf(mark);
     RequestState own = c.requests.findMark(step.id(), digest);
@@ -71,12 +72,20 @@ final class ContractRepeats {
 
   /** Whether the request has ended or is under way. Its reply is then thrown, or is to come. */
   static boolean isRepeat(
-      ContractState contract, long id, boolean mark, @Nullable RequestState request) {
+      ContractContext c,
+      ContractState contract,
+      long id,
+      boolean mark,
+      @Nullable RequestState request) {
     StepId stepId = new StepId(contract.side, id);
     RecentSteps.Done recent = contract.recent.get(stepId);
     Step overtaken = contract.overtaken(stepId);
-    if (request != null && request.done() != null) {
-      repeatDone(contract, id, mark, request.done().number(), request.done().version());
+    Reply.Done done = request == null ? null : request.done();
+    if (request != null && done == null && contract.recent.hasOverflowed()) {
+      done = c.requests.filedStep(request, contract.address);
+    }
+    if (done != null) {
+      repeatDone(contract, id, mark, done.number(), done.version());
     } else if (recent != null) {
       repeatDone(contract, id, mark, recent.number(), null);
     } else if (request != null && request.failed() != null) {
@@ -161,10 +170,16 @@ final class ContractRepeats {
     contract.recent.overflow();
     for (RecentSteps.Done recent : contract.recent.all()) {
       if (recent.step().by() == contract.side) {
-        long id = recent.step().id();
-        boolean replying = contract.inFlight.unconfirmed.stream().anyMatch(one -> one.id() == id);
-        c.requests.fileIfNew(id, recent.mark(), recent.number(), replying);
+        file(c, contract, recent);
       }
+    }
+  }
+
+  private static void file(ContractContext c, ContractState contract, RecentSteps.Done recent) {
+    if (recent.mark() == RequestState.SOME_MARK) {
+      c.requests.fileWithoutDigest(recent.step().id(), contract.address, recent.number());
+    } else {
+      c.requests.file(recent.step().id(), recent.mark(), recent.number());
     }
   }
 

@@ -88,6 +88,10 @@ public final class RequestState extends Stored {
     return failed;
   }
 
+  boolean isPending() {
+    return done == null && failed == null;
+  }
+
   public boolean isBrief() {
     return brief;
   }

@@ -109,12 +109,6 @@ public final class Requests {
     return known != null && known.isMark(digest) ? known : null;
   }
 
-  /** Whether the id's record is that of another request than this mark. */
-  public boolean isTaken(long id, long digest) {
-    RequestState known = table.get(id);
-    return known != null && !known.isMark(digest);
-  }
-
   /** Gives a mark a record, if it has none, and saves its failure if it has one. */
   public void trackMark(long id, long digest, Reply.@Nullable Failed failed) {
     long slot = slotOf(id, digest);
@@ -143,32 +137,51 @@ public final class Requests {
     return known != null ? known : add(new RequestState(id, command, time.height()));
   }
 
-  /** Saves that a mark is in this version, and writes as little as will do. */
+  /**
+   * Saves that a mark is in this version, and writes as little as will do. A record that it already
+   * has is not made brief, since another request's refusal may rest on it.
+   */
   public void file(long id, long digest, long number) {
-    long slot = slotOf(id, digest);
-    if (slot == id || !isTaken(slot, digest)) {
+    long slot = id;
+    RequestState known = table.get(id);
+    if (known != null) {
+      slot = slotOf(id, digest);
+      known = table.get(slot);
+    }
+    if (known == null) {
       add(slot, digest).fileAsMark(number);
       marksSinceSweep++;
+    } else if (known.isMark(digest) && known.done() == null) {
+      known.succeed(Reply.Done.with(number));
     }
   }
 
   /**
-   * The same for a step that may have a record, or whose id another request has taken since. With
-   * no digest, a record that has failed, or whose client waits for something else, is not the
-   * step's.
-   *
-   * @param replying whether the step's own reply is still to be sent
+   * The same for a step with no digest. A pending record under its id may be its own or a later
+   * request's. So that is left as it is, and only a repeat on this contract hears of the step.
    */
-  public void fileIfNew(long id, long digest, long number, boolean replying) {
-    RequestState known = digest == RequestState.SOME_MARK ? table.get(id) : findMark(id, digest);
+  public void fileWithoutDigest(long id, Hash contract, long number) {
+    RequestState known = table.get(id);
     if (known == null) {
-      file(id, digest, number);
-    } else if (known.done() == null
-        && (digest != RequestState.SOME_MARK
-            || (known.failed() == null
-                && (replying || !waiters.containsKey(new Awaited(id, Hash.ZERO)))))) {
-      known.succeed(Reply.Done.with(number));
+      file(id, someMarkOn(contract), number);
+    } else if (known.isPending()) {
+      add(stepOf(known, contract), known.command).succeed(Reply.Done.with(number));
     }
+  }
+
+  /** What {@link #fileWithoutDigest} saved for a request on this contract. */
+  public Reply.@Nullable Done filedStep(RequestState request, Hash contract) {
+    RequestState step = request.isPending() ? table.get(stepOf(request, contract)) : null;
+    return step == null ? null : step.done();
+  }
+
+  private static long stepOf(RequestState request, Hash contract) {
+    return idOf("filed step", out -> out.i64(request.id).count(request.height).put(contract));
+  }
+
+  /** In place of the digest of a mark of which only the contract is known. */
+  public static long someMarkOn(Hash contract) {
+    return idOf("some mark", contract);
   }
 
   public static long digestOf(Command.Once command) {
@@ -189,7 +202,7 @@ public final class Requests {
    */
   public void remember(long id, Reply.Failed failed) {
     RequestState request = failed.code().isTransient() ? null : table.get(id);
-    if (request != null && request.done() == null && request.failed() == null) {
+    if (request != null && request.isPending()) {
       request.fail(failed);
     }
   }

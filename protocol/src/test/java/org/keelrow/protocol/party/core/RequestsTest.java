@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
@@ -16,6 +15,7 @@ import org.keelrow.protocol.store.Store;
 /** A mark that 0.5.0 saved has no digest, and is filed long after another request took its id. */
 class RequestsTest {
   private static final long ID = 7;
+  private static final Hash CONTRACT = new Hash(1, 2, 3, 4);
   private static final Command.Once TRANSFER = new Command.Transfer(1, 500);
 
   /** Nothing here replies or writes. */
@@ -26,7 +26,7 @@ class RequestsTest {
   @Test
   void itLeavesAFailedRequestFailed() {
     requests.refused(ID, TRANSFER, new Reply.Failed(Refusal.INSUFFICIENT_FUNDS, "too little"));
-    requests.fileIfNew(ID, RequestState.SOME_MARK, 2, false);
+    requests.fileWithoutDigest(ID, CONTRACT, 2);
     assertThatThrownBy(() -> requests.begin(ID, TRANSFER)).hasMessageContaining("too little");
   }
 
@@ -34,15 +34,14 @@ class RequestsTest {
   void itLeavesARequestThatIsWaitedForPending() {
     assertThat(requests.begin(ID, TRANSFER)).isNull();
     requests.await(ID, Hash.ZERO, 1);
-    requests.fileIfNew(ID, RequestState.SOME_MARK, 2, false);
+    requests.fileWithoutDigest(ID, CONTRACT, 2);
     assertThat(requests.begin(ID, TRANSFER)).isNull();
   }
 
   @Test
-  @ExpectedToFail("repeat-5: after a restart, a pending record may be the old step's own")
   void itLeavesARequestThatNobodyWaitsForPending() {
     assertThat(requests.begin(ID, TRANSFER)).isNull();
-    requests.fileIfNew(ID, RequestState.SOME_MARK, 2, false);
+    requests.fileWithoutDigest(ID, CONTRACT, 2);
     assertThat(requests.begin(ID, TRANSFER)).isNull();
   }
 
