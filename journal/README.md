@@ -169,7 +169,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [audit-6](audit-6.md): An id that was reused with another price was not refused.
 - [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
 - [audit-8](audit-8.md): A summary counted a block's payouts twice.
-- [audit-8-stale](audit-8-stale.md): A summary counts twice a stake that a stale close gave back (open).
+- [audit-8-stale](audit-8-stale.md): A summary counted twice a stake that a stale close gave back.
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.
@@ -363,3 +363,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [hold-5](hold-5.md): A hub whose offer was withdrawn in the middle of a draft took any rate.
 - [user-1](user-1.md): A renewed row forgot its cancelled terms.
 - [ask-1](ask-1.md): A request that was refused for reusing a mark's id happened on a later repeat.
+- [book-1](book-1.md): `ListMoney` left out a channel whose claim was in no block yet.

@@ -19,4 +19,4 @@ written once more.
 **Wrong guesses.** Holding the reply until `height` had caught up looked enough. But that counts statuses taken in and not leases booked, and in a mass
 exit the statuses never stop.
 
-**Not covered.** A channel that closed at a stale version is [still open](audit-8-stale.md).
+**Not covered.** A channel that closed at a stale version has [its own page](audit-8-stale.md).

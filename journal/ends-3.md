@@ -21,11 +21,18 @@ now checks that a party's events add up to its ledger balance at the end of each
 had no turn with a fresh view since a block now books that block's payouts before the next, as an end does. That work comes before its hand-offs when
 it goes on. The test is `ReportsTest.aPausedHubBooksAClosedChannelsInterestInTheBlockThatPaidIt`.
 
-**Still open.** The amounts are right in each of these cases, and only the date is late.
+**A busy hub** left a block's payouts to its turns, and one that was killed never asked for the block of its last event again. Every party now books a
+block's payouts before it takes the next, and a start asks for that block too. The test is `BusyHubDatesTest`. This work can delay a hub's hand-offs.
 
-- Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known. Nobody has their dates any more.
-  `ReportsTest.moneyIsDatedByItsOwnBlockThoughTheReplicasHaveDroppedItsPosting` is marked as expected to fail.
-- What a stale close failed to pay is booked when the party has watched the empty channel for long enough, so later if its node was off. No block
-  moves that money. `StaleCloseTest.aWriteOffIsDatedAsIfTheNodeHadNotBeenOff` is marked as expected to fail.
+**A stale close** was booked when the party had watched the empty channel for two windows, which every start began again. Now the channel's record
+notes the block of its last status, and `ClosedChannels` dates the write-off two windows after that, also among missed blocks. Postings have the verdicts
+of leases in closed channels, which date the ends of their proxies. Nothing is dated before an earlier event, so no row changes. If the ledger pays a
+proxy while the node is off, that block books it, where a running node might have written it off first. The test is
+`StaleCloseTest.aStaleCloseIsBookedInBlocksThatTheLedgerDecides`.
 
-By reading, a running hub with more payouts than its turns can take also books the rest in a later block, since its hand-offs come first.
+**Still open.** Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known. No fix can date them: two
+histories that differ only in the block of a transfer leave the same state, and a replica that kept every block could be filled by anyone.
+`ReportsTest.moneyIsDatedByItsOwnBlockThoughTheReplicasHaveDroppedItsPosting` is marked as expected to fail.
+
+Such a row no longer claims its block as exact. A replica now says where its postings have a gap, and the events that may sum up earlier blocks have
+`or_earlier`. After a gap, the wait for a write-off starts again. The test is `ReportsTest.onlyMoneyWhoseBlockIsNotKnownSaysThatItMayBeEarlier`.

@@ -70,7 +70,7 @@ function repaymentsPanel(party, searches, ifEmpty) {
     return [
       table(found, {
         Lease: ({ subject }) => leaseLink(party, subject),
-        'When (UTC)': (event) => [event.time.replace('T', ' ').replace('Z', '') || clock.ago(event.height), html('small', {}, `block ${count(event.height)}`)],
+        'When (UTC)': (event) => [event.time.replace('T', ' ').replace('Z', '') || clock.ago(event.height), html('small', {}, `block ${count(event.height)}${event.or_earlier ? ' or earlier' : ''}`)],
         'Repaid by': ({ kind, peer }) => (kind === 'UNLOCKED' ? peer : `the ledger, from the closed channel with ${peer}`),
         '>Principal': (event) => dollars(event.amount),
         '>Last interest': (event) => gain(event.interest),

@@ -104,7 +104,7 @@ export const eventsPanel = (party) =>
       const after = Math.max(0, (await shared('GetSummary', { party })).last_event - EVENTS_SHOWN);
       const { events } = await call('ListEvents', { party, page_size: EVENTS_SHOWN, after });
       return table(events.reverse(), {
-        When: (event) => clock.ago(event.height),
+        When: (event) => [clock.ago(event.height), event.or_earlier && ' or earlier'],
         What: (event) => words(event.kind),
         About: ({ kind, subject: id, trade }) =>
           trade?.reference ? link(trade.reference, 'contract', party, { id: trade.contract })

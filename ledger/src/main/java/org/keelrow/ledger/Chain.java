@@ -105,7 +105,7 @@ final class Chain implements Machine<Chain.Applied> {
   }
 
   private Block posted(Block block) {
-    postings.add(block);
+    postings.add(block, ledger::inClosedChannels);
     return block;
   }
 

@@ -17,9 +17,11 @@ import org.keelrow.protocol.rules.Refused;
 /** Asks the ledger in which blocks the money moved that a snapshot shows. */
 record MissedPostings(LedgerClient ledger) {
   private static final long RETRY_MS = 50;
+  private static final List<Posting> UNKNOWN = List.of(Posting.gap(0));
 
   /**
-   * Waits for as long as the ledger is out of reach. A replica of an earlier release has none.
+   * Waits for as long as the ledger is out of reach. A replica of an earlier release has none, so
+   * that leaves a gap.
    *
    * @param running the accounts of the parties that have been given the block at {@code height}
    */
@@ -29,10 +31,12 @@ record MissedPostings(LedgerClient ledger) {
     List<After> wanted = new ArrayList<>();
     running.forEach(account -> wanted.add(new After(account, height)));
     for (Setup party : starting) {
-      Journal.lastHeight(party.store(), party.account())
+      Journal.bookedThrough(party.store(), party.account())
           .ifPresent(last -> wanted.add(new After(party.account(), last)));
     }
     Map<Integer, List<Posting>> found = new HashMap<>();
+    running.forEach(account -> found.put(account, UNKNOWN));
+    starting.forEach(party -> found.put(party.account(), UNKNOWN));
     int next = 0;
     while (next < wanted.size()) {
       try {

@@ -9,11 +9,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.In;
@@ -23,10 +25,12 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.ledger.Ledger;
+import org.keelrow.protocol.ledger.Postings;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Party;
 import org.keelrow.protocol.party.Setup;
+import org.keelrow.protocol.party.core.Journal;
 import org.keelrow.rules.StandardRules;
 
 /** Trusting traders and some hubs with no clock or fault, for counting their work. */
@@ -51,6 +55,7 @@ final class BareParties {
   private final List<Member> members = new ArrayList<>();
   private final Set<Integer> stopped = new HashSet<>();
   private final List<Submission> submitted = new ArrayList<>();
+  private final Postings postings = new Postings(Long.MAX_VALUE);
   private final Ledger ledger;
   private final IntFunction<Signer> signers;
   private final IntFunction<Scheme> schemes;
@@ -78,7 +83,7 @@ final class BareParties {
     network = genesis.network();
     ledger = new Ledger(genesis, Stamps.SCHEME, StandardRules.BOOK);
     for (int account = 0; account < traders + hubs; account++) {
-      members.add(start(account, new Disk()));
+      members.add(start(account, new Disk(), null));
     }
     settle();
   }
@@ -117,7 +122,18 @@ final class BareParties {
   /** Starts a party anew from its disk. */
   void restart(int account) {
     resume(account);
-    members.set(account, start(account, get(account).disk));
+    members.set(account, start(account, get(account).disk, null));
+  }
+
+  /** The same, and it books the blocks that it missed. */
+  void restartWithPostings(int account) {
+    Disk disk = get(account).disk;
+    List<Posting> missed =
+        postings.after(account, Journal.bookedThrough(disk, account).orElseThrow()).stream()
+            .map(posting -> In.decode(posting.bytes(), Posting::read))
+            .toList();
+    resume(account);
+    members.set(account, start(account, disk, missed));
   }
 
   /** Makes a block of what has been submitted, and gives it to the parties. */
@@ -125,9 +141,10 @@ final class BareParties {
     submitted.forEach(ledger::submit);
     submitted.clear();
     Block block = ledger.nextBlock();
+    postings.add(block, ledger::inClosedChannels);
     for (int account : running().toArray()) {
       get(account).directory.apply(block);
-      show(get(account).party, account, block);
+      show(get(account).party, account, block, null);
     }
   }
 
@@ -135,16 +152,21 @@ final class BareParties {
     return IntStream.range(0, members.size()).filter(this::isRunning);
   }
 
-  private static void show(Party party, int account, Block block) {
+  private static void show(Party party, int account, Block block, @Nullable List<Posting> missed) {
     party.onBlock(
         block.height(),
-        block.statuses().stream().filter(s -> s.accounts().contains(account)).toList());
+        block.statuses().stream().filter(s -> s.accounts().contains(account)).toList(),
+        missed);
   }
 
   /** Saves one flush at once, and delivers its messages, prechecked as in a node. */
   Effects flush(int account) {
+    return flush(account, 32);
+  }
+
+  Effects flush(int account, int mostDue) {
     Member member = get(account);
-    Effects effects = member.party.flush(true, 512, 32);
+    Effects effects = member.party.flush(true, 512, mostDue);
     watcher.accept(effects);
     submitted.addAll(effects.submissions());
     member.disk.apply(effects.writes());
@@ -162,7 +184,7 @@ final class BareParties {
     return effects;
   }
 
-  private Member start(int account, Disk disk) {
+  private Member start(int account, Disk disk, @Nullable List<Posting> missed) {
     Block snapshot = ledger.snapshot(List.of(account));
     Directory directory = new Directory(schemes.apply(account));
     directory.apply(snapshot);
@@ -177,7 +199,7 @@ final class BareParties {
                 disk,
                 TRUSTING,
                 () -> false));
-    show(party, account, snapshot);
+    show(party, account, snapshot, missed);
     return new Member(party, disk, directory);
   }
 }

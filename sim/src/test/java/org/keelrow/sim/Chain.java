@@ -156,7 +156,7 @@ final class Chain {
           block.statuses().stream().filter(status -> opensRationed(status, block.height())).count()
               >= world.plan.ration();
       mostLastAnswers = Math.max(mostLastAnswers, block.byLane().get(Lane.LAST_ANSWERS.ordinal()));
-      postings.add(block);
+      postings.add(block, ledger::inClosedChannels);
       checks.onBlock(block);
       watchers.forEach(watcher -> watcher.accept(block));
     }

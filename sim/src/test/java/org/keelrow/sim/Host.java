@@ -196,7 +196,7 @@ final class Host {
         ? world.chain.postings.after(account, height).stream()
             .map(posting -> In.decode(posting.bytes(), Posting::read))
             .toList()
-        : List.of();
+        : List.of(Posting.gap(0));
   }
 
   /** The party's saved records. */

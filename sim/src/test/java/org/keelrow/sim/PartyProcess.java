@@ -112,7 +112,7 @@ final class PartyProcess {
                 () -> host.overQuota)
             .with(new InvitationRoom(() -> host.room))
             .reportingTo(host.onBreach));
-    show(snapshot, Journal.lastHeight(store, host.account).orElse(snapshot.height()));
+    show(snapshot, Journal.bookedThrough(store, host.account).orElse(snapshot.height()));
   }
 
   void kill() {
@@ -183,17 +183,15 @@ final class PartyProcess {
   }
 
   private void show(Block block, long after) {
-    List<Posting> missed = block.snapshot() ? host.postingsAfter(after) : List.of();
+    Map<Integer, List<Posting>> missed =
+        block.snapshot() ? Map.of(host.account, host.postingsAfter(after)) : Map.of();
     height = block.height();
     List<Status> own =
         block.statuses().stream()
             .filter(status -> status.accounts().contains(host.account))
             .toList();
     guarded(() -> sentry.onBlock(block, account -> account == host.account));
-    give(
-        _ ->
-            engine.onBlock(
-                block.height(), Map.of(host.account, own), Map.of(host.account, missed)));
+    give(_ -> engine.onBlock(block.height(), Map.of(host.account, own), missed));
   }
 
   private void turn() {

@@ -179,6 +179,37 @@ class ReportsTest {
   }
 
   @Test
+  void onlyMoneyWhoseBlockIsNotKnownSaysThatItMayBeEarlier() {
+    world.run(1);
+    long after = scene.summary(ALICE).lastEvent();
+    world.host(ALICE).kill();
+    landed(new Item.Transfer(0, ALICE, 500));
+    world.chain.postings.restore(Collections.emptyIterator());
+    world.run(1);
+    long merged = landed(new Item.Transfer(1, ALICE, 70));
+    long exact = landed(new Item.Transfer(2, ALICE, 9));
+    world.host(ALICE).start();
+    world.run(2);
+    long live = landed(new Item.Transfer(3, ALICE, 4));
+    world.run(1);
+    world.host(ALICE).kill();
+    landed(new Item.Transfer(4, ALICE, 1));
+    world.chain.postings.restore(Collections.emptyIterator());
+    world.run(WINDOW);
+    long back = world.height();
+    world.host(ALICE).start();
+    world.run(WINDOW);
+
+    assertThat(ledgerEvents(after))
+        .map(Event::height, Event::change, Event::orEarlier)
+        .containsExactly(
+            tuple(merged, 570L, true),
+            tuple(exact, 9L, false),
+            tuple(live, 4L, false),
+            tuple(back, 1L, true));
+  }
+
+  @Test
   void theReserveOfALeaseThatIsBeingRecoveredStaysInTheTotals() {
     Hash lease = scene.view(ALICE, scene.open(LEASE)).version().lease();
     world.run(WINDOW);

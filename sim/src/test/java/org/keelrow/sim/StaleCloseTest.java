@@ -15,8 +15,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
@@ -115,7 +115,6 @@ class StaleCloseTest {
   }
 
   @Test
-  @ExpectedToFail("ends-3: a write-off is dated when the party has seen that nothing more comes")
   void aWriteOffIsDatedAsIfTheNodeHadNotBeenOff() {
     scene.open(4 * WINDOW);
     scene.world.run(1);
@@ -131,6 +130,60 @@ class StaleCloseTest {
         .filteredOn(event -> event.text().equals(Event.UNPAID))
         .isNotEmpty()
         .allMatch(event -> event.height() < back);
+  }
+
+  enum Absence {
+    NONE,
+    KILLED,
+    PAUSED,
+    RESTARTING
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStaleCloseIsBookedInBlocksThatTheLedgerDecides(Absence absence) {
+    scene.open(4 * WINDOW);
+    scene.world.run(1);
+    int id = channel(BOB).status().id();
+    Hash lease = scene.world.host(BOB).leases().getFirst().address();
+    List<Long> closed = new ArrayList<>();
+    List<Long> decided = new ArrayList<>();
+    scene.world.chain.watchers.add(
+        block -> {
+          for (Status status : block.statuses()) {
+            if (status instanceof Status.Channel one && one.id() == id && one.closed()) {
+              closed.add(block.height());
+            } else if (status instanceof Status.Lease one
+                && one.address().equals(lease)
+                && one.verdict() != null) {
+              decided.add(block.height());
+            }
+          }
+        });
+    claimUnanswered(BOB, null);
+    scene.world.run(3);
+    Host bob = scene.world.host(BOB);
+    if (absence == Absence.KILLED) {
+      bob.kill();
+    } else if (absence == Absence.PAUSED) {
+      bob.getsEveryBlock = true;
+      bob.feedFrozenUntil = scene.world.clock.now() + LEASE * Clock.BLOCK;
+    }
+    for (int block = 0; block < LEASE; block += 3) {
+      scene.world.run(3);
+      if (absence == Absence.RESTARTING) {
+        scene.restart(BOB);
+      }
+    }
+    bob.start();
+    scene.world.run(LEASE);
+
+    assertThat(events(BOB, Event.Kind.PROXY_PAID))
+        .map(Event::height)
+        .containsExactly(Math.max(closed.getFirst(), decided.getFirst()));
+    assertThat(events(BOB, Event.Kind.CHANNEL_CLOSED))
+        .map(Event::height)
+        .containsExactly(closed.getFirst(), closed.getLast() + 2 * WINDOW);
   }
 
   /** The later lease's pot empties the channel, so the earlier proxy is written off. */

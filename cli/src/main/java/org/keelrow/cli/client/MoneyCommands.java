@@ -238,7 +238,7 @@ public final class MoneyCommands {
       String place = event.hasChannel() ? "channel " + event.getChannel() : moved ? "ledger" : "";
       table.row(
           event.getNumber(),
-          times.clock(event.getHeight()),
+          times.clock(event.getHeight()) + (event.getOrEarlier() ? " or earlier" : ""),
           Words.of(event.getKind()),
           Words.id(event.getSubject()),
           place,

@@ -31,7 +31,8 @@ final class EventMapping {
             .setChange(event.change())
             .setInterest(event.interest())
             .setAmount(event.amount())
-            .setText(event.text());
+            .setText(event.text())
+            .setOrEarlier(event.orEarlier());
     Booking booking = event.booking();
     if (booking != null) {
       shown.setTrade(show(booking));

@@ -66,6 +66,17 @@ final class MoneyReport {
             .setWhy("being withdrawn from the channel with " + names.nameOf(view.peer()))
             .setWaitingFor("the neighbour's signature and a block, or else its expiry"),
         Math.max(view.withdrawalExpiry(), status.window() == null ? 0 : status.window().end()));
+    if (view.claiming()) {
+      add(
+          lock(Lock.Kind.CHANNEL, view.free())
+              .setId(id)
+              .setWhy(
+                  because(
+                      "the channel with " + names.nameOf(view.peer()) + " is being claimed",
+                      view.reason()))
+              .setWaitingFor("the claim to be in a block, and its dispute window to end"),
+          clock.height() + (Params.LONGEST_WINDOWS + 1L) * params.window());
+    }
     if (status.isUsable()) {
       return true;
     }

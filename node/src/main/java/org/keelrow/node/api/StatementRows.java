@@ -14,7 +14,8 @@ import org.keelrow.protocol.crypto.Hash;
 final class StatementRows {
   private static final String HEADER =
       "event,height,time,account,counterparty,kind,subject,change,interest,balance,text,"
-          + "contract,reference,trade_counterparty,principal,gain,reserve,fees,bonds,transfer";
+          + "contract,reference,trade_counterparty,principal,gain,reserve,fees,bonds,transfer,"
+          + "or_earlier";
   private static final String END = "\r\n";
   private static final int USUAL_LINE = 224;
   private static final HexFormat HEX = HexFormat.of();
@@ -62,8 +63,7 @@ final class StatementRows {
     addDollars(parts.fees());
     addDollars(parts.bonds());
     addDollars(parts.transfer());
-    csv.setLength(csv.length() - 1);
-    csv.append(END);
+    csv.append(event.orEarlier() ? "yes" : "").append(END);
   }
 
   void addBalance(String kind, long event, int channel, long balance) {
@@ -71,7 +71,7 @@ final class StatementRows {
     addAccount(channel);
     csv.append(kind).append(",,,,");
     addDollars(balance);
-    csv.append(",,,,,,,,,").append(END);
+    csv.append(",,,,,,,,,,").append(END);
   }
 
   String text() {

@@ -269,6 +269,22 @@ class ResultsTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void aRowSaysIfTheMoneyMayHaveMovedEarlier() throws Exception {
+    Event.Kind kind = Event.Kind.LEDGER_BALANCE;
+    host.events =
+        List.of(
+            new Event(1, 1, kind, Hash.ZERO, Event.LEDGER, 5, 0, 5, "", null, true),
+            new Event(2, 1, kind, Hash.ZERO, Event.LEDGER, 5, 0, 10, ""));
+    List<String> lines =
+        http("/statement.csv?party=alice", host.operatorToken(), null).body().lines().toList();
+    assertThat(lines.getFirst()).endsWith(",or_earlier");
+    assertThat(lines)
+        .filteredOn(line -> line.contains("LEDGER_BALANCE"))
+        .map(line -> line.substring(line.lastIndexOf(',') + 1))
+        .containsExactly("yes", "");
+  }
+
+  @Test
   void aStatementKeepsAStrangersTextFromRunningInASpreadsheet() throws Exception {
     Event event =
         new Event(1, 1, Event.Kind.CHANNEL_CLOSED, Hash.ZERO, 0, -5, 0, 0, " =CMD(\"a,b\")\n");
@@ -276,7 +292,7 @@ class ResultsTest extends ScriptedApiTestBase {
     assertThat(http("/statement.csv?party=alice", host.operatorToken(), null).body().lines())
         .anyMatch(line -> line.contains(",-0.05,0.00,-0.05,\"' =CMD(\"\"a,b\"\") \""))
         .last()
-        .isEqualTo("1,,,channel 0,,CLOSING_BALANCE,,,,-0.05,,,,,,,,,,");
+        .isEqualTo("1,,,channel 0,,CLOSING_BALANCE,,,,-0.05,,,,,,,,,,,");
   }
 
   @Test

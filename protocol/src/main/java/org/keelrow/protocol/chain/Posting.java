@@ -19,15 +19,23 @@ public record Posting(
     List<Payout> payouts)
     implements Writable {
   /**
-   * What the ledger had paid out of a lease by then.
+   * What the ledger had paid out of a lease by then. If that is nothing, the lease had its verdict,
+   * and a closed channel could pay.
    *
    * @param hops as {@link Status.Lease#paidHops}
    */
   public record Payout(Hash lease, boolean pot, int hops) implements Writable {
-    public static @Nullable Payout in(Status.Lease status) {
-      return status.potPaid() == null && status.paidHops() == 0
-          ? null
-          : new Payout(status.address(), status.potPaid() != null, status.paidHops());
+    public static Payout in(Status.Lease status) {
+      return new Payout(status.address(), status.potPaid() != null, status.paidHops());
+    }
+
+    /** Whether the pot has paid this party as an end, or a proxy of its own has been paid. */
+    public static boolean reaches(int account, Status.Lease status) {
+      int position = status.accounts().indexOf(account);
+      boolean isEnd = position == 0 || position == status.accounts().size() - 1;
+      return (isEnd && status.potPaid() != null)
+          || status.hasPaid(position)
+          || (position > 0 && status.hasPaid(position - 1));
     }
 
     private static Payout read(In in) {
@@ -42,6 +50,15 @@ public record Posting(
     public void write(Out out) {
       out.put(lease).flag(pot).count(hops);
     }
+  }
+
+  /** Stands first, for the postings up to that height, if they are not all known. */
+  public static Posting gap(long height) {
+    return new Posting(height, null, List.of(), List.of());
+  }
+
+  public boolean isGap() {
+    return balance == null && channels.isEmpty() && payouts.isEmpty();
   }
 
   public static Posting read(In in) {

@@ -15,6 +15,7 @@ import org.keelrow.protocol.doc.Side;
  * @param owed what the closed channel will pay this party if a pending hand-off comes back
  * @param withdrawing what that withdrawal takes, until it is in a block or expires
  * @param pendingVersions how many versions it has signed that are not complete
+ * @param claiming whether this party has decided to claim it, and the ledger does not show that yet
  * @param reason why it is closing or closed; otherwise empty
  */
 public record ChannelView(
@@ -30,4 +31,5 @@ public record ChannelView(
     long withdrawalExpiry,
     int proxies,
     int pendingVersions,
+    boolean claiming,
     String reason) {}

@@ -16,6 +16,8 @@ import org.keelrow.protocol.crypto.Hash;
  * @param interest the part of the change that is interest earned, or if negative interest paid
  * @param amount as each kind says
  * @param booking its trade, at an end of that trade; null in events from 0.4.0 and before
+ * @param orEarlier whether the ledger may have moved its money before that height, at one that
+ *     could not be learnt
  */
 public record Event(
     long number,
@@ -27,7 +29,8 @@ public record Event(
     long interest,
     long amount,
     String text,
-    @Nullable Booking booking)
+    @Nullable Booking booking,
+    boolean orEarlier)
     implements Writable {
   public static final int LEDGER = -1;
   public static final int MAX_TEXT = 600;
@@ -49,6 +52,7 @@ public record Event(
 
   private static final int HAS_SUBJECT = 1;
   private static final int HAS_BOOKING = 2;
+  private static final int OR_EARLIER = 4;
 
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
@@ -97,7 +101,15 @@ public record Event(
      */
     RESIZE_DELAYED,
     /** A renewal that the first end offered has been passed over. Its booking has that term. */
-    RENEWAL_UNFINISHED
+    RENEWAL_UNFINISHED;
+
+    /** Whether it books what a block did, and not what the party did. */
+    public boolean booksABlock() {
+      return switch (this) {
+        case LEDGER_BALANCE, DEPOSITED, WITHDRAWN, CHANNEL_CLOSED, PROXY_PAID, POT_PAID -> true;
+        default -> false;
+      };
+    }
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -113,14 +125,14 @@ public record Event(
       long interest,
       long amount,
       String text) {
-    this(number, height, kind, subject, channel, change, interest, amount, text, null);
+    this(number, height, kind, subject, channel, change, interest, amount, text, null, false);
   }
 
   public static Event read(In in) {
     long number = in.count();
     long height = in.count();
     Kind kind = in.choice(KINDS);
-    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING);
+    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING | OR_EARLIER);
     return new Event(
         number,
         height,
@@ -131,13 +143,17 @@ public record Event(
         in.signed(),
         in.signed(),
         in.text(MAX_TEXT),
-        (has & HAS_BOOKING) != 0 ? Booking.read(in) : null);
+        (has & HAS_BOOKING) != 0 ? Booking.read(in) : null,
+        (has & OR_EARLIER) != 0);
   }
 
   @Override
   public void write(Out out) {
     out.count(number).count(height).choice(kind);
-    out.count((subject.isZero() ? 0 : HAS_SUBJECT) | (booking == null ? 0 : HAS_BOOKING));
+    out.count(
+        (subject.isZero() ? 0 : HAS_SUBJECT)
+            | (booking == null ? 0 : HAS_BOOKING)
+            | (orEarlier ? OR_EARLIER : 0));
     if (!subject.isZero()) {
       out.put(subject);
     }

@@ -93,7 +93,7 @@ public final class Engine {
     onBlock(height, byAccount, Map.of());
   }
 
-  /** The same for a snapshot, with the postings that each account has missed. */
+  /** The same for a snapshot, with the postings that each account has missed, even if none. */
   public void onBlock(
       long height, Map<Integer, List<Status>> byAccount, Map<Integer, List<Posting>> missed) {
     this.height = height;
@@ -101,9 +101,7 @@ public final class Engine {
 
     for (Hosted hosted : parties.values()) {
       hosted.party.onBlock(
-          height,
-          byAccount.getOrDefault(hosted.account, List.of()),
-          missed.getOrDefault(hosted.account, List.of()));
+          height, byAccount.getOrDefault(hosted.account, List.of()), missed.get(hosted.account));
 
       queueIfWork(hosted);
     }

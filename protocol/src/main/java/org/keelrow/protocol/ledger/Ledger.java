@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
@@ -21,6 +23,7 @@ import org.keelrow.protocol.crypto.Scheme;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Cosigned;
+import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -224,6 +227,19 @@ public final class Ledger {
   public Status.@Nullable Lease lease(Hash address) {
     Leases.Held held = state.leases.find(address);
     return held == null ? null : held.status();
+  }
+
+  /** The parties of those channels of a lease that have closed. */
+  public Set<Integer> inClosedChannels(Hash lease) {
+    LeaseTerms terms = state.leases.get(lease).terms();
+    Set<Integer> parties = new HashSet<>();
+    for (int hop = 0; hop < terms.channels().size(); hop++) {
+      Status.Channel channel = channel(terms.channels().get(hop));
+      if (channel != null && channel.closed() && Leases.carries(channel, terms, hop)) {
+        parties.addAll(channel.accounts());
+      }
+    }
+    return parties;
   }
 
   public Status.@Nullable Contract contract(Hash address) {

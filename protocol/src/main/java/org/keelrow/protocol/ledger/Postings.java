@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Posting;
@@ -15,6 +18,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.crypto.Hash;
 
 /**
  * Each account's latest {@link Posting}s. They are no part of the ledger's state. When room runs
@@ -36,6 +40,7 @@ public final class Postings {
   private static final class OfAccount {
     final Deque<Kept> kept = new ArrayDeque<>(2);
     long bytes;
+    long droppedThrough;
   }
 
   private static final class Draft {
@@ -47,66 +52,97 @@ public final class Postings {
   private final long mostBytes;
   private final Map<Integer, OfAccount> accounts = new HashMap<>();
   private long bytes;
+  private long lastBlock;
+
+  /** It has been given every block after this one. */
+  private long knownAfter;
 
   public Postings(long mostBytes) {
     this.mostBytes = mostBytes;
   }
 
-  /** Takes the next block. */
-  public void add(Block block) {
+  /**
+   * Takes the next block.
+   *
+   * @param inClosedChannels the parties of a lease's channels that have closed
+   */
+  public void add(Block block, Function<Hash, Set<Integer>> inClosedChannels) {
+    knownAfter = block.height() > lastBlock + 1 ? block.height() - 1 : knownAfter;
+    lastBlock = block.height();
     Map<Integer, Draft> drafts = new HashMap<>();
+    IntFunction<Draft> draft = id -> drafts.computeIfAbsent(id, _ -> new Draft());
     for (Status status : block.statuses()) {
-      Consumer<Draft> note =
-          switch (status) {
-            case Status.Balance balance -> draft -> draft.balance = balance;
-            case Status.Channel channel -> draft -> draft.channels.add(channel);
-            case Status.Lease lease when Posting.Payout.in(lease) instanceof Posting.Payout paid ->
-                draft -> draft.payouts.add(paid);
-            default -> null;
-          };
-      if (note != null) {
-        status.accounts().forEach(id -> note.accept(drafts.computeIfAbsent(id, _ -> new Draft())));
+      switch (status) {
+        case Status.Balance balance -> draft.apply(balance.account()).balance = balance;
+        case Status.Channel channel ->
+            channel.accounts().forEach(id -> draft.apply(id).channels.add(channel));
+        case Status.Lease lease when lease.verdict() != null -> {
+          Set<Integer> waiting = inClosedChannels.apply(lease.address());
+          for (int id : lease.accounts()) {
+            if (waiting.contains(id) || Posting.Payout.reaches(id, lease)) {
+              draft.apply(id).payouts.add(Posting.Payout.in(lease));
+            }
+          }
+        }
+        default -> {}
       }
     }
     drafts.forEach(
-        (account, draft) -> {
-          var posting = new Posting(block.height(), draft.balance, draft.channels, draft.payouts);
+        (account, own) -> {
+          var posting = new Posting(block.height(), own.balance, own.channels, own.payouts);
           keep(account, new Kept(block.height(), posting.encode()));
         });
   }
 
-  /** The account's encoded postings after a height, oldest first. */
+  /**
+   * The account's encoded postings after a height, oldest first. They start with a {@link
+   * Posting#gap} if there may have been more.
+   */
   public List<Blob> after(int account, long height) {
-    OfAccount own = accounts.get(account);
-    return own == null
-        ? List.of()
-        : own.kept.reversed().stream()
-            .takeWhile(kept -> kept.height > height)
-            .map(kept -> new Blob(kept.encoded))
-            .toList()
-            .reversed();
+    OfAccount own = accounts.getOrDefault(account, new OfAccount());
+    long unknown = lastBlock == 0 ? height + 1 : Math.max(knownAfter, own.droppedThrough);
+    List<Blob> found = new ArrayList<>();
+    own.kept.reversed().stream()
+        .takeWhile(kept -> kept.height > Math.max(height, unknown))
+        .forEach(kept -> found.add(new Blob(kept.encoded)));
+    if (unknown > height) {
+      found.add(new Blob(Posting.gap(unknown).encode()));
+    }
+    return found.reversed();
   }
 
-  /** A copy, which any thread may write, in a chunk for each account. */
+  /** A copy, which any thread may write, in a chunk of heights and one for each account. */
   public Consumer<Consumer<byte[]>> freeze() {
-    Map<Integer, List<Kept>> copy = new HashMap<>();
-    accounts.forEach((account, own) -> copy.put(account, List.copyOf(own.kept)));
-    return chunks ->
-        copy.forEach(
-            (account, all) -> {
-              Out out = new Out().count(account);
-              all.forEach(kept -> out.count(kept.height).bytes(kept.encoded));
-              chunks.accept(out.toBytes());
-            });
+    record Copy(int account, long droppedThrough, List<Kept> kept) {}
+    byte[] heights = new Out().count(knownAfter).count(lastBlock).toBytes();
+    List<Copy> copies = new ArrayList<>();
+    accounts.forEach(
+        (id, own) -> copies.add(new Copy(id, own.droppedThrough, List.copyOf(own.kept))));
+    return chunks -> {
+      chunks.accept(heights);
+      for (Copy copy : copies) {
+        Out out = new Out().count(copy.account).count(copy.droppedThrough);
+        copy.kept.forEach(kept -> out.count(kept.height).bytes(kept.encoded));
+        chunks.accept(out.toBytes());
+      }
+    };
   }
 
-  /** Replaces all with what was frozen. */
+  /** Replaces all with what was frozen. With no chunks, nothing is known of the past. */
   public void restore(Iterator<byte[]> chunks) {
     accounts.clear();
     bytes = 0;
+    knownAfter = 0;
+    lastBlock = 0;
+    if (chunks.hasNext()) {
+      In in = new In(chunks.next());
+      knownAfter = in.count();
+      lastBlock = in.count();
+    }
     while (chunks.hasNext()) {
       In in = new In(chunks.next());
       int account = in.id();
+      accounts.computeIfAbsent(account, _ -> new OfAccount()).droppedThrough = in.count();
       while (!in.isDone()) {
         keep(account, new Kept(in.count(), in.bytes(MOST_BYTES_AN_ACCOUNT)));
       }
@@ -137,6 +173,7 @@ public final class Postings {
 
   private void trim(OfAccount own, long limit) {
     while (own.bytes > limit) {
+      own.droppedThrough = own.kept.element().height;
       int freed = own.kept.remove().bytes();
       own.bytes -= freed;
       bytes -= freed;

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,16 @@ final class MissedBlocks {
   /**
    * Comes before the channels and the account are given the snapshot, and after the others are.
    *
-   * @param missed all later than the party's last event, and none later than the snapshot
+   * @param postings none earlier than the party's last event
    */
-  static void book(Router machines, Journal journal, List<Posting> missed, List<Status> snapshot) {
+  static void book(
+      Router machines, Journal journal, List<Posting> postings, List<Status> snapshot) {
+    long now = journal.height();
+    boolean gap = postings.stream().anyMatch(Posting::isGap);
+    List<Posting> missed =
+        postings.stream().filter(posting -> !posting.isGap() && posting.height() <= now).toList();
+    machines.channels.beforeSnapshot(gap);
+    Map<Hash, Long> lastPosted = new HashMap<>();
     Map<Hash, Status.Lease> pots = new LinkedHashMap<>();
     for (Status status : snapshot) {
       if (status instanceof Status.Lease lease
@@ -31,11 +39,12 @@ final class MissedBlocks {
         pots.put(lease.address(), lease);
       }
     }
-    machines.leases.awaitPots(Set.copyOf(pots.keySet()));
+    machines.leases.awaitPostings(Set.copyOf(pots.keySet()), lastPosted);
     List<List<Status.Lease>> potsOfEach = new ArrayList<>();
     for (Posting posting : missed) {
       List<Status.Lease> own = new ArrayList<>();
       for (Posting.Payout payout : posting.payouts()) {
+        lastPosted.put(payout.lease(), posting.height());
         Status.Lease paid = payout.pot() ? pots.remove(payout.lease()) : null;
         if (paid != null) {
           own.add(paid);
@@ -43,6 +52,7 @@ final class MissedBlocks {
       }
       potsOfEach.add(own);
     }
+    boolean balanceIsKnown = !gap;
     for (int i = 0; i < missed.size(); i++) {
       Posting posting = missed.get(i);
       List<Status.Lease> paid = potsOfEach.get(i);
@@ -51,9 +61,17 @@ final class MissedBlocks {
         paid.addAll(pots.values());
         pots.clear();
       }
+      journal.doubtDates(false);
+      journal.dating(posting.height() - 1, machines.channels::squareClosed);
+      // After a gap, the first word of the balance, a channel or a lease may sum up earlier ones.
+      boolean isPlain = posting.channels().isEmpty() && posting.payouts().isEmpty();
+      journal.doubtDates(gap && !(balanceIsKnown && isPlain));
       journal.dating(posting.height(), () -> book(machines, posting, paid));
+      balanceIsKnown |= posting.balance() != null;
     }
-    machines.leases.awaitPots(Set.of());
+    journal.doubtDates(false);
+    journal.dating(now - 1, machines.channels::squareClosed);
+    machines.leases.awaitPostings(Set.of(), Map.of());
   }
 
   private static void book(Router machines, Posting posting, List<Status.Lease> pots) {
@@ -63,5 +81,6 @@ final class MissedBlocks {
     posting.channels().forEach(machines.channels::onMissed);
     machines.account.takeStatus();
     posting.payouts().forEach(machines.leases::book);
+    machines.channels.squareClosed();
   }
 }

@@ -3,6 +3,7 @@ package org.keelrow.protocol.party;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
@@ -66,18 +67,20 @@ public final class Party {
 
   /** Every block, in order, with the statuses whose accounts include this party. */
   public void onBlock(long height, List<Status> statuses) {
-    onBlock(height, statuses, List.of());
+    onBlock(height, statuses, null);
   }
 
   /**
    * The same for a snapshot.
    *
    * @param missed its postings after the last block that it was given or, if this is the first,
-   *     after {@link Journal#lastHeight}
+   *     after {@link Journal#bookedThrough}; null if it is no snapshot
    */
-  public void onBlock(long height, List<Status> statuses, List<Posting> missed) {
+  public void onBlock(long height, List<Status> statuses, @Nullable List<Posting> missed) {
     boolean inStep = !machines.channels.hasStatusesWaiting();
-    machines.leases.endBlock(inStep);
+    if (inStep) {
+      machines.leases.bookPayouts();
+    }
     if (time.onBlock(height)) {
       sweep.start(c);
     }
@@ -91,14 +94,15 @@ public final class Party {
         default -> {}
       }
     }
-    if (inStep && !missed.isEmpty()) {
-      List<Posting> past = missed.stream().filter(posting -> posting.height() <= height).toList();
-      MissedBlocks.book(machines, c.journal, past, statuses);
+    if (missed != null) {
+      MissedBlocks.book(machines, c.journal, inStep ? missed : List.of(Posting.gap(0)), statuses);
     }
+    // What a snapshot has beyond its postings, or what waited for room, is of no certain block.
+    c.journal.doubtDates(missed != null || !inStep);
     for (Status status : statuses) {
       switch (status) {
         case Status.Balance balance -> machines.account.onStatus(balance, statuses);
-        case Status.Channel channel -> machines.channels.onStatus(channel);
+        case Status.Channel channel -> machines.channels.onStatus(channel, missed != null);
         default -> {}
       }
     }
@@ -246,13 +250,13 @@ public final class Party {
     boolean all = machines.channels.takeStatuses();
     if (all) {
       machines.account.takeStatus();
+      machines.channels.squareClosed();
     }
     return all;
   }
 
   private void work(int mostInputs, int mostDue) {
     machines.leases.limitReady();
-    machines.leases.leaveHubPayoutsToTurns();
     long longAgo = c.height() - c.params.window() / 3 - 1;
     if (machines.leases.hasDue(longAgo) || machines.contracts.hasDue(longAgo)) {
       time.fellBehind(2L * c.params.window());

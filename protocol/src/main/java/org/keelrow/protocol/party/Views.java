@@ -1,5 +1,7 @@
 package org.keelrow.protocol.party;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -191,8 +193,9 @@ public final class Views {
         params,
         store,
         channel ->
-            ChannelRecord.removals(
-                account, store.get(Records.key(account, Records.Kind.CHANNEL, channel))));
+            ChannelRecord.facts(
+                account,
+                requireNonNull(store.get(Records.key(account, Records.Kind.CHANNEL, channel)))));
   }
 
   private void scan(Records.Kind kind, byte[] from, BiPredicate<byte[], byte[]> visitor) {

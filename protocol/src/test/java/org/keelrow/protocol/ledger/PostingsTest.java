@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Posting;
@@ -25,6 +26,9 @@ class PostingsTest {
 
     assertThat(heights(postings, QUIET, 0)).containsExactly(1L);
     assertThat(heights(postings, BUSY, 0)).hasSizeBetween(100, 200).isSorted().endsWith(1000L);
+    assertThat(startsWithAGap(BUSY, 0)).isTrue();
+    assertThat(startsWithAGap(BUSY, 998)).isFalse();
+    assertThat(startsWithAGap(QUIET, 0)).isFalse();
     assertThat(heights(postings, BUSY, 998)).containsExactly(999L, 1000L);
   }
 
@@ -42,9 +46,25 @@ class PostingsTest {
     assertThat(heights(postings, BUSY, 0)).isEmpty();
   }
 
+  @Test
+  void aCopyKnowsWhichBlocksItWasNeverGiven() {
+    pay(QUIET, 10);
+    List<byte[]> chunks = new ArrayList<>();
+    postings.freeze().accept(chunks::add);
+    postings.restore(chunks.iterator());
+    pay(QUIET, 11);
+
+    assertThat(startsWithAGap(BUSY, 8)).isTrue();
+    assertThat(startsWithAGap(QUIET, 9)).isFalse();
+  }
+
+  private boolean startsWithAGap(int account, long after) {
+    return In.decode(postings.after(account, after).getFirst().bytes(), Posting::read).isGap();
+  }
+
   private void pay(int account, long height) {
     var balance = new Status.Balance(account, height, 0, 0, 0, 0);
-    postings.add(new Block(height, false, List.of(), List.of(balance)));
+    postings.add(new Block(height, false, List.of(), List.of(balance)), _ -> Set.of());
   }
 
   private static List<Long> heights(Postings postings, int account, long after) {

@@ -26,8 +26,10 @@ final class ChannelClaims {
       channel = ChannelState.empty(c.account, status);
       c.channels.add(channel);
     }
-    channel.inFlight.heardAt = c.height();
     Status.Channel before = channel.status();
+    if (status.closed()) {
+      c.closed.beforeStatus(c, channel, status);
+    }
     if (status.equals(before)) {
       return;
     }
@@ -101,17 +103,6 @@ final class ChannelClaims {
     c.journal.money(Event.Kind.CHANNEL_DISPUTED, Hash.ZERO, channel.id(), 0, 0, 0, reason);
     c.busy.add(channel);
     c.port.send(new ChannelToLease.LeasesDue(channel));
-  }
-
-  /** Gives up what a closed channel owes beyond its proxies, once it can never pay that. */
-  static void writeOffTheRest(ChannelContext c, ChannelState channel) {
-    long owed = channel.owed();
-    if (owed > 0 && channel.proxies() == 0 && channel.isSpent(c.height(), c.margins.window())) {
-      channel.writeOff(owed);
-
-      c.journal.money(
-          Event.Kind.CHANNEL_CLOSED, Hash.ZERO, channel.id(), 0, 0, -owed, Event.UNPAID);
-    }
   }
 
   /** Makes the records show the version that stood, and drops every other. */

@@ -23,6 +23,7 @@ final class ChannelContext extends MachineContext {
   /** The height at which each neighbour was last heard from. */
   final Map<Integer, Long> lastHeard = new HashMap<>();
 
+  final ClosedChannels closed = new ClosedChannels();
   final ChannelPort port;
 
   ChannelContext(MachineContext shared, ChannelPort port) {

@@ -21,9 +21,6 @@ final class ChannelInFlight {
   /** The height at which the held version became complete, or -1 if that was before the start. */
   long completedAt = -1;
 
-  /** The last block that had its status. */
-  long heardAt;
-
   long pingedAt;
 
   /** No claim or answer is repeated before this height. */

@@ -66,6 +66,7 @@ public final class ChannelMachine {
     if (!c.isChosen(channel.status())) {
       unchosen.add(channel.id());
     }
+    c.closed.restore(channel);
     c.busy.add(channel);
     channel.markReady();
   }
@@ -82,22 +83,35 @@ public final class ChannelMachine {
     removalsNeeded = Set.of();
   }
 
-  public void onStatus(Status.Channel status) {
-    unseen.put(status.id(), status);
+  /** That a snapshot repeats a closed channel's status is no news of it. */
+  public void onStatus(Status.Channel status, boolean inSnapshot) {
+    ChannelState held = inSnapshot && status.closed() ? c.channels.peek(status.id()) : null;
+    if (held == null || !held.status().equals(status) || unseen.containsKey(status.id())) {
+      unseen.put(status.id(), status);
+    }
+  }
+
+  /**
+   * Comes before a snapshot's postings.
+   *
+   * @param gap whether some of those are not known
+   */
+  public void beforeSnapshot(boolean gap) {
+    c.closed.beforeSnapshot(c, gap);
+  }
+
+  /** Books what closed channels have come to by the block that is being booked. */
+  public void squareClosed() {
+    c.closed.square(c);
   }
 
   /**
    * Takes a missed block's status at once if it moved money. Those sums only grow, so it is then
-   * later than the one in the record.
+   * later than the one in the record. A closed channel's record notes the block of its own.
    */
   public void onMissed(Status.Channel status) {
     ChannelState channel = c.channels.get(status.id());
-    Status.Channel held = channel == null ? null : channel.status();
-    if (held == null
-        ? c.isChosen(status)
-        : (status.closed() && !held.closed())
-            || status.deposited().total() > held.deposited().total()
-            || status.withdrawn().total() > held.withdrawn().total()) {
+    if (channel == null ? c.isChosen(status) : isLater(status, channel)) {
       take(status);
     }
   }
@@ -194,7 +208,10 @@ public final class ChannelMachine {
       case LeaseToChannel.PingWanted _ -> SilentHubs.ping(c, channel);
       case LeaseToChannel.ProbeWanted _ -> probes.want(c, channel);
       case LeaseToChannel.HandOffSent e -> channel.handOffSent(e.until());
-      case LeaseToChannel.ProxyEnded _ -> channel.proxyEnded();
+      case LeaseToChannel.ProxyEnded _ -> {
+        channel.proxyEnded();
+        ClosedChannels.writeOffTheRest(c, channel);
+      }
       case LeaseToChannel.WrittenOff e -> channel.writeOff(e.cents());
       case LeaseToChannel.RemovalUnwritten e -> channel.unwritten.add(e.slot(), e.removal());
       case LeaseToChannel.RemovalWritten e -> channel.unwritten.onWritten(e.slot());
@@ -237,10 +254,9 @@ public final class ChannelMachine {
       ChannelVersions.resend(c, channel);
       ChannelClaims.repeat(c, channel);
       ChannelFunds.atBlock(c, channel);
-      ChannelClaims.writeOffTheRest(c, channel);
       boolean quiet =
           channel.isUsable() && !channel.versions.isAwaiting() && channel.withdrawals.isEmpty();
-      if (quiet || (channel.status().closed() && channel.owed() == 0)) {
+      if (quiet || channel.status().closed()) {
         c.busy.remove(channel);
       } else {
         c.busy.add(channel);
@@ -330,6 +346,13 @@ public final class ChannelMachine {
     } else {
       unchosen.add(status.id());
     }
+  }
+
+  private boolean isLater(Status.Channel status, ChannelState channel) {
+    Status.Channel held = channel.status();
+    return (status.closed() && c.journal.height() > channel.heardAt())
+        || status.deposited().total() > held.deposited().total()
+        || status.withdrawn().total() > held.withdrawn().total();
   }
 
   private boolean postpone(ChannelState channel) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.keelrow.protocol.doc.ChannelVersion;
 import org.keelrow.protocol.message.Change;
+import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.seam.ChannelToLease;
 import org.keelrow.protocol.party.seam.ProxyFacts;
 
@@ -46,6 +47,14 @@ final class ChannelProxies {
     ChannelVersion held = channel.versions.held();
     List<Change> changes = channel.counted.unapplied();
     boolean leasesShowIt = channel.mayCountUnwritten();
+    for (Proposal<ChannelVersion, Change> own : channel.counted.overtaken()) {
+      long number = own.version().number();
+      for (Change change : own.changes()) {
+        if (number < held.number() && change.pays() == null) {
+          c.port.send(new ChannelToLease.ProxyOvertaken(change.lease(), number));
+        }
+      }
+    }
     for (Change change : changes) {
       c.port.send(new ChannelToLease.ProxyCounts(change.lease(), channel, change, held.number()));
       if (change.pays() != null) {
@@ -63,6 +72,7 @@ final class ChannelProxies {
   static void restore(ChannelState channel) {
     if (channel.mayCountUnwritten()
         && channel.inFlight.slots.tree.root().equals(channel.versions.held().root())) {
+      channel.counted.noteOvertaken();
       channel.letCount(true);
     }
   }

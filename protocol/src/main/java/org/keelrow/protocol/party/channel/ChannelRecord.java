@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -19,7 +18,7 @@ import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.core.Heights;
 import org.keelrow.protocol.party.core.Versions;
-import org.keelrow.protocol.party.seam.Removals;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.SavedProxies;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -59,12 +58,13 @@ public final class ChannelRecord {
         own == null ? 0 : own.expiry(),
         applied.orElse(channel.proxies()),
         channel.versions.pending().size(),
+        channel.phase() instanceof ChannelPhase.Claiming,
         channel.reason());
   }
 
-  /** What a stored channel adds to its leases' records. */
-  public static Removals removals(int account, byte @Nullable [] value) {
-    return value == null ? UnwrittenRemovals.none() : decode(account, value).unwritten;
+  /** A stored channel, for what it adds to its leases' records. */
+  public static ChannelFacts facts(int account, byte[] value) {
+    return decode(account, value);
   }
 
   /** How many proxies the held version has, if the leases' records show that it counts. */
@@ -118,6 +118,7 @@ public final class ChannelRecord {
     OptionalLong handOffUntil = in.isDone() ? OptionalLong.empty() : Heights.read(in);
     UnwrittenRemovals unwritten =
         in.isDone() ? UnwrittenRemovals.none() : UnwrittenRemovals.read(in);
+    long heardAt = in.isDone() ? 0 : in.count();
 
     boolean open = claimedAt == 0 && !claimedHere && status.isUsable();
     return new ChannelState(
@@ -130,7 +131,8 @@ public final class ChannelRecord {
         reason,
         proxies,
         writtenOff,
-        handOffUntil);
+        handOffUntil,
+        heardAt);
   }
 
   static byte[] encode(ChannelState channel) {
@@ -150,12 +152,18 @@ public final class ChannelRecord {
     }
     out.text(channel.reason()).count(channel.proxies());
 
-    boolean inAnExit = channel.handOffUntil().isPresent() || channel.unwritten.hadAnyAfter(0);
-    if (counted.lastOvertaken() > 0 || channel.writtenOff() > 0 || inAnExit) {
+    boolean hasTheRest =
+        channel.handOffUntil().isPresent()
+            || channel.unwritten.hadAnyAfter(0)
+            || channel.heardAt() > 0;
+    if (counted.lastOvertaken() > 0 || channel.writtenOff() > 0 || hasTheRest) {
       out.count(counted.lastOvertaken()).count(channel.writtenOff());
     }
-    if (inAnExit) {
+    if (hasTheRest) {
       out.count(Heights.stored(channel.handOffUntil())).put(channel.unwritten);
+    }
+    if (channel.heardAt() > 0) {
+      out.count(channel.heardAt());
     }
     return out.toBytes();
   }

@@ -44,6 +44,7 @@ final class ChannelState extends Stored implements ChannelFacts {
   private int proxies;
   private long writtenOff;
   private OptionalLong handOffUntil;
+  private long heardAt;
 
   ChannelState(
       Status.Channel status,
@@ -55,7 +56,9 @@ final class ChannelState extends Stored implements ChannelFacts {
       String reason,
       int proxies,
       long writtenOff,
-      OptionalLong handOffUntil) {
+      OptionalLong handOffUntil,
+      long heardAt) {
+    this.heardAt = heardAt;
     this.status = status;
     this.phase = phase;
     this.versions = own(versions);
@@ -96,7 +99,8 @@ final class ChannelState extends Stored implements ChannelFacts {
         "",
         0,
         0,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        0);
   }
 
   // What it is.
@@ -234,16 +238,28 @@ final class ChannelState extends Stored implements ChannelFacts {
     return Side.proposerOf(status.shown()) == side && status.shown() <= counted.lastOvertaken();
   }
 
+  @Override
+  public long heardAt() {
+    return heardAt;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return status.closed() && status.holds() == 0 && status.unjudged() == 0;
+  }
+
+  @Override
+  public boolean isSpent(long height, int window) {
+    return isEmpty() && height >= spentAt(window);
+  }
+
   /**
    * Only an unjudged or pending hand-off's pot can still come in. That may be of a lease which this
    * party has forgotten, so it waits until the longest window has passed with no news of the
    * channel.
    */
-  @Override
-  public boolean isSpent(long height, int window) {
-    return status.holds() == 0
-        && status.unjudged() == 0
-        && height >= inFlight.heardAt + (long) Params.LONGEST_WINDOWS * window;
+  long spentAt(int window) {
+    return heardAt + (long) Params.LONGEST_WINDOWS * window;
   }
 
   // Its proxies.
@@ -320,6 +336,12 @@ final class ChannelState extends Stored implements ChannelFacts {
       phase = ChannelPhase.claimed(next, Heights.of(height).getAsLong(), false);
     }
     changed();
+  }
+
+  /** That block had, or may have had, a status of the closed channel. */
+  void heard(long height) {
+    heardAt = Math.max(heardAt, height);
+    save();
   }
 
   void explain(String words) {

@@ -45,7 +45,7 @@ final class Counted extends Stored.Part {
     return overtaken;
   }
 
-  /** No such proposal below the version that counts has a higher number than this. */
+  /** No such proposal that the leases may not have been told of has a higher number than this. */
   long lastOvertaken() {
     return lastOvertaken;
   }
@@ -70,14 +70,14 @@ final class Counted extends Stored.Part {
     save();
   }
 
+  /** Notes the overtaken proposals here, since an earlier release did not tell the leases. */
+  void noteOvertaken() {
+    overtaken.forEach(own -> lastOvertaken = Math.max(lastOvertaken, own.version().number()));
+  }
+
   /** The held version counts, and its changes have been applied. The caller decides on a save. */
   void advanceTo(ChannelVersion held) {
     version = held;
-    for (Proposal<ChannelVersion, Change> own : overtaken) {
-      if (own.version().number() < held.number()) {
-        lastOvertaken = own.version().number();
-      }
-    }
     unapplied = List.of();
     overtaken = List.of();
     saveWithTheNextChange();

@@ -28,7 +28,9 @@ public final class Journal {
 
   private final List<Event> fresh = new ArrayList<>();
   private long last;
+  private long lastHeight;
   private OptionalLong backdated = OptionalLong.empty();
+  private boolean inDoubt;
 
   Journal(PartyState self, LedgerTime time) {
     this.self = self;
@@ -99,6 +101,7 @@ public final class Journal {
   }
 
   public void restore(Store store, int account) {
+    lastHeight = lastHeight(store, account).orElse(0);
     last = self.eventsNoted();
     readKept(
         store,
@@ -110,8 +113,16 @@ public final class Journal {
         });
   }
 
-  /** The block of a party's last saved event, unless it has none or that is lost. */
-  public static OptionalLong lastHeight(Store store, int account) {
+  /**
+   * The last block whose money a stopped party has certainly booked, unless it has no event or its
+   * last is lost. It may have stopped in the middle of that event's own block.
+   */
+  public static OptionalLong bookedThrough(Store store, int account) {
+    OptionalLong last = lastHeight(store, account);
+    return last.isPresent() ? OptionalLong.of(Math.max(0, last.getAsLong() - 1)) : last;
+  }
+
+  private static OptionalLong lastHeight(Store store, int account) {
     long noted = PartyState.load(store, account).eventsNoted();
     long[] height = {-1};
     Predicate<Event> note =
@@ -126,14 +137,23 @@ public final class Journal {
     return height[0] < 0 ? OptionalLong.empty() : OptionalLong.of(height[0]);
   }
 
-  /** Dates the events of some work by an earlier block, which is not before the last event's. */
+  /** Dates the events of some work by an earlier block, or by the last event's if that is later. */
   public void dating(long height, Runnable work) {
-    backdated = OptionalLong.of(height);
+    OptionalLong outer = backdated;
+    backdated = OptionalLong.of(Math.max(height, lastHeight));
     work.run();
-    backdated = OptionalLong.empty();
+    backdated = outer;
   }
 
-  private long height() {
+  /**
+   * Says whether the ledger's money that is booked from now on may have moved in earlier blocks.
+   */
+  public void doubtDates(boolean doubt) {
+    inDoubt = doubt;
+  }
+
+  /** The block that is being booked. */
+  public long height() {
     return backdated.orElse(time.height());
   }
 
@@ -167,14 +187,26 @@ public final class Journal {
       long amount,
       String text,
       @Nullable Booking booking) {
+    lastHeight = height();
+    boolean orEarlier = inDoubt && kind.booksABlock();
     add(
         new Event(
-            last + 1, height(), kind, subject, channel, change, interest, amount, text, booking));
+            last + 1,
+            lastHeight,
+            kind,
+            subject,
+            channel,
+            change,
+            interest,
+            amount,
+            text,
+            booking,
+            orEarlier));
   }
 
   public void note(
       Event.Kind kind, Hash subject, long amount, String text, @Nullable Booking booking) {
-    add(new Event(last + 1, height(), kind, subject, Event.LEDGER, 0, 0, amount, text, booking));
+    money(kind, subject, Event.LEDGER, 0, 0, amount, text, booking);
   }
 
   public void noteCount() {

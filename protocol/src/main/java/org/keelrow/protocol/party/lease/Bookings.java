@@ -45,18 +45,23 @@ final class Bookings {
     c.journal.money(kind, lease.address, channel, change, interest, amount, text, booking);
   }
 
+  /** The lease keeps it from now on, since it may outlive its contract. */
+  static String referenceOf(LeaseContext c, LeaseState lease) {
+    String reference = lease.reference();
+    if (reference == null) {
+      ContractFacts contract = lease.isHub() ? null : c.port.contract(lease.terms.contract());
+      reference = contract == null ? "" : contract.reference();
+      lease.noteReference(reference);
+    }
+    return reference;
+  }
+
   private static Booking atAnEnd(
       LeaseContext c,
       Event.Kind kind,
       LeaseState lease,
       long amount,
       LeaseVersion.@Nullable Active term) {
-    String reference = lease.reference();
-    if (reference == null) {
-      ContractFacts contract = c.port.contract(lease.terms.contract());
-      reference = contract == null ? "" : contract.reference();
-      lease.noteReference(reference);
-    }
     // After a hand-off the stake comes back from the pot, and not from the proxy.
     boolean returnsStake =
         kind == Event.Kind.POT_PAID
@@ -65,7 +70,7 @@ final class Bookings {
     Placed placed = lease.isFirst() && kind == Event.Kind.PROXY_PAID ? lease.proxies.on(0) : null;
     return new Booking(
         lease.terms.contract(),
-        reference,
+        referenceOf(c, lease),
         lease.otherEnd(),
         returnsStake ? amount - lease.terms.stakes().of(lease.endSide()) : 0,
         placed == null ? 0 : placed.proxy().reserve(),

@@ -108,21 +108,31 @@ final class LeaseClaims {
     }
   }
 
-  /** What a stale close really paid depends on more than the payout, so that waits its turn. */
+  /** The lease's status may be later than the payout, which is of the block being booked. */
   static void book(LeaseContext c, LeaseState lease, Posting.Payout payout) {
     Verdict verdict = lease.verdict();
     if (verdict == null) {
       return;
     }
+    boolean ended = false;
     for (int hop : lease.hops()) {
-      if (payout.hasPaid(hop) && lease.proxy(hop) != null) {
-        ChannelFacts channel = c.channelOf(lease, hop);
-        if (channel.status().closed() && !channel.closedStale()) {
+      ChannelFacts channel = c.channelOf(lease, hop);
+      if (lease.proxy(hop) == null || !channel.status().closed()) {
+        continue;
+      }
+      boolean paid = payout.hasPaid(hop);
+      if (!channel.closedStale()) {
+        if (paid) {
           collect(c, lease, channel, hop, false);
         }
+      } else if (paid == requireNonNull(lease.status()).hasPaid(hop)
+          && channel.heardAt() <= c.journal.height()) {
+        WriteOffs.endProxy(c, lease, hop, verdict, paid);
+        ended |= lease.proxy(hop) == null;
       }
     }
-    if (payout.pot() && !lease.isHub() && !lease.isCollected()) {
+    boolean collects = verdict instanceof Verdict.HandedOff ? payout.pot() : ended;
+    if (collects && !lease.isHub() && !lease.isCollected()) {
       Pots.advance(c, lease, verdict, false);
     }
   }

@@ -25,6 +25,7 @@ final class LeaseContext extends MachineContext {
   final Agenda agenda = new Agenda();
   final UnseenStatuses unseen;
   final LeaseTotals totals;
+  final StaleProxies stale = new StaleProxies();
   final FastHandOffs fastHandOffs = new FastHandOffs();
   final PotClaims potClaims;
   final LeasePort port;
@@ -55,6 +56,12 @@ final class LeaseContext extends MachineContext {
   ContractFacts contractOf(LeaseState lease) {
 
     return requireNonNull(port.contract(lease.terms.contract()));
+  }
+
+  /** Brings the totals up to date with a lease. */
+  void recount(LeaseState lease) {
+    totals.update(lease, params);
+    stale.update(this, lease);
   }
 
   Removals removalsIn(int channel) {

@@ -3,8 +3,8 @@ package org.keelrow.protocol.party.lease;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
@@ -50,13 +50,8 @@ public final class LeaseMachine extends Machine<LeaseState> {
   /** Payouts that the ledger account shows already, and that the leases may not. */
   private final Queue<Posting.Payout> unbooked = new ArrayDeque<>(0);
 
-  /** Those of the last block, of the leases of which this party is an end. */
-  private List<Posting.Payout> payouts = new ArrayList<>();
-
-  /** The others of that block, until the party has a turn with a fresh view. */
-  private List<Posting.Payout> payoutsAsHub = new ArrayList<>();
-
   private Set<Hash> potsToCome = Set.of();
+  private Map<Hash, Long> lastPosted = Map.of();
 
   public LeaseMachine(MachineContext shared, Setup setup, LeasePort port) {
     this(new LeaseContext(shared, setup, port));
@@ -73,6 +68,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
     Repayments.onLoad(lease, c::removalsIn, c.params);
     c.breaches.check(address, lease);
     c.totals.add(lease, 1);
+    c.stale.update(c, lease);
     c.potClaims.queueIfOwn(c, lease.status());
     boolean atRest =
         !c.policy().lending().draining()
@@ -98,32 +94,20 @@ public final class LeaseMachine extends Machine<LeaseState> {
   /** Keeps a status for later, but no later than the next use of its lease. */
   public void onStatus(Status.Lease status) {
     c.unseen.add(status);
-    if (Posting.Payout.in(status) instanceof Posting.Payout payout) {
-      unbooked.add(payout);
-      List<Integer> path = status.accounts();
-      boolean isEnd = path.getFirst() == c.account || path.getLast() == c.account;
-      (isEnd ? payouts : payoutsAsHub).add(payout);
+    if (Posting.Payout.reaches(c.account, status)
+        || (status.verdict() != null && c.stale.has(status.address()))) {
+      unbooked.add(Posting.Payout.in(status));
     }
   }
 
   /**
-   * A party books a block's payouts before the next one, even if its view has been too stale for
-   * other work.
-   *
-   * @param inStep whether the channels and the account have taken that block
+   * A party books a block's payouts before the next one, however stale its view or busy its turns.
+   * The channels and the account must have taken that block.
    */
-  public void endBlock(boolean inStep) {
-    if (inStep) {
-      payouts.forEach(this::book);
-      payoutsAsHub.forEach(this::book);
+  public void bookPayouts() {
+    while (hasUnbookedPayouts()) {
+      book(unbooked.remove());
     }
-    payouts = payouts.isEmpty() ? payouts : new ArrayList<>();
-    leaveHubPayoutsToTurns();
-  }
-
-  /** A hub that can act books them as its turns allow, since its hand-offs must come first. */
-  public void leaveHubPayoutsToTurns() {
-    payoutsAsHub = payoutsAsHub.isEmpty() ? payoutsAsHub : new ArrayList<>();
   }
 
   /** Books what the ledger has paid out of a lease, unless that has been booked. */
@@ -132,6 +116,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
     if (lease != null) {
       LeaseClaims.takeStatus(c, payout.lease());
       LeaseClaims.book(c, lease, payout);
+      c.recount(lease);
     }
   }
 
@@ -225,6 +210,13 @@ public final class LeaseMachine extends Machine<LeaseState> {
   public void on(ChannelToLease event) {
     switch (event) {
       case ChannelToLease.LeasesDue e -> e.channel().forEachLease(this::wakeNow);
+      case ChannelToLease.ClosedStale e -> e.channel().forEachLease(this::square);
+      case ChannelToLease.ProxyOvertaken e -> {
+        LeaseState lease = c.leases.get(e.lease());
+        if (lease != null) {
+          WriteOffs.onOvertaken(c, lease, e.version());
+        }
+      }
       case ChannelToLease.ForLease e -> {
         catchUp(e.lease());
         LeaseState lease = c.leases.get(e.lease());
@@ -318,9 +310,15 @@ public final class LeaseMachine extends Machine<LeaseState> {
         && (status == null || status.potPaid() == null || potsToCome.contains(address));
   }
 
-  /** While missed blocks are booked, these leases may take their statuses ahead of their pots. */
-  public void awaitPots(Set<Hash> leases) {
-    potsToCome = leases;
+  /**
+   * For as long as missed blocks are booked.
+   *
+   * @param pots the leases that may take their statuses ahead of their pots
+   * @param lastPosted for each lease that has postings, the block of the last
+   */
+  public void awaitPostings(Set<Hash> pots, Map<Hash, Long> lastPosted) {
+    potsToCome = pots;
+    this.lastPosted = lastPosted;
   }
 
   public long feeReserve() {
@@ -343,7 +341,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
   }
 
   public LeaseFigures figures() {
-    return c.totals.figures();
+    return c.stale.takeFrom(c.totals.figures());
   }
 
   @Override
@@ -379,6 +377,22 @@ public final class LeaseMachine extends Machine<LeaseState> {
     }
   }
 
+  /** A lease with a later posting waits for that, since its status says what was yet to happen. */
+  private void square(Hash address) {
+    LeaseState lease = c.leases.get(address);
+    if (lease == null) {
+      return;
+    }
+    if (lastPosted.getOrDefault(address, 0L) <= c.journal.height()) {
+      LeaseClaims.takeStatus(c, address);
+      Status.Lease status = lease.status();
+      if (status != null) {
+        LeaseClaims.book(c, lease, Posting.Payout.in(status));
+      }
+    }
+    c.recount(lease);
+  }
+
   private LeaseState find(Hash address) {
     LeaseState lease = c.leases.get(address);
     if (lease == null) {
@@ -388,7 +402,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
   }
 
   private void beforeWrite(LeaseState lease) {
-    c.totals.update(lease, c.params);
+    c.recount(lease);
     if (lease.isDirty()) {
       Repayments.onWrite(c, lease);
     }

@@ -76,6 +76,7 @@ final class LeaseRecord {
       right = dated(right, in);
     }
     String reference = in.isDone() ? null : in.text(Command.Open.MAX_REFERENCE);
+    long firstOffered = in.isDone() ? 0 : in.count();
 
     OptionalInt declinedBy = decliner == 0 ? OptionalInt.empty() : OptionalInt.of(decliner - 1);
     LeaseState lease =
@@ -101,6 +102,7 @@ final class LeaseRecord {
             since,
             reason,
             reference);
+    lease.proxies.restoreFirstOffered(firstOffered);
     lease.restoreFirstVisit(firstVisit);
     lease.inFlight.counted = Exposure.of(lease, params);
     return lease;
@@ -148,6 +150,9 @@ final class LeaseRecord {
     }
     if (reference != null) {
       out.text(reference);
+      if (lease.proxies.firstOffered() > 0) {
+        out.count(lease.proxies.firstOffered());
+      }
     }
     return out.toBytes();
   }

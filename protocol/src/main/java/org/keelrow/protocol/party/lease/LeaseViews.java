@@ -12,6 +12,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.core.Margins;
+import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.party.seam.Removals;
 import org.keelrow.protocol.party.seam.SavedProxies;
@@ -26,16 +27,16 @@ public final class LeaseViews implements SavedProxies {
   private final Params params;
   private final Store store;
   private final Margins margins;
-  private final IntFunction<Removals> removals;
-  private final Int2ObjectMap<Removals> byChannel = new Int2ObjectOpenHashMap<>();
+  private final IntFunction<ChannelFacts> channels;
+  private final Int2ObjectMap<ChannelFacts> byChannel = new Int2ObjectOpenHashMap<>();
 
   /**
    * Reads from the store.
    *
-   * @param removals of the stored channel with an id
+   * @param channels gives the stored channel with an id
    */
-  public LeaseViews(int account, Params params, Store store, IntFunction<Removals> removals) {
-    this.removals = removals;
+  public LeaseViews(int account, Params params, Store store, IntFunction<ChannelFacts> channels) {
+    this.channels = channels;
     margins = new Margins(params);
     this.account = account;
     this.params = params;
@@ -88,7 +89,11 @@ public final class LeaseViews implements SavedProxies {
   }
 
   private Removals removalsOf(int channel) {
-    return byChannel.computeIfAbsent(channel, _ -> removals.apply(channel));
+    return channel(channel).removals();
+  }
+
+  private ChannelFacts channel(int id) {
+    return byChannel.computeIfAbsent(id, _ -> channels.apply(id));
   }
 
   private LeaseView view(LeaseState lease) {
@@ -96,10 +101,9 @@ public final class LeaseViews implements SavedProxies {
     long locked = 0;
     for (int hop : lease.hops()) {
       Proxy proxy = lease.proxy(hop);
-      if (proxy != null) {
-        locked +=
-            (verdict == null ? proxy.locks(lease.terms) : proxy.pays(lease.terms, hop, verdict))
-                .of(lease.sideOn(hop));
+      if (proxy != null
+          && !WriteOffs.hasComeBack(channel(lease.terms.channels().get(hop)), lease, hop)) {
+        locked += ProxyMoney.lockedIn(proxy, lease, hop, verdict);
       }
     }
     LeaseView.Stage stage = lease.inFlight.counted.stage();

@@ -16,6 +16,7 @@ final class Proxies extends Stored.Part {
   private @Nullable Placed left;
   private @Nullable Placed right;
   private List<Signature> removals;
+  private long firstOffered;
 
   /** The slots of the removed proxies that the lease's saved record still shows. */
   private transient OptionalInt unwrittenLeft = OptionalInt.empty();
@@ -36,6 +37,20 @@ final class Proxies extends Stored.Part {
   /** Neighbours' signatures on the removal of their proxies. */
   List<Signature> removals() {
     return removals;
+  }
+
+  /** The first version that this party signed to add its right proxy, if overtaken; or else 0. */
+  long firstOffered() {
+    return firstOffered;
+  }
+
+  void restoreFirstOffered(long version) {
+    firstOffered = version;
+  }
+
+  void offeredIn(long version) {
+    firstOffered = version;
+    save();
   }
 
   OptionalInt unwrittenSlot(int hop) {

@@ -3,8 +3,10 @@ package org.keelrow.protocol.party.lease;
 import static java.util.Objects.requireNonNull;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.message.Change;
@@ -36,6 +38,12 @@ final class ProxyMoney {
     Amounts locked = after.minus(before);
     return new Movement(
         left.pick(toLeft, -toLeft), Amounts.seenBy(left, locked.first(), locked.second()));
+  }
+
+  /** This party's money in a proxy, by the lease's verdict if it has one. */
+  static long lockedIn(Proxy proxy, LeaseState lease, int hop, @Nullable Verdict verdict) {
+    return (verdict == null ? proxy.locks(lease.terms) : proxy.pays(lease.terms, hop, verdict))
+        .of(lease.sideOn(hop));
   }
 
   static void onCounts(LeaseContext c, LeaseState lease, ChannelToLease.ProxyCounts counts) {
@@ -75,9 +83,9 @@ final class ProxyMoney {
     int channel = lease.terms.channels().get(hop);
     lease.proxies.paid(hop);
     lease.inFlight.recovered = OptionalLong.of(principal);
-    c.port.send(new LeaseToChannel.ProxyEnded(channel));
     c.port.send(new LeaseToChannel.WrittenOff(channel, missed));
     Bookings.money(c, Event.Kind.PROXY_PAID, lease, channel, 0, interest, principal, how);
+    c.port.send(new LeaseToChannel.ProxyEnded(channel));
   }
 
   private static void book(LeaseContext c, LeaseState lease, ChannelFacts channel, Change change) {

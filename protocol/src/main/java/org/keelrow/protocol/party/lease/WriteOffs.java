@@ -24,15 +24,15 @@ final class WriteOffs {
     Placed placed = requireNonNull(lease.proxies.on(hop));
     Side side = lease.sideOn(hop);
     Amounts pays = placed.proxy().pays(lease.terms, hop, verdict);
-    boolean over = channel.isSpent(c.height(), c.margins.window());
+    boolean over = channel.isSpent(c.journal.height(), c.margins.window());
     if (ledgerPaid) {
       if (over || channel.owed() == 0) {
         long missed = Math.min(channel.owed(), verdict.principalOn(lease.terms, hop).of(side));
 
         ProxyMoney.paid(c, lease, hop, verdict, missed);
       }
-    } else if (placed.addedIn() == Placed.UNKNOWN || placed.addedIn() > channel.status().shown()) {
-      if (over || !mayHaveStood(channel, placed, side)) {
+    } else if (mayLack(channel, placed)) {
+      if (over || !mayHaveStood(channel, lease, hop)) {
         // The stake came back in the free balance, and the interest never moved.
         long moved = placed.proxy().paid();
         long stake = lease.terms.stakes().of(side);
@@ -67,13 +67,41 @@ final class WriteOffs {
   }
 
   /**
+   * Whether the account has had, or its channel owes, what a proxy that is not ended yet will come
+   * to. If it may have stood, the channel's being empty shows that it holds nothing more.
+   */
+  static boolean hasComeBack(ChannelFacts channel, LeaseState lease, int hop) {
+    Status.Lease status = lease.status();
+    return channel.closedStale()
+        && ((status != null && status.hasPaid(hop))
+            || (mayLack(channel, requireNonNull(lease.proxies.on(hop)))
+                && (channel.isEmpty() || !mayHaveStood(channel, lease, hop))));
+  }
+
+  /** Notes the first version in which a neighbour could show the proxy, before any counted. */
+  static void onOvertaken(LeaseContext c, LeaseState lease, long version) {
+    if (lease.proxies.on(lease.position) == null && lease.proxies.firstOffered() == 0) {
+      Bookings.referenceOf(c, lease); // The record has that first.
+      lease.proxies.offeredIn(version);
+    }
+  }
+
+  private static boolean mayLack(ChannelFacts channel, Placed placed) {
+    return placed.addedIn() == Placed.UNKNOWN || placed.addedIn() > channel.status().shown();
+  }
+
+  /**
    * Whether the version that stood could have a proxy that was not seen to be added by then. The
    * left party may have added it in an earlier proposal, which was refused or crossed.
    */
-  private static boolean mayHaveStood(ChannelFacts channel, Placed placed, Side side) {
+  private static boolean mayHaveStood(ChannelFacts channel, LeaseState lease, int hop) {
     long stood = channel.status().shown();
+    long offered = lease.proxies.firstOffered();
+    boolean wasOffered =
+        (offered > 0 && offered <= stood && Side.proposerOf(stood) == channel.side())
+            || channel.mayHaveClosedAtOwnProposal();
     return stood > 0
-        && (placed.addedIn() == Placed.UNKNOWN
-            || (side == Side.FIRST && channel.mayHaveClosedAtOwnProposal()));
+        && (requireNonNull(lease.proxies.on(hop)).addedIn() == Placed.UNKNOWN
+            || (lease.sideOn(hop) == Side.FIRST && wasOffered));
   }
 }

@@ -64,11 +64,20 @@ public interface ChannelFacts {
   /** Whether it closed at an older version than the records show. */
   boolean closedStale();
 
-  /** Whether the version that stood may be one of this party's that was refused or crossed. */
+  /**
+   * Whether the version that stood may be one of this party's that was refused or crossed, and that
+   * its leases were not told of.
+   */
   boolean mayHaveClosedAtOwnProposal();
 
   /** What the closed channel has been too short to pay this party, and may yet pay. */
   long owed();
+
+  /** The last block that may have had a status of the closed channel; 0 if that is not noted. */
+  long heardAt();
+
+  /** Whether it is closed, and has neither money nor an unjudged pot. */
+  boolean isEmpty();
 
   /** Whether the closed channel is empty, and no pot can come back to it. */
   boolean isSpent(long height, int window);

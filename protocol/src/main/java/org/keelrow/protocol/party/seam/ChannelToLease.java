@@ -8,6 +8,9 @@ public sealed interface ChannelToLease {
   /** The channel is claimed or closed, or its party has begun to drain. All its leases are due. */
   record LeasesDue(ChannelFacts channel) implements ChannelToLease {}
 
+  /** The channel has closed at a stale version, or more is known of what it will pay. */
+  record ClosedStale(ChannelFacts channel) implements ChannelToLease {}
+
   sealed interface ForLease extends ChannelToLease {
     Hash lease();
   }
@@ -20,6 +23,9 @@ public sealed interface ChannelToLease {
 
   /** This party has accepted a version in which the neighbour removes the proxy. */
   record RemovalSigned(Hash lease) implements ForLease {}
+
+  /** This party signed a version that adds the proxy, and a higher one without it counts. */
+  record ProxyOvertaken(Hash lease, long version) implements ChannelToLease {}
 
   /** Rule 3: a version with this change counts. Only this event changes a lease's proxy. */
   record ProxyCounts(Hash lease, ChannelFacts channel, Change change, long version)
