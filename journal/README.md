@@ -364,3 +364,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [user-1](user-1.md): A renewed row forgot its cancelled terms.
 - [ask-1](ask-1.md): A request that was refused for reusing a mark's id happened on a later repeat.
 - [book-1](book-1.md): `ListMoney` left out a channel whose claim was in no block yet.
+- [disk-5](disk-5.md): A copy of a disk passed as stopped in good order, though it lacked confirmed payments.

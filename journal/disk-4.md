@@ -21,6 +21,5 @@ restart did, so a refused copy still fences one that runs elsewhere. The fault s
 
 **A lead beside it.** By reading, a disk that was copied after a start had noted its epoch still had the mark of a stop in good order. With the identity
 lost, such a copy would pass as the latest. A start now drops the mark first, unless it begins a new identity's log
-(`aDiskThatIsCopiedDuringAStartDoesNotPassAsStoppedInGoodOrder`). The cost is that a start that is cut short counts as a crash. Two cases are left, and
-neither was run: a copy made during the one start that changes the identity, and a slow copy that reads the mark before a start and the records after
-it. Writing the stop's epoch into the mark would end both.
+(`aDiskThatIsCopiedDuringAStartDoesNotPassAsStoppedInGoodOrder`). The cost is that a start that is cut short counts as a crash. That left the copies of
+[disk-5](disk-5.md).

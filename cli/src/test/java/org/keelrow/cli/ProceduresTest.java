@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractQuery;
@@ -90,6 +92,34 @@ class ProceduresTest extends OnAMachineTestBase {
     assertThat(keelrow("policy --as alice").done())
         .as("the policy of a node that says it is ready")
         .isEqualTo(confirmed);
+  }
+
+  /** The mark is read before the start of the run in which the records are, or after its stop. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSlowCopyOfADiskDoesNotPassAsStoppedInGoodOrder(boolean markFirst) throws Exception {
+    Home alice = Layout.write(blueprint(), folder).home("alice");
+    keelrow("up").done();
+    Path earlierDisk = swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(0, "ready");
+    Path copy = folder.resolve("copy");
+    Files.createDirectories(copy.resolve("records"));
+    try (var files = Files.newDirectoryStream(alice.data().resolve("records"))) {
+      for (Path file : files) {
+        Files.copy(file, copy.resolve(alice.data().relativize(file)));
+      }
+    }
+    keelrow("policy --trust bob --as alice").done();
+
+    Files.delete(alice.identityFile());
+    keelrow(commandsIn(keelrow("keys new-identity alice").done()).getFirst()).done();
+    keelrow("down").done();
+    Path lastDisk = Files.move(alice.data(), folder.resolve("last"));
+    String mark = "stopped-cleanly";
+    Files.copy((markFirst ? earlierDisk : lastDisk).resolve(mark), copy.resolve(mark));
+    Files.move(copy, alice.data());
+    keelrow("up").failed(4);
+    assertThat(PlainFiles.read(alice.log())).contains("is an old copy");
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.keelrow.keeper.client.Succession;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Transport;
 
@@ -116,6 +117,23 @@ class NodeStartTest {
       assertThat(new Succession(keepers::endpoints, old).hasRunElsewhere(next, Set.of())).isTrue();
       assertThat(new Succession(keepers::endpoints, disk).hasRunElsewhere(next, Set.of()))
           .isFalse();
+    }
+  }
+
+  @Test
+  void aDiskThatWasCopiedDuringAChangeOfIdentityIsOldThoughItKnowsTheLastEpoch() throws Exception {
+    MapCache copy = disk.copy();
+    run(keepers.otherNode, disk);
+    copy.noteEpoch(disk.lastEpoch());
+    Fingerprint lost = keepers.otherNode.fingerprint();
+    for (KeeperServer each : List.of(keepers.get(0), keepers.get(1))) {
+      Keepers.await(
+          "it is committed", () -> each.loop().call(() -> each.vault().seal(lost) != null));
+    }
+    keepers.stop(2);
+    try (Transport next = new Transport(keepers.node, null, 1)) {
+      assertThat(new Succession(keepers::endpoints, copy).hasRunElsewhere(next, Set.of(lost)))
+          .isTrue();
     }
   }
 

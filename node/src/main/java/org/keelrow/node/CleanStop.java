@@ -6,16 +6,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 
 /**
  * Whether a node's disk held all that the node had confirmed when it last stopped. After a crash it
- * may not, and only the identity that saved the rest can read that at the keepers.
+ * may not, and only the identity that saved the rest can read that at the keepers. The mark names
+ * where the log ended, since a copy of the disk can have it beside records of another time.
  */
 public record CleanStop(ProcessConfig config) {
-  private static final String FENCED = "fenced\n";
+  private static final String STOPPED = "stopped";
+  private static final String FENCED = "fenced";
 
   /** Throws unless the disk may begin a new log without a look at the keepers' copy. */
   public void requireOrWaived() {
@@ -33,18 +36,23 @@ public record CleanStop(ProcessConfig config) {
   }
 
   /** The disk must be synced. */
-  void note() {
-    PlainFiles.write(file(), new byte[0]);
+  void note(Position end) {
+    PlainFiles.write(file(), (STOPPED + at(end)).getBytes(US_ASCII));
   }
 
   /** The same, when another copy of the node has taken its place. */
-  void noteFenced() {
-    PlainFiles.write(file(), FENCED.getBytes(US_ASCII));
+  void noteFenced(Position end) {
+    PlainFiles.write(file(), (FENCED + at(end)).getBytes(US_ASCII));
+  }
+
+  /** Whether the mark was made for records whose log ends here. */
+  boolean wasAt(Position end) {
+    return mark().endsWith(at(end));
   }
 
   /** Whether its last run that opened the log ended because a newer copy had started. */
   public boolean wasFenced() {
-    return Files.exists(file()) && PlainFiles.read(file()).equals(FENCED);
+    return mark().startsWith(FENCED);
   }
 
   /** Comes before the node confirms anything. */
@@ -55,6 +63,14 @@ public record CleanStop(ProcessConfig config) {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot delete " + file(), e);
     }
+  }
+
+  private static String at(Position end) {
+    return " at " + end.epoch() + " " + end.seq() + "\n";
+  }
+
+  private String mark() {
+    return Files.exists(file()) ? PlainFiles.read(file()) : "";
   }
 
   private Path file() {

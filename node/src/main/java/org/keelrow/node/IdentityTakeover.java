@@ -17,7 +17,6 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
   void prepare() throws InterruptedException {
     files().recoverChange();
     if (!files().isChangingTo(transport.identity()) || succession.hasBegun(transport)) {
-      // A copy of the disk that has both the mark and this start's epoch would pass as the latest.
       new CleanStop(config).forget();
       return;
     }
@@ -36,18 +35,7 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
               + " folder, or the old identity as "
               + files().previous());
     } else if (!Files.exists(files().acceptLoss())) {
-      new CleanStop(config).requireOrWaived();
-      boolean ousted = files().isPreviousShunned() && new CleanStop(config).wasFenced();
-      if (!ousted && succession.hasRunElsewhere(transport, files().earlier())) {
-        throw new ConfigException(
-            config.data(),
-            "is an old copy: the keepers show that the node has run on another disk since. Restore"
-                + " that disk, or the old identity as "
-                + files().previous()
-                + ". To go on without the later records, and"
-                + " risk signing from old versions, create the file "
-                + files().acceptLoss());
-      }
+      requireLatestDisk();
     }
   }
 
@@ -57,6 +45,26 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
     if (files().isChangingTo(transport.identity())) {
       files().endChange();
     }
+  }
+
+  private void requireLatestDisk() throws InterruptedException {
+    CleanStop stop = new CleanStop(config);
+    stop.requireOrWaived();
+    if (!stop.wasAt(succession.cache().end())) {
+      throw oldCopy("its records are not those with which the node stopped");
+    }
+    boolean ousted = files().isPreviousShunned() && stop.wasFenced();
+    if (!ousted && succession.hasRunElsewhere(transport, files().earlier())) {
+      throw oldCopy("the keepers show that the node has run on another disk since");
+    }
+  }
+
+  private ConfigException oldCopy(String evidence) {
+    return new ConfigException(
+        config.data(),
+        ("is an old copy: %s. Restore its latest disk, or the old identity as %s. To go on without the later records, and"
+                + " risk signing from old versions, create the file %s")
+            .formatted(evidence, files().previous(), files().acceptLoss()));
   }
 
   private IdentityFiles files() {

@@ -325,7 +325,7 @@ public final class Node implements Host, AutoCloseable {
     store.close();
     if (was == State.LOADING || was == State.SERVING) {
       cache.sync();
-      new CleanStop(config).note();
+      new CleanStop(config).note(cache.end());
     }
     cache.close();
   }
@@ -427,7 +427,7 @@ public final class Node implements Host, AutoCloseable {
       if (was == State.LOADING || was == State.SERVING) {
         store.close();
         cache.sync();
-        new CleanStop(config).noteFenced();
+        new CleanStop(config).noteFenced(cache.end());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

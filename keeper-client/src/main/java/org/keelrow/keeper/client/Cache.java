@@ -3,6 +3,7 @@ package org.keelrow.keeper.client;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.protocol.store.Store;
 import org.keelrow.protocol.store.Write;
 
@@ -17,6 +18,12 @@ import org.keelrow.protocol.store.Write;
 public interface Cache extends Store {
   /** The last watermark stored, or null if there is none. */
   byte @Nullable [] watermark();
+
+  /** Where the watermark says that its log ends. */
+  default Position end() {
+    byte[] stored = watermark();
+    return stored == null ? Position.START : Watermark.positionIn(stored);
+  }
 
   /** Where a full copy may wait, on the same disk and as private as the records. */
   Path spareFile();

@@ -65,8 +65,8 @@ public record Succession(Supplier<List<Endpoint>> keepers, Cache cache) {
     Set<Fingerprint> identities = new HashSet<>(earlier);
     identities.add(at.node());
     for (Fingerprint old : identities) {
-      if (lastEpochOf(old, at.origin(), transport)
-          > Math.max(cache.lastEpoch(), at.position().epoch())) {
+      // A later epoch that the disk has noted is no excuse, since a copy can be made in mid-start.
+      if (lastEpochOf(old, at.origin(), transport) > at.position().epoch()) {
         return true;
       }
     }

@@ -31,6 +31,12 @@ record Watermark(
     return In.decode(stored, in -> read(node, in));
   }
 
+  static Position positionIn(byte[] stored) {
+    In in = new In(stored);
+    var _ = in.u8();
+    return Packet.readPosition(in);
+  }
+
   Watermark movedTo(Position next, long nextOrigin, StateDigest nextDigest) {
     return new Watermark(node, next, nextOrigin, nextDigest, false);
   }
