@@ -365,3 +365,5 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [ask-1](ask-1.md): A request that was refused for reusing a mark's id happened on a later repeat.
 - [book-1](book-1.md): `ListMoney` left out a channel whose claim was in no block yet.
 - [disk-5](disk-5.md): A copy of a disk passed as stopped in good order, though it lacked confirmed payments.
+- [core3-1](core3-1.md): An approval that had waited through a pause got an unwind signed for an end that had gone.
+- [core3-2](core3-2.md): An idle payee whose keepers' disks had failed still answered a ping.

@@ -99,6 +99,33 @@ class OptionsTest {
     scene.done(payment);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"settlement", "unwind"})
+  void anApprovalThatWaitedThroughAPauseGetsNothingSigned(String kind) {
+    Hash contract = scene.openForward(LIFE);
+    List<Message> grants = new ArrayList<>();
+    world.wires.gates.add(
+        letter -> {
+          boolean first = letter.message() instanceof ContractMessage.Grant && grants.isEmpty();
+          return !(first && grants.add(letter.message()));
+        });
+    scene.clients.ask(
+        ALICE,
+        kind.equals("unwind")
+            ? update(contract, new ForwardOperation.Unwind(5, PRICE))
+            : new Command.Settle(contract, 0L));
+    world.host(ALICE).feedFrozenUntil = world.clock.now() + 2L * WINDOW * Clock.BLOCK;
+    world.run(1);
+    world.host(BOB).kill();
+    world.run(WINDOW);
+    sendAsBob(grants.getFirst());
+    world.run(OPTION + 3 * WINDOW);
+    world.host(BOB).start();
+    world.run(WINDOW);
+    assertThat(phase(contract)).isNotEqualTo(ContractView.Phase.FROZEN);
+    scene.audit();
+  }
+
   @Test
   @ExpectedToFail("read-12: only a claim decides a signed step, and a claim freezes for good")
   void aContractGoesOnAfterAnHonestEndWasAwayAsAPaymentWasSigned() {

@@ -66,6 +66,17 @@ class UnsavedWaitsTest {
     scene.done(payment);
   }
 
+  /** Keepers whose disks have failed still seem well to a node that gives them nothing to write. */
+  @Test
+  void aPaymentToAnIdleEndThatDoesNotKnowThatItCannotSaveWaitsUnsigned() {
+    long stall = stall(BOB, MARGINS.optionWait() + 2 * WINDOW);
+    Clients.Request payment = scene.pay(ALICE, contract, 100);
+    world.run(stall - 1);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.LIVE);
+    assertThat(scene.view(ALICE, contract).pending()).isFalse();
+    scene.done(payment);
+  }
+
   @Test
   void aHubGivesANeighbourThatCameBackTimeToPay() {
     world.host(ALICE).kill();

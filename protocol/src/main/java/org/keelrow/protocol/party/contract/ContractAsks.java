@@ -344,11 +344,6 @@ final class ContractAsks {
             || c.rulesOf(contract).longestState(contract.terms.params())
                 <= ContractVersion.MAX_STATE,
         "its state could grow too long to take an unwind; open it as several smaller contracts");
-    Refusal.INVALID.unless(
-        contract.isOpened()
-            || c.rulesOf(contract).longestState(contract.terms.params())
-                <= ContractVersion.MAX_STATE,
-        "its state could grow too long to take an unwind; open it as several smaller contracts");
   }
 
   private static ContractState invite(ContractContext c, ContractMessage.Request request) {

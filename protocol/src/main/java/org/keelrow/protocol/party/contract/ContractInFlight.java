@@ -34,7 +34,7 @@ final class ContractInFlight {
   /** The last batch in which mail about it was read from the other end. */
   long heardIn;
 
-  /** While a payment waits for the other end to answer a ping, when to send the next. */
+  /** While a step waits for the other end to answer a ping, when to send the next. */
   OptionalLong nextPing = OptionalLong.empty();
 
   /** The earliest height at which the first end asks again for an operation that is due. */

@@ -3,7 +3,6 @@ package org.keelrow.protocol.party.contract;
 import java.util.OptionalLong;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.message.ContractMessage;
-import org.keelrow.protocol.rules.ContractRules;
 
 /**
  * Ends the option that the other end has on a version which only this end has signed. A signature
@@ -34,10 +33,10 @@ final class Unanswered {
   }
 
   /**
-   * Whether to sign nothing yet, because a payment is due to an end that may be away. Every other
-   * option is signed on that end's grant, so a payment is signed only in the batch in which that
-   * end is heard, and not on mail that may have waited through a pause. Unsigned, it can wait
-   * without a claim. One that was overtaken is signed again at once, or its wait would start anew.
+   * Whether to sign nothing yet, because an option is due to an end that may be away. It is signed
+   * only in the batch in which that end is heard, as by its grant, and not on mail that may have
+   * waited through a pause. Unsigned, it can wait without a claim. One that was overtaken is signed
+   * again at once, or its wait would start anew.
    */
   static boolean holdsBack(ContractContext c, ContractState contract) {
     long newFrom = c.mailIsNewFrom.getAsLong();
@@ -45,7 +44,8 @@ final class Unanswered {
     if ((mailIsNew && contract.inFlight.heardIn == c.batches.current())
         || contract.waits.signedAt().isPresent()
         || !contract.versions.pending().isEmpty()
-        || contract.inFlight.queue.values().stream().noneMatch(step -> isPayment(c, contract, step))
+        || contract.inFlight.queue.values().stream()
+            .noneMatch(step -> waitsToHear(c, contract, step))
         || ContractSteps.isMature(c, contract)) {
       contract.inFlight.nextPing = OptionalLong.empty();
       return false;
@@ -62,6 +62,11 @@ final class Unanswered {
 
   static void onPing(ContractContext c, ContractState contract, ContractMessage.Ping ping) {
     if (ping.wantsReply()) {
+      // Only a write shows that the keepers' disks could take an acceptance. The reply waits for
+      // it.
+      if (!c.batches.hasSavedSince(c.height() - 1)) {
+        c.contracts.write(contract);
+      }
       c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, false));
     }
     if (!contract.inFlight.queue.isEmpty()) {
@@ -76,8 +81,10 @@ final class Unanswered {
         && !Contracts.isAtMaturity(step);
   }
 
-  private static boolean isPayment(ContractContext c, ContractState contract, Step step) {
-    return step.kind() == Step.Kind.APPLY
-        && c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.PAYMENT;
+  /**
+   * A move is signed as its new lease arms, which the other end must have helped with just then.
+   */
+  private static boolean waitsToHear(ContractContext c, ContractState contract, Step step) {
+    return step.kind() != Step.Kind.MOVE && isAnOption(c, contract, step);
   }
 }

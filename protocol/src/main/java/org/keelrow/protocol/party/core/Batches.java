@@ -15,6 +15,9 @@ public final class Batches {
   private long current = 1;
   private long saved;
 
+  /** The height at which the newest saved batch was written. */
+  private long savedFrom = Long.MIN_VALUE;
+
   /** How many channels, changes to proxies and steps of contracts the batch has so far. */
   private int changes;
 
@@ -57,10 +60,15 @@ public final class Batches {
     return !unsaved.isEmpty() && unsaved.element().height < height;
   }
 
+  /** Whether one that was written at this height or later has been saved. */
+  public boolean hasSavedSince(long height) {
+    return savedFrom >= height;
+  }
+
   public void onSaved(long batch) {
     saved = batch;
     while (!unsaved.isEmpty() && isSaved(unsaved.element().batch)) {
-      unsaved.remove();
+      savedFrom = unsaved.remove().height;
     }
   }
 }
