@@ -367,3 +367,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [disk-5](disk-5.md): A copy of a disk passed as stopped in good order, though it lacked confirmed payments.
 - [core3-1](core3-1.md): An approval that had waited through a pause got an unwind signed for an end that had gone.
 - [core3-2](core3-2.md): An idle payee whose keepers' disks had failed still answered a ping.
+- [log-1](log-1.md): A hub that was late once had its money a few blocks after `back_by`.

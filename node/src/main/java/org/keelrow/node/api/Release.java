@@ -126,8 +126,11 @@ record Release(String waitingFor, long backBy) {
         + margins.patience();
   }
 
-  /** Alone, an end needs a hand-off's window and then a claim's. */
+  /**
+   * Alone, an end needs a hand-off's window and then a claim's. A restart just before can add one,
+   * and so can the pause between two tries.
+   */
   private static long aloneFrom(long height, Params params) {
-    return height + (Params.LONGEST_WINDOWS + 1L) * params.window();
+    return height + (Params.LONGEST_WINDOWS + 3L) * params.window();
   }
 }

@@ -67,9 +67,14 @@ final class Arrears {
 
   private static boolean isOverdue(LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
     Proxy proxy = lease.proxy(hop);
-    return proxy != null
-        && c.height() >= overdueFrom(c, lease, grounds)
-        && proxy.pays(lease.terms, hop, grounds).of(lease.sideOn(hop)) > 0;
+    if (proxy == null || proxy.pays(lease.terms, hop, grounds).of(lease.sideOn(hop)) <= 0) {
+      return false;
+    }
+    long from = overdueFrom(c, lease, grounds);
+    if (c.height() < from) {
+      lease.wakeBy(from);
+    }
+    return c.height() >= from;
   }
 
   private static long overdueFrom(LeaseContext c, LeaseState lease, Verdict grounds) {

@@ -149,7 +149,11 @@ public final class LeaseViews implements SavedProxies {
     return signed > 0 ? signed : lease.terms.armBy() + params.lease();
   }
 
-  /** At worst: the lease's verdict, then a silent neighbour, then a claim on its channel. */
+  /**
+   * At worst: the lease's verdict, then a silent neighbour. Then a window each for a restart just
+   * before that wait ends, the claim on the channel and the neighbour's turn to send the payout,
+   * and one to spare.
+   */
   private long backBy(LeaseState lease) {
     Status.Window window = lease.window();
     long decided =
@@ -169,6 +173,8 @@ public final class LeaseViews implements SavedProxies {
                 .filter(hop -> lease.proxy(hop) != null)
                 .anyMatch(hop -> Arrears.isOwedOnlyInterest(lease, hop, verdict));
     long wait = Math.max(margins.patience(), onlyInterest ? params.lease() : 0);
-    return decided + wait + ownClaim + 3L * params.window();
+    // A hub sends a refund's payout without waiting for its neighbour.
+    long turn = lease.isHub() && verdict instanceof Verdict.Voided ? 0 : params.window();
+    return decided + wait + ownClaim + turn + 3L * params.window();
   }
 }
