@@ -88,7 +88,7 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
   long expectedInTime(long mark) {
     Waits waits = terms.waits();
     long last = waits == null ? terms.cutOff() - 1 : waits.longStop() - waits.correction();
-    int reached = datesWithValues().findFirst().orElse(Integer.MIN_VALUE);
+    int reached = reached();
     return expected(
             newest(),
             all -> waits == null ? null : counted(all, waits, waits.longStop()),
@@ -105,6 +105,15 @@ record Pricing(ForwardTerms terms, Fixings fixings) {
 
   private long unpriced(long mark) {
     return terms.waits() == null ? mark : terms.price();
+  }
+
+  /** The latest date with a value. The first version also reads those in another unit, or none. */
+  private int reached() {
+    int inItsUnit = datesWithValues().findFirst().orElse(Integer.MIN_VALUE);
+    return terms.waits() != null
+        ? inItsUnit
+        : Math.max(
+            inItsUnit, fixings.latestDate(terms.publisher(), terms.index()).orElse(inItsUnit));
   }
 
   /** The latest first. */

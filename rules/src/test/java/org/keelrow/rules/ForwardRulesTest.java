@@ -61,6 +61,18 @@ class ForwardRulesTest {
   }
 
   @Test
+  void datesThatWerePassedOverAreNotFilledInWithALaterValueThatHasNoUnit() {
+    Blob terms = terms(Side.FIRST, 100, 2_000_00, 60_000_00).toBlob();
+    Blob state = RULES.start(terms);
+    post(0, 1, 2_000_00, 1);
+    fixings.add(new Status.Fixing(PUBLISHER, INDEX, DATES.all().getLast() + 1, 1, 1_500_00, 2));
+    fixings.reach(3);
+    assertThat(RULES.outcome(terms, state, fixings)).isZero();
+    assertThat(RULES.isFairGain(terms, state, -47_000_00, fixings, 100_000)).isFalse();
+    assertThat(RULES.timelyValue(terms, state, fixings)).isZero();
+  }
+
+  @Test
   void lossStopsAtTheCollateral() {
     ForwardTerms terms = terms(Side.FIRST, 5, 72_50L * LotUnit.TONNE.perLot(), 108_750_00);
     post(0, 1, 23_60L * LotUnit.TONNE.perLot(), 1);

@@ -2,6 +2,7 @@ package org.keelrow.protocol.chain;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.keelrow.protocol.rules.Fixings;
 
@@ -41,5 +42,10 @@ record DatedFixings(Fixings book, BlockTimes times, int blockMs) implements Fixi
   @Override
   public OptionalLong latest(int publisher, String index) {
     return book.latest(publisher, index);
+  }
+
+  @Override
+  public OptionalInt latestDate(int publisher, String index) {
+    return book.latestDate(publisher, index);
   }
 }

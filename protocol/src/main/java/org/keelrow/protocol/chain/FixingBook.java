@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -246,13 +247,20 @@ public final class FixingBook implements Fixings {
 
   @Override
   public OptionalLong latest(int publisher, String index) {
+    OptionalInt date = latestDate(publisher, index);
+    return date.isEmpty()
+        ? OptionalLong.empty()
+        : valueBefore(publisher, index, date.getAsInt(), Long.MAX_VALUE);
+  }
+
+  @Override
+  public OptionalInt latestDate(int publisher, String index) {
     for (int date : asSpelt.dates(publisher, index).descendingKeySet()) {
-      OptionalLong value = valueBefore(publisher, index, date, Long.MAX_VALUE);
-      if (value.isPresent()) {
-        return value;
+      if (valueBefore(publisher, index, date, Long.MAX_VALUE).isPresent()) {
+        return OptionalInt.of(date);
       }
     }
-    return OptionalLong.empty();
+    return OptionalInt.empty();
   }
 
   /** The accounts that have posted anything, in order. */

@@ -1,6 +1,7 @@
 package org.keelrow.protocol.rules;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /** Index values that publishers have posted on the ledger. Dates are days since 1970. */
@@ -45,4 +46,7 @@ public interface Fixings {
 
   /** The same for the latest date that has a value, at any height. */
   OptionalLong latest(int publisher, String index);
+
+  /** The date of {@link #latest}. */
+  OptionalInt latestDate(int publisher, String index);
 }
