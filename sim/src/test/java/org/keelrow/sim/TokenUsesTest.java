@@ -15,7 +15,9 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.TokenLimit;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
@@ -53,6 +55,18 @@ class TokenUsesTest {
     assertForbidden(rows("desk", 1));
     world.runUntil(LEASE, () -> world.height() > after + DAY + 1);
     scene.done(rows("desk", 100));
+  }
+
+  @Test
+  void aRerouteThatFailsGoesOnCountingForTheInterestOfItsLease() {
+    Hash contract = scene.open(8 * LEASE);
+    var reroute = new Command.Reroute(contract, Route.via(PATH));
+    Command limited = new Command.Limited(reroute, new TokenLimit("desk", STAKE, _ -> STAKE));
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Propose));
+    Clients.Request request = scene.clients.ask(ALICE, limited);
+    assertThat(world.runUntil(4 * LEASE, () -> request.outcome instanceof Reply.Failed)).isTrue();
+    scene.restart(ALICE);
+    assertThat(used("desk", world.height())).isBetween(1L, STAKE / 100);
   }
 
   private Clients.Request open(String token, long cents) {

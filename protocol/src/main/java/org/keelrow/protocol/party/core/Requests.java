@@ -239,7 +239,7 @@ public final class Requests {
     if (reply instanceof Reply.Failed failed) {
       remember(id, failed);
       // Only now is it sure that no signature on it can stand.
-      uses.giveBack(id);
+      uses.fail(id, time.height());
     }
     tell(new Awaited(id, Hash.ZERO), reply, alreadySaved);
   }

@@ -27,12 +27,16 @@ public final class TokenUses {
   private static final int MOST_DEALS = 50_000;
   private static final int MAX_TOKEN = 100;
 
-  private record Use(String token, long request, long height, long cents) {
+  /**
+   * @param sunk the part of the cents that it may cost even if it fails
+   */
+  private record Use(String token, long request, long height, long cents, long sunk) {
     static Use decode(byte[] key, byte[] value) {
       In id = new In(Records.id(key));
       In in = new In(value);
       Records.answer(in);
-      return new Use(id.text(MAX_TOKEN), id.i64(), in.count(), in.count());
+      return new Use(
+          id.text(MAX_TOKEN), id.i64(), in.count(), in.count(), in.isDone() ? 0 : in.count());
     }
   }
 
@@ -98,13 +102,36 @@ public final class TokenUses {
     Refusal.FORBIDDEN.unless(
         used.deals < MOST_DEALS, "a trading token makes at most 50,000 deals in 24 hours");
     deal.run();
-    hold(new Use(limit.token(), request, c.height(), cents));
-    byte[] value = Records.begin(null).count(c.height()).count(cents).toBytes();
-    outbox.write(new Write(key(account, limit.token(), request), value));
+    save(new Use(limit.token(), request, c.height(), cents, 0));
+  }
+
+  /** Notes that a request may now cost this much even if it fails. */
+  public void sink(long request, long cents) {
+    Use use = byRequest.get(request);
+    if (use != null && use.sunk < Math.min(cents, use.cents)) {
+      save(new Use(use.token, request, use.height, use.cents, Math.min(cents, use.cents)));
+    }
+  }
+
+  /** Only what a failed request has sunk goes on counting, and apart from any later try. */
+  void fail(long request, long height) {
+    Use use = byRequest.get(request);
+    giveBack(request);
+    if (use != null && use.sunk > 0) {
+      long id =
+          Requests.idOf("failed deal", out -> out.i64(request).count(use.height).count(height));
+      save(new Use(use.token, id, height, use.sunk, 0));
+    }
+  }
+
+  private void save(Use use) {
+    hold(use);
+    byte[] value = Records.begin(null).count(use.height).count(use.cents).count(use.sunk).toBytes();
+    outbox.write(new Write(key(account, use.token, use.request), value));
   }
 
   /** Stops counting a request. */
-  void giveBack(long request) {
+  private void giveBack(long request) {
     Use use = byRequest.remove(request);
     if (use != null) {
       add(use.token, -1, -use.cents);
@@ -113,7 +140,10 @@ public final class TokenUses {
   }
 
   private void hold(Use use) {
-    byRequest.put(use.request, use);
+    Use before = byRequest.put(use.request, use);
+    if (before != null) {
+      add(before.token, -1, -before.cents);
+    }
     add(use.token, 1, use.cents);
   }
 
