@@ -368,3 +368,10 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [core3-1](core3-1.md): An approval that had waited through a pause got an unwind signed for an end that had gone.
 - [core3-2](core3-2.md): An idle payee whose keepers' disks had failed still answered a ping.
 - [log-1](log-1.md): A hub that was late once had its money a few blocks after `back_by`.
+- [user-2](user-2.md): A change of trust that 0.5.0 had made was refused on its repeat.
+- [user-3](user-3.md): An import whose token ended was refused, though its rows were entered.
+- [user-4](user-4.md): A node that lacked a party's key said that its done transfer had failed.
+- [ask-2](ask-2.md): A long request id was refused once a part was added to it.
+- [ask-3](ask-3.md): A file could mark a strip and one of its months in either order.
+- [ask-4](ask-4.md): A token's failed re-route stopped counting, though its lease had earned interest.
+- [ask-5](ask-5.md): Trust settled a `forward.1` at later values that had no unit.

@@ -6,6 +6,9 @@ import org.keelrow.api.v1.ErrorCode;
 
 /** How an {@link ErrorCode} travels in a failed call: its message is {@code CODE: detail}. */
 public final class Errors {
+  /** Ends the detail of a call that the node gave up after it had begun a change. */
+  public static final String UNDECIDED = "; it may have taken effect";
+
   private Errors() {}
 
   public static Status toStatus(ErrorCode code, String detail) {

@@ -10,6 +10,9 @@ import org.keelrow.api.v1.Request;
  * Request ids that say when they were made, so that a repeat knows its age even in a new process.
  */
 public final class RequestIds {
+  /** The longest id that a node takes, in UTF-8. */
+  public static final int MAX_BYTES = 100;
+
   private static final Pattern DATED = Pattern.compile("t(\\d{13})-[0-9a-f-]{36}.*");
 
   private RequestIds() {}

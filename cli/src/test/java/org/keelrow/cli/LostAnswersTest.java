@@ -27,6 +27,9 @@ class LostAnswersTest {
   private HttpServer node;
   private String options;
 
+  /** If not empty, the detail of a NOT_READY that it gives in place of closing. */
+  private volatile String notReady = "";
+
   @BeforeEach
   void start() throws IOException {
     node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -38,6 +41,11 @@ class LostAnswersTest {
             if (call.getRequestURI().getPath().endsWith("/GetNode")) {
               call.getResponseHeaders().set("Connection", "close");
               call.sendResponseHeaders(200, -1);
+            } else if (!notReady.isEmpty()) {
+              call.getResponseHeaders().set("Content-Type", "application/json");
+              call.sendResponseHeaders(503, 0);
+              String error = "{\"code\": \"NOT_READY\", \"detail\": \"%s\"}".formatted(notReady);
+              call.getResponseBody().write(error.getBytes(UTF_8));
             } else {
               received.add(body);
             }
@@ -78,6 +86,15 @@ class LostAnswersTest {
         .contains("keelrow blotter list");
     assertThat(Outcome.of("blotter import --dry-run" + options + file).failed(4))
         .doesNotContain("may have happened");
+  }
+
+  @Test
+  void aChangeThatTheNodeGaveUpWaitingForIsPending() {
+    notReady = "the node is starting";
+    Outcome.of("blotter cancel" + options + "T1").failed(4);
+    notReady = "no answer came in time; it may have taken effect";
+    assertThat(Outcome.of("blotter cancel" + options + "T1").failed(3))
+        .contains("keelrow blotter list");
   }
 
   @Test

@@ -1,11 +1,12 @@
 package org.keelrow.cli.client;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,7 +165,7 @@ public final class BulkCommands {
             ? now
             : name -> now.apply(order.chooseId("contract " + name, () -> now.apply(name).getId()));
     List<Priced> prices = new ArrayList<>();
-    Set<String> listed = new HashSet<>();
+    SetMultimap<String, String> listed = HashMultimap.create();
     new SheetFile(file, List.of("contract", "price"), List.of("price"))
         .read(
             NOTHING,
@@ -174,7 +175,7 @@ public final class BulkCommands {
                   StripText.isStrip(contract) && !row.optional("month").isEmpty()
                       ? row.read("month", text -> monthOf(contract, text, forMarks))
                       : "";
-              row.read("contract", _ -> once(contract.getId() + month, listed));
+              row.read("contract", _ -> once(month, listed.get(contract.getId())));
               Forward.Unit unit = contract.getTerms().getForward().getUnit();
               long cents = row.cents("price", Dollars.unitsPerLot(unit));
               prices.add(
@@ -197,11 +198,16 @@ public final class BulkCommands {
     return named.toString();
   }
 
-  private static String once(String key, Set<String> listed) {
-    if (!listed.add(key)) {
+  /** Rows are sent together, so two that overlap could take effect in either order. */
+  private static String once(String month, Set<String> listed) {
+    if (listed.contains(month)) {
       throw new SheetException("is in an earlier row too");
+    } else if (month.isEmpty() ? !listed.isEmpty() : listed.contains("")) {
+      throw new SheetException(
+          "is in an earlier row too; mark a strip whole or by month, not both");
     }
-    return key;
+    listed.add(month);
+    return month;
   }
 
   private static Contract forward(List<Contract> found) {

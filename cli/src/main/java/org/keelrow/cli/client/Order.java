@@ -1,5 +1,6 @@
 package org.keelrow.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.grpc.StatusRuntimeException;
@@ -33,6 +34,10 @@ public final class Order {
   private static final int AT_ONCE = 32;
   private static final Duration LEAST_WAIT = Duration.ofMillis(100);
 
+  private static final String ASK_WITH_OPTIONS =
+      "To hear how it ended, ask under the same id with the options that it left out, and with"
+          + " numbers in place of names.";
+
   @Mixin private Session session;
 
   @Option(
@@ -58,8 +63,8 @@ public final class Order {
   private boolean newId;
   private @Nullable FirstChoices choices;
 
-  /** Whether the request holds a number or an id that was not typed. */
-  private boolean guessed;
+  /** What to do if an earlier run may have sent another form of the request. Empty if none can. */
+  private String ifOtherForm = "";
 
   /** Whether its requests' ids come from the state, so that the node cannot be asked about them. */
   private boolean inParts;
@@ -89,15 +94,21 @@ public final class Order {
     resume();
   }
 
+  /** The same for a request that release 0.5.0 worked out from the state that it found. */
+  void resumeOtherForm(String advice) {
+    ifOtherForm = advice;
+    resume();
+  }
+
   /** The contract or lease that a name stood for in the first run under this id. */
   String chooseId(String name, Supplier<String> now) {
-    guessed = true;
+    ifOtherForm = ASK_WITH_OPTIONS;
     return choices().choose(name, () -> Hash.parse(now.get())).toString();
   }
 
   /** The number that the first run under this id worked out. See {@link FirstChoices#choose}. */
   long choose(String name, LongSupplier now) {
-    guessed = true;
+    ifOtherForm = ASK_WITH_OPTIONS;
     return choices().choose(name, () -> new Hash(now.getAsLong(), 0, 0, 0)).w0();
   }
 
@@ -258,7 +269,20 @@ public final class Order {
           "Another run under this request id is ahead of this one. To hear how it ends, run the"
               + " same command again.");
     }
-    return request.setParty(session.party()).setRequestId(id() + part).build();
+    return request.setParty(session.party()).setRequestId(idOf(part)).build();
+  }
+
+  /** If the part would make a good id too long, a digest stands for both. */
+  private String idOf(String part) {
+    String whole = id() + part;
+    if (fits(whole) || !fits(id())) {
+      return whole;
+    }
+    return "part/" + Hash.of(whole.getBytes(UTF_8));
+  }
+
+  private static boolean fits(String id) {
+    return id.getBytes(UTF_8).length <= RequestIds.MAX_BYTES;
   }
 
   private String id() {
@@ -285,13 +309,13 @@ public final class Order {
 
   private Failure failureOf(Result result) {
     if (result.getCode() == ErrorCode.REQUEST_REUSED
-        && guessed
+        && !ifOtherForm.isEmpty()
         && (choices().earlier() == Earlier.UNKNOWN || (inParts && !newId))) {
       return new Failure(
           Exit.PENDING,
           "This request id has been used (REQUEST_REUSED), perhaps by this command, but the node has"
-              + " not kept what that run chose. To hear how it ended, ask under the same id with the"
-              + " options that it left out, and with numbers in place of names.");
+              + " not kept what that run chose. "
+              + ifOtherForm);
     }
     return Problems.of(result.getCode(), result.getDetail());
   }

@@ -153,6 +153,10 @@ public final class PolicyCommand implements Runnable {
     Session session = order.session();
     Times times = session.times();
     PartyPolicy change = change(times);
+    if (change.hasTrust() || change.hasCap() || change.hasUncap()) {
+      order.resumeOtherForm(
+          "Asking again will not tell, but 'keelrow policy' shows what is in force.");
+    }
     if (!change.equals(PartyPolicy.getDefaultInstance())) {
       order.send(Request.newBuilder().setSetPolicy(change), _ -> "Saved.");
       if (session.json()) {

@@ -140,7 +140,10 @@ public final class Session {
       return answer;
     } catch (StatusRuntimeException failure) {
       ErrorCode code = Errors.codeOf(failure);
-      boolean unknown = code == ErrorCode.UNREACHABLE || code == ErrorCode.INTERNAL;
+      boolean unknown =
+          code == ErrorCode.UNREACHABLE
+              || code == ErrorCode.INTERNAL
+              || Errors.detailOf(failure).endsWith(Errors.UNDECIDED);
       if (!unknown || failure.getCause() instanceof ConnectException) {
         screen.effects().answered();
       }

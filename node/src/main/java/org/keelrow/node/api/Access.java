@@ -1,10 +1,12 @@
 package org.keelrow.node.api;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.Host;
+import org.keelrow.protocol.store.Records;
 
 /** Decides which party a request is for, and whether its token may do that. */
 record Access(Host host, Names names) {
@@ -17,6 +19,13 @@ record Access(Host host, Names names) {
       Inputs.require(
           !named.isEmpty() || !caller.isNodeWide() || host.accounts().isEmpty(),
           "this node hosts several parties, so name one");
+      List<Integer> stored = Records.accounts(host.store());
+      if (account == null ? named.isEmpty() && !stored.isEmpty() : stored.contains(account)) {
+        // Only the party can say what became of a request that it may have taken.
+        throw new ApiError(
+            ErrorCode.NOT_READY,
+            "this node has the party's records, but no key that it can use for them");
+      }
       throw new ApiError(
           ErrorCode.NOT_FOUND,
           host.accounts().isEmpty()

@@ -4,6 +4,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.protocol.codec.Malformed;
@@ -52,6 +53,18 @@ final class ApiError extends RuntimeException {
         yield new ApiError(ErrorCode.INTERNAL, "the node's log has the cause");
       }
     };
+  }
+
+  /** Runs a change that a busy node may give up part of the way, and says so if it does. */
+  static <T> T changing(Supplier<T> change) {
+    try {
+      return change.get();
+    } catch (RuntimeException failure) {
+      ApiError error = of(failure);
+      throw Errors.isTransient(error.code)
+          ? new ApiError(error.code, error.detail + Errors.UNDECIDED)
+          : error;
+    }
   }
 
   static ErrorCode codeOf(Refusal refusal) {

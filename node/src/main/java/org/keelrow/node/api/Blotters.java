@@ -62,7 +62,8 @@ final class Blotters implements AutoCloseable {
     audit.requireRoom(caller);
     imports.acquireUninterruptibly();
     try {
-      return of(account).upload(upload, change -> admit(caller, account, change));
+      return ApiError.changing(
+          () -> of(account).upload(upload, change -> admit(caller, account, change)));
     } finally {
       imports.release();
     }
@@ -70,13 +71,15 @@ final class Blotters implements AutoCloseable {
 
   BlotterRow cancel(Caller caller, int account, String tradeId) {
     audit.requireRoom(caller);
-    BlotterRow row = of(account).cancel(tradeId);
+    BlotterRow row = ApiError.changing(() -> of(account).cancel(tradeId));
     audit.done(caller, entry(account, "cancel_blotter_row").setDetail(tradeId));
     return row;
   }
 
   /** A row opens with no more approval, so it counts against a trading token's limit at once. */
   private void admit(Caller caller, int account, TradeImport change) {
+    // The import may have waited for others, and this is its last moment to be refused.
+    caller.requireValid();
     long atRisk = 0;
     if (TradingLimits.applyTo(caller)) {
       var count = new Command.CountOpens(TradingLimits.of(host, caller), change.riskAtRate());

@@ -16,12 +16,14 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
+import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.Terms;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.chain.Profile;
 import org.keelrow.protocol.chain.Status;
@@ -37,10 +39,10 @@ import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.ForwardRules;
+import org.keelrow.rules.StandardRules;
 
 /** Gives requests to their parties, and words the replies as results. */
 final class Commands {
-  private static final int MAX_REQUEST_ID = 100;
   private static final int QUOTES_A_PARTY = 4096;
   private static final int COMMAND_BYTES = 512;
   private static final int DEFAULT_WAIT_MS = 30_000;
@@ -116,6 +118,13 @@ final class Commands {
   }
 
   private Accepted accept(Caller caller, Request request, IntFunction<Command> reader) {
+    Terms terms = request.getOpen().getTerms();
+    if (terms.hasRaw()
+        && !StandardRules.BOOK.has(terms.getRaw().getRules())
+        && isKnown(caller, request)) {
+      throw new ApiError(
+          ErrorCode.NOT_READY, "this id is in use, and the node lacks the jar with those rules");
+    }
     try {
       return check(caller, request, reader);
     } catch (ApiError refused) {
@@ -165,7 +174,7 @@ final class Commands {
 
   static String requestId(String given) {
     Inputs.require(!given.isEmpty(), "request_id is required, so that a retry is safe");
-    return Inputs.text("request_id", given, MAX_REQUEST_ID);
+    return Inputs.text("request_id", given, RequestIds.MAX_BYTES);
   }
 
   /** A change of policy or listing is known by what was asked, whatever comes of it. */

@@ -284,12 +284,18 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void importBlotter(BlotterUpload upload, StreamObserver<BlotterReceipt> out) {
-    answer(out, caller -> blotters.upload(caller, trader(caller, upload.getParty()), upload));
+    Function<Caller, BlotterReceipt> work =
+        caller -> blotters.upload(caller, trader(caller, upload.getParty()), upload);
+    if (upload.getDryRun()) {
+      answer(out, work);
+    } else {
+      change(out, work);
+    }
   }
 
   @Override
   public void cancelBlotterRow(BlotterRowId row, StreamObserver<BlotterRow> out) {
-    answer(
+    change(
         out, caller -> blotters.cancel(caller, trader(caller, row.getParty()), row.getTradeId()));
   }
 
@@ -325,7 +331,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void createToken(AccessToken wanted, StreamObserver<AccessToken> out) {
-    answer(out, caller -> tokens.create(caller, wanted));
+    change(out, caller -> tokens.create(caller, wanted));
   }
 
   @Override
@@ -335,12 +341,12 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void updateToken(AccessToken change, StreamObserver<AccessToken> out) {
-    answer(out, caller -> tokens.update(caller, change));
+    change(out, caller -> tokens.update(caller, change));
   }
 
   @Override
   public void revokeToken(TokenId token, StreamObserver<AccessToken> out) {
-    answer(out, caller -> tokens.revoke(caller, token.getId()));
+    change(out, caller -> tokens.revoke(caller, token.getId()));
   }
 
   @Override
@@ -389,18 +395,28 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
     respond(out, call -> call.answerInTurn(() -> work.apply(call.caller())));
   }
 
+  /** A change that has been made is answered, even if its token has ended since. */
+  private static <T extends MessageLite> void change(
+      StreamObserver<T> out, Function<Caller, T> work) {
+    start(out, call -> call.answerInTurn(() -> work.apply(call.caller())));
+  }
+
   /** For work that takes its own turn, or that only waits and has a small answer. */
   private static <T> void respond(StreamObserver<T> out, Function<ApiCall, T> work) {
+    start(
+        out,
+        call -> {
+          T answer = work.apply(call);
+          call.caller().requireValid();
+          return answer;
+        });
+  }
+
+  private static <T> void start(StreamObserver<T> out, Function<ApiCall, T> work) {
     ApiCall call = ApiCall.current();
     // With a handler, answering a call that the client has dropped is no error.
     ((ServerCallStreamObserver<T>) out).setOnCancelHandler(() -> {});
-    call.start(
-        () -> {
-          T answer = work.apply(call);
-          call.caller().requireValid();
-          finish(out, answer);
-        },
-        error -> fail(out, error));
+    call.start(() -> finish(out, work.apply(call)), error -> fail(out, error));
   }
 
   private static <T> void finish(StreamObserver<T> out, T answer) {

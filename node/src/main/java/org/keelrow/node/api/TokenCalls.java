@@ -26,12 +26,14 @@ record TokenCalls(Access access, Tokens tokens, TokenRecords records, Audit audi
 
   AccessToken update(Caller operator, AccessToken change) {
     operator.require(Role.OPERATOR);
-    return recorded(operator, "update_token", withUse(records.update(change)));
+    access.requireServing();
+    return recorded(
+        operator, "update_token", withUse(ApiError.changing(() -> records.update(change))));
   }
 
   AccessToken revoke(Caller operator, String id) {
     operator.require(Role.OPERATOR);
-    return recorded(operator, "revoke_token", records.revoke(id));
+    return recorded(operator, "revoke_token", ApiError.changing(() -> records.revoke(id)));
   }
 
   TokenList list(Caller operator, TokenQuery query) {

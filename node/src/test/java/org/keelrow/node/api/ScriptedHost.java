@@ -63,6 +63,9 @@ final class ScriptedHost implements Host {
   volatile List<Event> events = List.of();
   volatile Archive archive = Archive.NONE;
 
+  /** The keys of its other records, in order. Their values are empty. */
+  volatile List<byte[]> keys = List.of();
+
   /** Returns null to leave a command unanswered. */
   volatile Function<Command, @Nullable Reply> script = this::agree;
 
@@ -211,7 +214,7 @@ final class ScriptedHost implements Host {
 
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return null;
+        return keys.stream().anyMatch(one -> Arrays.equals(one, key)) ? new byte[0] : null;
       }
 
       @Override
@@ -219,6 +222,11 @@ final class ScriptedHost implements Host {
         byte[] key = Records.key(ALICE, Records.Kind.EVENTS, lastEvent(ALICE));
         if (Arrays.equals(prefix, Records.prefix(ALICE, Records.Kind.EVENTS))) {
           var _ = visitor.test(key, Records.begin(null).list(events).toBytes());
+        } else if (prefix.length == 0) {
+          var _ =
+              keys.stream()
+                  .filter(one -> Arrays.compareUnsigned(one, from) >= 0)
+                  .allMatch(one -> visitor.test(one, new byte[0]));
         }
       }
     };
