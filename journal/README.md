@@ -375,3 +375,6 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [ask-3](ask-3.md): A file could mark a strip and one of its months in either order.
 - [ask-4](ask-4.md): A token's failed re-route stopped counting, though its lease had earned interest.
 - [ask-5](ask-5.md): Trust settled a `forward.1` at later values that had no unit.
+- [core3-3](core3-3.md): An end had the event of a step that had failed.
+- [core3-4](core3-4.md): A blotter's trade did not open after one failed try.
+- [core3-5](core3-5.md): A hub counted on a neighbour that could not save.

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Directory;
@@ -178,10 +179,16 @@ final class BareParties {
       to.party.onMessage(account, message);
       messages++;
     }
-    for (Effects.Answered answered : effects.confirmations()) {
-      done += answered.reply() instanceof Reply.Done ? 1 : 0;
-    }
+    done += stepsDone(effects);
     return effects;
+  }
+
+  /** How many steps of contracts a flush confirms, at once or when it is saved. */
+  static int stepsDone(Effects effects) {
+    return (int)
+        Stream.concat(effects.confirmations().stream(), effects.replies().stream())
+            .filter(one -> one.reply() instanceof Reply.Done done && done.version() != null)
+            .count();
   }
 
   private Member start(int account, Disk disk, @Nullable List<Posting> missed) {

@@ -52,8 +52,8 @@ class ContractRecordsTest {
     written.clear();
     run("pay", new Command.Update(contract, new BalancePayment(5).toBlob()));
 
-    assertThat(kindsWrittenBy(0)).containsExactly(Kind.CONTRACT, Kind.CONTRACT);
-    assertThat(kindsWrittenBy(1)).containsExactly(Kind.CONTRACT);
+    assertThat(kindsWrittenBy(0)).containsExactly(Kind.CONTRACT, Kind.CONTRACT, Kind.CONTRACT);
+    assertThat(kindsWrittenBy(1)).containsExactly(Kind.CONTRACT, Kind.CONTRACT);
     assertThat(written)
         .filteredOn(write -> RecordCodecs.kindOf(write.key()) == Kind.CONTRACT)
         .extracting(write -> requireNonNull(write.value()))

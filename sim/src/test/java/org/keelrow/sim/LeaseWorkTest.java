@@ -45,9 +45,9 @@ class LeaseWorkTest {
     open("open", 100_00, Route.via(HUBS));
     network.run();
 
-    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 14, "writes", 43));
+    assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 14, "writes", 45));
     assertThat(work.get("bytes")).isLessThan(11_800);
-    assertThat(network.confirmedAfter()).isEqualTo(21);
+    assertThat(network.confirmedAfter()).isEqualTo(22);
   }
 
   @Test

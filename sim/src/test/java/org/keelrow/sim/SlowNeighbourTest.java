@@ -32,7 +32,7 @@ class SlowNeighbourTest {
     open(1, List.of(FAST, SLOW));
     boolean confirmed = false;
     for (int i = 0; i < 10; i++) {
-      confirmed |= !parties.flush(0).confirmations().isEmpty();
+      confirmed |= BareParties.stepsDone(parties.flush(0)) > 0;
       parties.flush(1);
       parties.flush(FAST);
     }

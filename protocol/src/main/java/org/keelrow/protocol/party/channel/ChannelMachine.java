@@ -190,6 +190,10 @@ public final class ChannelMachine {
           ChannelFunds.onSignature(c, channel, m.withdrawal(), m.signature());
       case ChannelMessage.Ping m -> {
         if (m.wantsReply()) {
+          // A hub counts on whoever answers to repay it, which takes a save.
+          if (c.batches.needsAWriteToShowItSaves(c.height())) {
+            c.channels.write(channel);
+          }
           c.outbox.send(from, new ChannelMessage.Ping(channel.id(), false));
         }
       }

@@ -104,15 +104,23 @@ final class ContractClaims {
       contract.adopt(stood);
       ContractOutcomes.completed(c, contract, before, signed.changes());
     }
+    boolean neverOpened = !contract.isOpened() || contract.untold.opensAfter(stood.number());
+    StepEvents.tell(c, contract);
     for (ContractState.Overtaken overtaken : contract.overtaken()) {
       if (overtaken.proposal().version().equals(stood)) {
         ContractOutcomes.stood(c, contract, overtaken.proposal());
+        StepEvents.of(c, contract, stood, overtaken.proposal().changes(), neverOpened)
+            .forEach(event -> StepEvents.note(c, contract, event));
       }
+    }
+    Reply.Failed frozen = new Reply.Failed(Refusal.DISPUTED, "the contract is frozen");
+    if (neverOpened && contract.isOpened() && stood.lease().isZero()) {
+      contract.fail(frozen);
+      c.book(Event.Kind.CONTRACT_FAILED, contract, 0, frozen.code() + ": " + frozen.detail());
     }
     takeStakes(c, contract, stood);
     contract.dropProposals();
-    ContractOutcomes.dropAll(
-        c, contract, new Reply.Failed(Refusal.DISPUTED, "the contract is frozen"));
+    ContractOutcomes.dropAll(c, contract, frozen);
     handOff(c, contract, stood);
   }
 

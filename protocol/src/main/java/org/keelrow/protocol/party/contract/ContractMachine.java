@@ -54,6 +54,7 @@ public final class ContractMachine extends Machine<ContractState> {
     c.totals.add(contract, 1);
     boolean atRest =
         contract.versions.pending().isEmpty()
+            && contract.untold.all().isEmpty()
             && (contract.phase().endedAt().isPresent()
                 || (contract.isLive()
                     && contract.funding.leases().size() == 1

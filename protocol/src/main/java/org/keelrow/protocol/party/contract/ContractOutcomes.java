@@ -8,7 +8,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Ask;
-import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
@@ -39,6 +38,7 @@ final class ContractOutcomes {
         c.port.send(new ContractToLease.Replaced(before.lease()));
       }
     }
+    contract.untold.add(StepEvents.of(c, contract, version, steps, before.lease().isZero()));
     for (Step step : steps) {
       record(c, contract, before, step);
     }
@@ -119,6 +119,7 @@ final class ContractOutcomes {
   /** Rule 3, for the replies that wait. */
   static void confirm(ContractContext c, ContractState contract) {
     contract.forgetOvertaken(c.batches);
+    StepEvents.tell(c, contract);
     Iterator<ContractInFlight.Unconfirmed> all = contract.inFlight.unconfirmed.iterator();
     while (all.hasNext()) {
       ContractInFlight.Unconfirmed next = all.next();
@@ -131,7 +132,8 @@ final class ContractOutcomes {
       } else if (next.mark()) {
         c.requests.resolveMark(next.id(), contract.address, reply, reply instanceof Reply.Done);
       } else {
-        c.requests.resolve(next.id(), reply, reply instanceof Reply.Done);
+        // It waits for this batch, which has the step's event.
+        c.requests.resolve(next.id(), reply);
       }
       all.remove();
     }
@@ -183,22 +185,8 @@ final class ContractOutcomes {
     if (Side.proposerOf(version.number()) == contract.side) {
       contract.waits.optionEnded();
     }
-    switch (step.kind()) {
-      case APPLY ->
-          c.journal.note(Event.Kind.CONTRACT_UPDATED, contract.address, version.number(), "");
-      case MOVE -> {
-        if (open) {
-          c.book(Event.Kind.CONTRACT_OPENED, contract, version.number(), "");
-        } else {
-          c.journal.note(Event.Kind.CONTRACT_MOVED, contract.address, version.number(), "");
-        }
-      }
-      case SETTLE ->
-          noteSettled(
-              c,
-              contract,
-              asked ? ContractView.BY_AGREEMENT : "settled at maturity",
-              version.gain());
+    if (step.kind() == Step.Kind.SETTLE) {
+      contract.explain(StepEvents.howSettled(step, asked));
     }
     if (!version.settled()) {
       Resizes.onStep(c, contract, before, step);

@@ -168,6 +168,8 @@ public final class ContractRecord {
     recent = in.isDone() ? recent : RecentSteps.readMarks(in, recent);
     long agedSince = in.isDone() ? 0 : in.count();
     long openUntilMs = in.isDone() ? 0 : in.count();
+    List<UntoldSteps.Untold> untold =
+        in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, ContractRecord::readUntold);
 
     ContractState contract =
         new ContractState(
@@ -181,6 +183,7 @@ public final class ContractRecord {
             new Routing(stays, candidate, declinedBy, attempts, price, pricedAt),
             resize,
             new Waits(since, signedAt, settlingSince, partsPassed),
+            new UntoldSteps(untold),
             phase,
             Dispute.of(status, claimedHere),
             overtaken,
@@ -228,6 +231,12 @@ public final class ContractRecord {
     out.choice(resize.need()).count(resize.failures()).count(resize.notBefore());
     contract.recent.writeMarks(out);
     out.count(contract.recent.agedSince()).count(contract.asks.openUntilMs());
+    if (!contract.untold.all().isEmpty()) {
+      out.count(contract.untold.all().size());
+      for (UntoldSteps.Untold one : contract.untold.all()) {
+        out.count(one.version()).choice(one.kind()).signed(one.amount()).text(one.text());
+      }
+    }
     return out.toBytes();
   }
 
@@ -262,6 +271,11 @@ public final class ContractRecord {
       out.choice(failed.code());
     }
     out.count(Heights.stored(phase.endedAt()));
+  }
+
+  private static UntoldSteps.Untold readUntold(In in) {
+    return new UntoldSteps.Untold(
+        0, in.count(), in.choice(Event.Kind.values()), in.signed(), in.text(Event.MAX_TEXT));
   }
 
   /** Whatever is read is saved, so the batch that overtook it counts. */

@@ -47,6 +47,7 @@ final class ContractState extends Stored {
   final Routing routing;
   final Resize resize;
   final Waits waits;
+  final UntoldSteps untold;
   final ContractInFlight inFlight = new ContractInFlight();
 
   private Phase phase;
@@ -69,6 +70,7 @@ final class ContractState extends Stored {
       Routing routing,
       Resize resize,
       Waits waits,
+      UntoldSteps untold,
       Phase phase,
       Dispute dispute,
       List<Overtaken> overtaken,
@@ -85,6 +87,7 @@ final class ContractState extends Stored {
     this.routing = own(routing);
     this.resize = own(resize);
     this.waits = own(waits);
+    this.untold = own(untold);
     this.phase = phase;
     this.dispute = dispute;
     this.overtaken = List.copyOf(overtaken);
@@ -107,6 +110,7 @@ final class ContractState extends Stored {
         new Routing(stays, null, List.of(), 0, null, never),
         new Resize(Resize.Need.NONE, 0, 0),
         new Waits(0, never, never, 0),
+        new UntoldSteps(List.of()),
         Phase.Opening.NOW,
         Dispute.None.NOW,
         List.of(),
@@ -277,7 +281,7 @@ final class ContractState extends Stored {
 
   /** The open will not be carried out. */
   void fail(Reply.Failed why) {
-    require(!isOpened(), "only an open fails");
+    require(!isOpened() || standing().lease().isZero(), "only an open fails");
     phase = new Phase.Failed(why.code(), phase.endedAt());
     reason = why.detail();
     changed();

@@ -64,7 +64,7 @@ final class Unanswered {
     if (ping.wantsReply()) {
       // Only a write shows that the keepers' disks could take an acceptance. The reply waits for
       // it.
-      if (!c.batches.hasSavedSince(c.height() - 1)) {
+      if (c.batches.needsAWriteToShowItSaves(c.height())) {
         c.contracts.write(contract);
       }
       c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, false));

@@ -60,9 +60,9 @@ public final class Batches {
     return !unsaved.isEmpty() && unsaved.element().height < height;
   }
 
-  /** Whether one that was written at this height or later has been saved. */
-  public boolean hasSavedSince(long height) {
-    return savedFrom >= height;
+  /** Whether mail would leave with no save in this block or the last to show that saves work. */
+  public boolean needsAWriteToShowItSaves(long height) {
+    return unsaved.isEmpty() && savedFrom < height - 1;
   }
 
   public void onSaved(long batch) {

@@ -1,0 +1,76 @@
+package org.keelrow.protocol.party.contract;
+
+import java.util.List;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Step;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.party.contract.UntoldSteps.Untold;
+
+/** An event is never taken back, so a step has its own only once its version counts (rule 3). */
+final class StepEvents {
+  private StepEvents() {}
+
+  /** The events of a complete version's steps. Marks have none. */
+  static List<Untold> of(
+      ContractContext c,
+      ContractState contract,
+      ContractVersion version,
+      List<Step> steps,
+      boolean opens) {
+    return steps.stream()
+        .filter(step -> !ContractRepeats.isMark(c, contract, step))
+        .map(step -> of(contract, version, step, opens))
+        .toList();
+  }
+
+  static String howSettled(Step step, boolean asked) {
+    return !asked && Contracts.isAtMaturity(step)
+        ? "settled at maturity"
+        : ContractView.BY_AGREEMENT;
+  }
+
+  /** Notes those that count, and forgets those that a freeze has killed. */
+  static void tell(ContractContext c, ContractState contract) {
+    Status.Contract status = contract.dispute().status();
+    long shown = status == null ? -1 : status.shown().number();
+    int decided = 0;
+    for (Untold next : contract.untold.all()) {
+      if (shown >= next.version() || (!contract.isDisputed() && c.batches.isSaved(next.batch()))) {
+        note(c, contract, next);
+      } else if (!contract.isFrozen()) {
+        break;
+      }
+      decided++;
+    }
+    contract.untold.dropFirst(decided);
+  }
+
+  static void note(ContractContext c, ContractState contract, Untold event) {
+    if (event.kind() == Event.Kind.CONTRACT_OPENED) {
+      c.book(event.kind(), contract, event.amount(), event.text());
+    } else {
+      c.journal.note(event.kind(), contract.address, event.amount(), event.text());
+    }
+  }
+
+  private static Untold of(
+      ContractState contract, ContractVersion version, Step step, boolean opens) {
+    long batch = contract.completedIn();
+    long number = version.number();
+    long gain = contract.side.pick(version.gain(), -version.gain());
+    Event.Kind moved = opens ? Event.Kind.CONTRACT_OPENED : Event.Kind.CONTRACT_MOVED;
+    return switch (step.kind()) {
+      case APPLY -> new Untold(batch, number, Event.Kind.CONTRACT_UPDATED, number, "");
+      case MOVE -> new Untold(batch, number, moved, number, "");
+      case SETTLE ->
+          new Untold(
+              batch,
+              number,
+              Event.Kind.CONTRACT_SETTLED,
+              gain,
+              howSettled(step, contract.asks.get(StepId.of(step)) != null));
+    };
+  }
+}
