@@ -149,6 +149,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [review](review.md): Models' reviews of each release's code, also against the libraries that it uses.
 - [review-of-deals](review-of-deals.md): A model's review of promises 8 to 10.
 - [review-of-storage](review-of-storage.md): A model's review of the ledger's log, the keepers and the transport.
+- [review-of-tests](review-of-tests.md): A model's review of the tests of 0.6.0's fixes, with each fix undone.
 
 ## Bugs
 

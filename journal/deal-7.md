@@ -9,8 +9,8 @@ with a certain loss of $50,000.
 
 **Fix.** A row is over when its month ends, and each new offer or approval ends before then.
 
-**Test.** `TradeMatchingTest.aRowExpiresAsItsMonthEndsAndNothingIsSignedForItAfterThat`. It needs a new method, so only the script was seen to fail
-without the fix.
+**Test.** `TradeMatchingTest.aRowExpiresAsItsMonthEndsAndNothingIsSignedForItAfterThat`, `anOfferThatStillStandsAsItsMonthEndsIsWithdrawn` and
+`BlotterPassTest.anOfferEndsWithItsRowsMonth`. Each failed with its part of the fix undone.
 
 **Cost.** A trade that is booked after its month has ended must be opened by hand.
 

@@ -10,7 +10,7 @@ cancel` then said that the row was cancelled, the offer stood, and a trade of $5
 **Fix.** The ids of its offers, notices and decisions start with a control character, which no client's id may have. The node's other own ids are too
 long for a client, or random.
 
-**Test.** `BlotterPassTest.noClientCanUseUpTheIdOfAnOffer`. Only the script was seen to fail without the fix.
+**Test.** `BlotterPassTest.noClientCanUseUpTheIdOfAnOffer` and `noClientCanUseUpTheIdOfAWithdrawalOrANotice`. Both failed with the fix undone.
 
 **Cost.** None. A row finds an offer that is under way by its address, and not by its request id.
 

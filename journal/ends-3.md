@@ -13,7 +13,8 @@ after each party's last event, and the party books them in order (`MissedBlocks`
 old block. An end also books a block's payouts before it takes the next.
 
 **Tests.** Four cases in `ReportsTest`, and `PostingsTest`, `PostingsAtReplicasTest` and `MissedBlocksOnNetworkTest`. In every schedule, the simulator
-now checks that a party's events add up to its ledger balance at the end of each block.
+now checks that a party's events add up to its ledger balance at the end of each block. The cases in `ReportsTest` and
+`MissedBlocksOnNetworkTest` failed with the fix undone.
 
 **Cost.** A replica uses up to a sixteenth of its heap for postings, and its snapshots grow by as much. A start takes one more request to the ledger.
 

@@ -16,6 +16,7 @@ have counted, since a keeper counts only its files and can be far behind.
 **Test.** `SafeDefaultsTest.aStrangersInvitationsTakeOnlyAShareOfTheNodesRoom` gives the node a room of 4 MB, and restarts it.
 It is narrower than the test that it replaced, which set no quota and would still fail.
 `manyStrangersCannotTakeMoreRoomThanThereIsNorKeepATrustedSenderOut` and `KeeperServerTest.anIdleNodeIsToldHowMuchRoomItHasLeft` hold the rest.
+`RoomOnNetworkTest` follows a quota from real keepers to a party, and failed when the node did not pass its room on.
 
 **Cost.** With 500 MB of room, one account that is not trusted by name can have about 24,000 requests waiting or failed, where it could have 100,000
 failed. Many accounts can still use up the places, and so keep out other strangers for 90 days. The limit holds from a second or two after a start, and

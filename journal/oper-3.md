@@ -11,3 +11,4 @@
 changes nothing if one cannot pay its fee. A balance that is spent just after that look still ends in exit code 3.
 
 **Tests.** `ExitCodesTest.anIdentityChangeThatHasBegunIsNoRefusal` and `ProceduresTest.noPartyIsListedAnewWhileAnotherOfItsNodeCannotPayTheFee`.
+Both failed with the fix undone.

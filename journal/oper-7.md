@@ -8,6 +8,7 @@
 
 **Fix.** The printed line names the earlier identities with `--was`, and the quota of the last of them that is served carries over.
 
-**Test.** `RewiringTest.aNodeKeepsItsQuotaUnderANewIdentity`.
+**Test.** `RewiringTest.aNodeKeepsItsQuotaUnderANewIdentity` and `QuotasTest.theLineThatANewIdentityPrintsCarriesTheQuotaOver`. Both failed
+with the fix undone.
 
 **Cost.** The command of 0.5.0 refuses that line, so a keeper's machine needs 0.6.0, or the line without `--was`.

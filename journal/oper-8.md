@@ -9,7 +9,7 @@ serve` and `replica replace` had the same mistake.
 
 **Fix.** A process is known by its fingerprint. Only when the old and new cards share one, as when a process moves, does the address decide.
 
-**Test.** `RewiringTest.aKeeperThatListensOnEveryAddressServesAndIsRetired`.
+**Test.** `RewiringTest.aKeeperThatListensOnEveryAddressServesAndIsRetired`. It failed with the fix undone.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The cache is gone, as for [ops-6](ops-6.md), and a file that is left over is never read.
 
-**Test.** The same test as for ops-6 checks that no cache is made.
+**Test.** The same test as for ops-6 checks that no cache is made, and that the JVM is not given a damaged one that 0.5.0 left.
 
 **Cost.** As for ops-6.

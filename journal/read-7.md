@@ -13,7 +13,12 @@ That left out a node that was down. So a new edition also needs every node that 
 that replica started. The refusal names the parties of those that have not. A node may be gone for good, so `--without-absent` goes on without them.
 
 **Tests.** `UpgradeTest.theRulesStayWhileAFollowerOfAnEarlierReleaseIsConnected` and `theRulesStayWhileAListedNodeOfAnEarlierReleaseIsDown`. The second
-replaces a test whose absent follower was no listed node. To remember every such follower would let one old client's visit bar the upgrade.
+replaces a test whose absent follower was no listed node. To remember every such follower would let one old client's visit bar the upgrade. Both
+failed with the fix undone.
 
 **Cost.** Any old client that can reach a replica holds up a new edition, and the refusal names it. A follower of 0.5.0 counts as old, though it can
-read edition 2. A keeper is not listed, so an old one that is down is not seen. Keepers are the first step of an upgrade.
+read edition 2.
+
+**Still open.** A keeper is not listed, so an old one that is down is not seen. Remembering old followers would not close that, since one that went down
+before the replicas were upgraded has followed none that could remember it. Keepers are the first step of an upgrade.
+`UpgradeTest.theRulesStayWhileAKeeperOfAnEarlierReleaseIsDown` is marked as expected to fail.

@@ -9,7 +9,8 @@
 **Fix.** It counts from heights in the lease's record and from maturity. It adds the wait for a settlement, and then those for a close and a release, since
 the other end may settle at the last moment and go. The height moves only once it has passed, as when this node was off.
 
-**Test.** `MoneyOnNetworkTest.everyCentIsAccountedForThroughAHandOff`. The finder's script waits 60 s for `back_by`, which is less than the payout took, so no
+**Test.** `MoneyOnNetworkTest.everyCentIsAccountedForThroughAHandOff`, and `AbsentEndOnNetworkTest`, which waits for the payout with the other end
+gone. The finder's script waits 60 s for `back_by`, which is less than the payout took, so no
 true answer can pass it. I ran a copy that waits 200 s.
 
 **Cost.** The promise is later, by a quarter of a lease length or more. Money comes back as soon as it did.

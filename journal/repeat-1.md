@@ -10,7 +10,7 @@ looked unused.
 
 **Fix.** A command whose parts come from the state never takes a given id for unused. A stop before it sends, and `REQUEST_REUSED`, exit with 3.
 
-**Test.** `ExitCodesTest.aRepeatUnderAnotherTokenIsNoRefusal`. Only the script was seen to fail without the fix.
+**Test.** `ExitCodesTest.aRepeatUnderAnotherTokenIsNoRefusal` and `aRowsIdThatAnotherTokenHasUsedIsNoRefusal`. Both failed with the fix undone.
 
 **Cost.** A bad file under a script's own id exits with 3, where 1 would be true.
 

@@ -9,7 +9,7 @@
 **Fix.** If the party has the id, that refusal is `PENDING`. Another party's token is told nothing, so under a given id the command line checks that
 its token may read the party, and otherwise exits with 3.
 
-**Test.** `ExitCodesTest.aRepeatUnderAnotherTokenIsNoRefusal`. Only the script was seen to fail without the fix.
+**Test.** `ExitCodesTest.aRepeatUnderAnotherTokenIsNoRefusal`. It failed with the fix undone.
 
 **Cost.** Such a repeat waits its whole time before it says that it is pending.
 

@@ -9,7 +9,7 @@ differed only in that form paid $0 and $32,727.
 
 **Fix.** A value goes under every form in which its index is posted.
 
-**Test.** `MaturityTest.anIndexThatIsPostedInTwoFormsGetsEveryValueInBoth`. Only the script was seen to fail without the fix.
+**Test.** `MaturityTest.anIndexThatIsPostedInTwoFormsGetsEveryValueInBoth`. It failed with the fix undone.
 
 **Cost.** An index that 0.5.0 posted in two forms costs two fees a value from now on.
 

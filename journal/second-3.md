@@ -9,7 +9,7 @@ opened.
 
 **Fix.** Only contracts that have not opened are looked at for withdrawals.
 
-**Test.** `BlottersOnNetworkTest.anEndedContractUnderItsIdDoesNotKeepAnOfferFromBeingCancelled`. Only the script was seen to fail without the fix.
+**Test.** `BlottersOnNetworkTest.anEndedContractUnderItsIdDoesNotKeepAnOfferFromBeingCancelled`. It failed with the fix undone.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ cancelled a live one, and a line `Grand Total` stopped its file. 0.5.0 read all 
 **Fix.** Only a unit or a list of choices is dropped. A line that looks like totals cancels only a trade that the file or the blotter has. A few more
 headings and phrases count as unsure.
 
-**Test.** `BlotterImportTest.whatAHeadingHasInBracketsCanBeItsMeaning`. Only the script was seen to fail without the fix.
+**Test.** `BlotterImportTest.whatAHeadingHasInBracketsCanBeItsMeaning`. It failed with the fix undone.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A file is passed over only if the next one also began before that time.
 
-**Test.** `AuditLogTest.aFileThatOutlastedItsDayIsReadForTheNext`. Only the script was seen to fail without the fix.
+**Test.** `AuditLogTest.aFileThatOutlastedItsDayIsReadForTheNext`. It failed with the fix undone.
 
 **Cost.** A scan may read one more file.
 

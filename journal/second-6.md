@@ -8,7 +8,7 @@
 
 **Fix.** A row keeps them when it is booked again.
 
-**Test.** `BlotterImportTest.aTradeThatIsBookedAndCancelledAgainStillStopsItsFirstTerms`. Only the script was seen to fail without the fix.
+**Test.** `BlotterImportTest.aTradeThatIsBookedAndCancelledAgainStillStopsItsFirstTerms`. It failed with the fix undone.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ on 0.5.0.
 **Fix.** A row takes a form that is posted, and otherwise keeps its own. If that has an accent apart from its letter, the row waits, and says why,
 until the publisher has posted it.
 
-**Test.** `BlotterImportTest.anIndexThatIsNotPostedYetKeepsItsOwnWayToWriteAnAccent`. The finder's script now gives no verdict, since it waits for an open that no longer comes before the first
+**Test.** `BlotterImportTest.anIndexThatIsNotPostedYetKeepsItsOwnWayToWriteAnAccent`, which failed with the fix undone. The finder's script now gives no verdict, since it waits for an open that no longer comes before the first
 post.
 
 **Cost.** Such a row does not open before the index's first post, unless its name is written in the composed form.

@@ -8,7 +8,7 @@
 
 **Fix.** An empty file is passed over.
 
-**Test.** `AuditLogTest.aFileThatWasEmptiedHidesNoLaterOne`. Only the script was seen to fail without the fix.
+**Test.** `AuditLogTest.aFileThatWasEmptiedHidesNoLaterOne`. It failed with the fix undone.
 
 **Cost.** None.
 

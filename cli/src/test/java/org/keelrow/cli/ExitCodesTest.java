@@ -2,6 +2,7 @@ package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.RequestIds;
+import org.keelrow.api.v1.Contract;
 import org.keelrow.cli.network.Background;
 import org.keelrow.cli.text.Output;
 import org.keelrow.deploy.Home;
@@ -242,12 +244,31 @@ class ExitCodesTest {
   }
 
   @Test
-  void aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer() {
+  void aRowsIdThatAnotherTokenHasUsedIsNoRefusal() throws IOException {
+    open("reused");
+    Path file = Files.writeString(folder.resolve("reused.csv"), "contract,price\nreused,15000\n");
+    String bulk = "bulk settle " + file + " --request-id reused --token-file ";
+    as("charterer", bulk + token("before", "charterer", "trading")).done();
+    Files.writeString(file, "contract,price\nreused,15001\n");
+    assertThat(as("charterer", bulk + token("after", "charterer", "trading")).failed(3))
+        .contains("REQUEST_REUSED");
+  }
+
+  @Test
+  void aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer() throws IOException {
     String offer = OPEN.replace("shipowner", "tanker-pool") + "anew --wait 1s";
-    String reject = "contract reject anew --request-id no --token-file ";
+    String reject = "";
     for (String label : List.of("early", "late")) {
       as("miller", offer).failed(3);
       await("tanker-pool", "contract list --waiting", "anew");
+      if (reject.isEmpty()) {
+        // The ask is named, so that the contract is all that the command line works out.
+        Contract.Builder shown = Contract.newBuilder();
+        JsonFormat.parser().merge(as("tanker-pool", "contract show --json anew").done(), shown);
+        reject =
+            "contract reject anew --ask %d --request-id no --token-file "
+                .formatted(shown.getAsks(0).getId());
+      }
       Outcome outcome = as("tanker-pool", reject + token(label, "tanker-pool", "trading"));
       assertThat(outcome.exit()).isEqualTo(label.equals("early") ? 0 : 3);
       if (label.equals("early")) {

@@ -80,6 +80,14 @@ class ReleaseIT {
       run(folder, "./keelrow", "down");
     }
     assertThat(folder.resolve("lib")).isDirectoryNotContaining("glob:**/start-*");
+
+    // Nor is a damaged one read that 0.5.0 left behind.
+    String leftOver =
+        "echo damaged > lib/start-$(cksum < \"$JAVA_HOME/release\" | tr ' ' -).aot;"
+            + " KEELROW_JAVA_OPTS=-XX:+PrintCommandLineFlags ./keelrow --version";
+    assertThat(run(folder, "bash", "-c", leftOver))
+        .contains("-XX:+PrintCommandLineFlags")
+        .doesNotContain("AOTCache", "SharedArchiveFile");
   }
 
   /** It takes minutes on two cores. */

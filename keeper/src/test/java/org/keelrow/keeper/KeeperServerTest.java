@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.Restore;
@@ -328,8 +330,9 @@ class KeeperServerTest {
     }
   }
 
-  @Test
-  void everyKeeperIsReplacedWhileTheNodeRuns() throws Exception {
+  @ParameterizedTest(name = "the next follows at once: {0}")
+  @ValueSource(booleans = {true, false})
+  void everyKeeperIsReplacedWhileTheNodeRuns(boolean atOnce) throws Exception {
     MapCache latest = new MapCache();
     try (TestNode node = new TestNode(keepers.node, keepers::endpoints, latest)) {
       for (int keeper = 0; keeper < 3; keeper++) {
@@ -338,6 +341,9 @@ class KeeperServerTest {
 
         node.save(100);
         Keepers.await("all are in step", () -> node.log.keepersInStep() == 3);
+        if (atOnce) {
+          continue;
+        }
 
         // With another keeper away, only the new one can be the second to hold a save.
         int other = (keeper + 1) % 3;

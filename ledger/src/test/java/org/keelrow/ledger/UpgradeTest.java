@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.ledger.client.Editions;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.ledger.client.LedgerClient;
@@ -151,11 +152,7 @@ class UpgradeTest {
                     .anyMatch(listing -> listing.profile().equals(listed)));
       }
 
-      try (var old = new Caller(net.transport, net.seats.get(0), net.network.id())) {
-        Await.until("it connects", old::isConnected);
-        old.call(new Request.Follow(List.of(), null), BlockPart::read, Duration.ofMinutes(1)).get();
-      }
-
+      followOnceAsAnEarlierRelease(net, 0);
       // While its connection lasts, the refusal is that of a follower which is present.
       Await.until(
           "it counts as absent",
@@ -163,6 +160,11 @@ class UpgradeTest {
               String.valueOf(catchThrowable(() -> upgrade(net)))
                   .contains("earlier release: party-1."));
       assertThat(net.client.editions(0).get().orElseThrow().inForce()).isEqualTo(Edition.FIRST);
+
+      followOnceAsAnEarlierRelease(net, 2);
+      start(net, 2, FULL);
+      net.settle();
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release: party-1.");
 
       if (!without) {
         try (LedgerClient upgraded = net.clientOf(2)) {
@@ -172,6 +174,31 @@ class UpgradeTest {
         }
       }
       assertThat(upgrade(net, without).edition()).isEqualTo(FULL.latest());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "read-7: the ledger lists no keeper, so it cannot miss one",
+      withExceptions = AssertionError.class)
+  void theRulesStayWhileAKeeperOfAnEarlierReleaseIsDown() throws Exception {
+    try (TestNetwork net = stored()) {
+      for (int seat = 0; seat < 3; seat++) {
+        start(net, seat, FULL);
+      }
+      net.settle();
+      followOnceAsAnEarlierRelease(net, 2);
+      start(net, 2, FULL); // The connection has then ended at the replica's side too.
+      net.settle();
+
+      assertThatThrownBy(() -> upgrade(net)).hasMessageContaining("earlier release");
+    }
+  }
+
+  private static void followOnceAsAnEarlierRelease(TestNetwork net, int seat) throws Exception {
+    try (var old = new Caller(net.transport, net.seats.get(seat), net.network.id())) {
+      Await.until("it connects", old::isConnected);
+      old.call(new Request.Follow(List.of(), null), BlockPart::read, Duration.ofMinutes(1)).get();
     }
   }
 

@@ -15,6 +15,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.ChannelMessage;
 
@@ -107,6 +108,31 @@ class AbsentNeighbourTest {
       world.run(1);
     }
     assertCollectedOnTheLedger();
+  }
+
+  @Test
+  void aHubFindsOutByItsOwnPingsThatAnEndIsThereAndRefuses() {
+    handOffWithInterestOwed();
+    world.wires.gates.add(
+        letter ->
+            letter.message() instanceof ChannelMessage.Ping ping
+                ? letter.from() != ALICE || !ping.wantsReply()
+                : letter.from() != ALICE && letter.to() != ALICE);
+    world.chain.heldUp = sender -> sender == ALICE;
+    world.host(ALICE).start();
+    world.run(PATIENCE + 2 * WINDOW);
+    assertCollectedOnTheLedger();
+  }
+
+  @Test
+  void theAbsentEndsNewestLeaseHasRunOutBeforeItsChannelIsClosedForInterest() {
+    Hash older = lease().address();
+    world.run(LEASE / 4);
+    lend();
+    world.host(ALICE).kill();
+    scene.clients.ask(HUB, new Command.HandOff(older));
+    assertThat(world.runUntil(2 * LEASE, () -> !scene.channel(HUB, ALICE).isUsable())).isTrue();
+    assertThat(world.host(HUB).leases()).hasSize(2).allMatch(lease -> lease.verdict() != null);
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
@@ -105,9 +105,10 @@ class ReportsTest {
         .containsExactly(tuple(first, 500L), tuple(second, 70L));
   }
 
-  @ParameterizedTest(name = "it is killed: {0}")
-  @ValueSource(booleans = {true, false})
-  void aPotThatPaysAnAbsentEndIsBookedInTheSameBlockAsAtTheOther(boolean killed) {
+  @ParameterizedTest(name = "it is killed: {0}, and gets every block: {1}")
+  @CsvSource({"true,false", "false,false", "false,true"})
+  void aPotThatPaysAnAbsentEndIsBookedInTheSameBlockAsAtTheOther(boolean killed, boolean every) {
+    world.host(ALICE).getsEveryBlock = every;
     Hash contract = scene.open(LEASE);
     scene.done(scene.pay(BOB, contract, 25));
     scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));

@@ -311,7 +311,7 @@ final class Blotter {
     host.submit(account, idOf(decision, height), decision, _ -> {});
   }
 
-  private static String idOf(Command.Once decision, long height) {
+  static String idOf(Command.Once decision, long height) {
     return OWN_ID + "decision/" + height + "/" + Hash.of(decision.encode());
   }
 

@@ -123,6 +123,38 @@ class BlotterPassTest {
   }
 
   @Test
+  void noClientCanUseUpTheIdOfAWithdrawalOrANotice() throws Exception {
+    var sale = new Trade(BOB, false, "C5", 2, Period.read("2099-03"), 5, LotUnit.DAY, 100, 30, 40);
+    var note = new TradeNote("T1", "", "", sale, State.ENTERED, Hash.ZERO, "", 9000, 1);
+    put(TradeNote.keyOf(note.id()), new Blob(note.encode()));
+    for (long height = 1; offers == 0; Thread.sleep(1)) {
+      scripted.height = ++height;
+      blotter.matchIfDue();
+    }
+    String notice =
+        scripted.submitted.stream()
+            .filter(sent -> sent.command() instanceof Command.Open)
+            .findFirst()
+            .orElseThrow()
+            .requestId();
+    for (String id : List.of(notice, Blotter.idOf(new Command.WithdrawAsk(Hash.ZERO, 1), 1))) {
+      assertThatThrownBy(() -> Inputs.text("request_id", id, 100)).hasMessageContaining("not text");
+    }
+  }
+
+  @Test
+  void anOfferEndsWithItsRowsMonth() throws Exception {
+    save("T1", 1);
+    pass();
+    long blocksLeft = 3_600_000 / scripted.network().params().blockMs();
+    assertThat(scripted.submitted)
+        .map(ScriptedHost.Submitted::command)
+        .filteredOn(Command.Open.class::isInstance)
+        .map(open -> ((Command.Open) open).scope().until())
+        .containsExactly(scripted.height + blocksLeft - 1);
+  }
+
+  @Test
   void aRowExpiresAtItsMonthsEndThoughNoBlockHasComeSinceTheLastPass() throws Exception {
     save("T1", 1);
     pass();

@@ -55,6 +55,15 @@ class TradeMatchingTest {
   }
 
   @Test
+  void anOfferThatStillStandsAsItsMonthEndsIsWithdrawn() {
+    TradeMatching after = at("2030-04-01T00:00:00Z");
+    ContractView own =
+        contract(Side.FIRST, Phase.OPENING, usual(buy.trade(), after.cutOff(buy.trade())));
+    assertThat(after.next(buy, List.of(own)).decisions())
+        .containsExactly(new Command.WithdrawAsk(own.address(), ASK));
+  }
+
+  @Test
   void onlyTheBuyerOffersAndOnlyOneOfferAtATime() {
     assertThat(matching.next(buy, List.of()).offer()).isTrue();
     assertThat(matching.next(sell, List.of()).offer()).isFalse();
