@@ -48,8 +48,15 @@ final class Blotter {
   private static final int REST = 4;
 
   private static final int FIRST_PAUSE_BLOCKS = 4;
+
+  /** The last three also free a trade id. */
   private static final Set<Event.Kind> NEWS =
-      Set.of(Event.Kind.APPROVAL_NEEDED, Event.Kind.CONTRACT_OPENED, Event.Kind.CONTRACT_FAILED);
+      Set.of(
+          Event.Kind.APPROVAL_NEEDED,
+          Event.Kind.CONTRACT_OPENED,
+          Event.Kind.CONTRACT_FAILED,
+          Event.Kind.CONTRACT_SETTLED,
+          Event.Kind.CONTRACT_ENDED);
 
   private final Host host;
   private final Names names;
