@@ -380,3 +380,5 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [core3-4](core3-4.md): A blotter's trade did not open after one failed try.
 - [core3-5](core3-5.md): A hub counted on a neighbour that could not save.
 - [core3-6](core3-6.md): A row stayed unopened after the contract that held its id had ended.
+- [user-5](user-5.md): `keys new-identity` kept a leaked identity after a restore.
+- [user-6](user-6.md): A restore with an earlier identity, and then a new one, undid confirmed deals.

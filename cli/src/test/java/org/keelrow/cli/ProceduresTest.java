@@ -147,6 +147,70 @@ class ProceduresTest extends OnAMachineTestBase {
   }
 
   @Test
+  void aRunUnderTheIdentityFromBeforeAChangeDoesNotMakeItsRecordsTheLatest() throws Exception {
+    Home alice = Layout.write(blueprint(), folder).home("alice");
+    keelrow("up").done();
+    byte[] first = Files.readAllBytes(alice.identityFile());
+    String firstName = alice.endpoint().fingerprint().brief();
+    changeIdentity(alice);
+    keelrow("policy --trust bob --as alice").done();
+    String confirmed = keelrow("policy --as alice").done();
+    byte[] second = Files.readAllBytes(alice.identityFile());
+
+    Files.write(alice.identityFile(), first);
+    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(4, "key_unlisted");
+    changeIdentityWithNoRestart();
+    keelrow("restart alice").failed(4);
+    awaitStatus(4, "is an old copy");
+
+    Path previous = new IdentityFiles(alice.identityFile()).previous();
+    Files.copy(previous.resolveSibling("retired-identity-" + firstName + ".pem"), previous);
+    awaitStatus(4, "is not the node's last identity");
+
+    Files.write(previous, second);
+    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(0, "ready");
+    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+  }
+
+  @Test
+  void aBackupFromAChangeThatHasEndedIsNeverTakenForTheNextIdentity() throws Exception {
+    Home alice = Layout.write(blueprint(), folder).home("alice");
+    keelrow("up").done();
+    byte[] backup = changeIdentity(alice);
+    Fingerprint leaked = alice.endpoint().fingerprint();
+
+    Files.write(alice.identityFile(), backup);
+    List<String> steps = changeIdentityWithNoRestart();
+    assertThat(steps).contains("keeper forget " + leaked);
+    keelrow("restart alice").done();
+    keelrow("keeper forget " + leaked).done();
+
+    byte[] latest = Files.readAllBytes(alice.identityFile());
+    Files.write(alice.identityFile(), backup);
+    Outcome refused = keelrow("keys new-identity alice");
+    assertThat(refused.exit()).isNotZero();
+    assertThat(refused.err()).contains("of an earlier change");
+    Files.write(alice.identityFile(), latest);
+    assertThat(changeIdentityWithNoRestart().getFirst()).doesNotStartWith("keeper serve " + leaked);
+  }
+
+  /** Returns the identity's file as it was when the command said to back it up. */
+  private byte[] changeIdentity(Home alice) throws IOException {
+    changeIdentityWithNoRestart();
+    byte[] backup = Files.readAllBytes(alice.identityFile());
+    keelrow("restart alice").done();
+    return backup;
+  }
+
+  private List<String> changeIdentityWithNoRestart() {
+    List<String> steps = commandsIn(keelrow("keys new-identity alice").done());
+    keelrow(steps.getFirst()).done();
+    return steps;
+  }
+
+  @Test
   void aNodeThatAThiefHasFencedGoesOnUnderANewIdentity() throws Exception {
     Site site = Layout.write(blueprint(), folder);
     Home alice = site.home("alice");

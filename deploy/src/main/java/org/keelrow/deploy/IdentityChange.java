@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.keelrow.keeper.client.Succession;
 import org.keelrow.ledger.client.Held;
 import org.keelrow.ledger.client.LedgerClient;
 import org.keelrow.ledger.client.Subject;
@@ -60,6 +61,7 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     IdentityFiles files = new IdentityFiles(config.identity());
     requireThisRelease(node);
     files.recoverChange();
+    endChangeIfBegun(config, files);
     boolean repeated = Files.exists(files.next());
     if (repeated) {
       begun.run();
@@ -104,26 +106,57 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
   private static void prepare(Home node, Identity next, Set<Fingerprint> listed) {
     ProcessConfig config = node.config();
     IdentityFiles files = new IdentityFiles(config.identity());
+    if (Files.exists(files.next()) && !files.earlier().containsAll(listed)) {
+      throw superseded(node, files);
+    }
     Identity current = Files.exists(files.current()) ? Identity.read(files.current()) : null;
-    Set<Fingerprint> replaced = new LinkedHashSet<>(listed);
-    if (current != null && !current.fingerprint().equals(next.fingerprint())) {
-      replaced.add(current.fingerprint());
-      if (listed.isEmpty() || listed.contains(current.fingerprint())) {
-        current.write(files.previous());
-      } else {
+    Identity old =
+        current == null || current.fingerprint().equals(next.fingerprint()) ? null : current;
+    if (old != null && (listed.isEmpty() || listed.contains(old.fingerprint()))) {
+      old.write(files.previous());
+    } else {
+      if (!Files.exists(files.next())
+          && !Files.exists(files.previous())
+          && !NodeFiles.hasRecords(config.data())) {
+        throw new DeployException(
+            ("%s has no records on its disk, and only its last identity can read those at its keepers."
+                    + " Restore %s from its latest backup.")
+                .formatted(node.name(), config.identity()));
+      }
+      if (old != null) {
         files.retire(files.current());
       }
     }
+    files.noteEarlier(listed);
+    if (old != null) {
+      files.noteEarlier(List.of(old.fingerprint()));
+    }
     if (!Files.exists(files.next())) {
-      if (!Files.exists(files.previous()) && !NodeFiles.hasRecords(config.data())) {
-        throw new DeployException(
-            ("%s has no records on its disk, and only its old identity can read those at its keepers."
-                    + " Restore %s from a backup.")
-                .formatted(node.name(), config.identity()));
-      }
+      files.noteListed(listed);
       next.write(files.next());
     }
-    files.noteEarlier(replaced);
+  }
+
+  /** To list that identity again would bring back its log, which lacks all that came after. */
+  private static DeployException superseded(Home node, IdentityFiles files) {
+    Stream.of(files.next(), files.previous()).filter(Files::exists).forEach(files::retire);
+    return new DeployException(
+        ("The ledger lists %s under a later identity, so the one that it was changing to is of an"
+                + " earlier change. Restore %s from its latest backup, or move it away if there is"
+                + " none, and run this again.")
+            .formatted(node.name(), files.current()));
+  }
+
+  /** A backup from the middle of a change does not say that the change has ended since. */
+  private static void endChangeIfBegun(ProcessConfig config, IdentityFiles files)
+      throws InterruptedException {
+    if (Files.exists(files.current()) && files.isChangingTo(Identity.read(files.current()))) {
+      try (var transport = new Transport(Identity.read(files.current()), config.proxy(), 1)) {
+        if (Succession.askWhetherBegun(transport, config.keepers()).orElse(false)) {
+          files.endChange();
+        }
+      }
+    }
   }
 
   /** A party that is listed anew is cut off until all are, so none begins unless all can. */

@@ -36,19 +36,25 @@ public record IdentityFiles(Path current) {
 
   /** Every identity that was replaced, oldest first. */
   public Set<Fingerprint> earlier() {
-    Set<Fingerprint> all = new LinkedHashSet<>();
-    if (Files.exists(earlierFile())) {
-      PlainFiles.read(earlierFile()).lines().map(Fingerprint::parse).forEach(all::add);
-    }
-    return all;
+    return read(earlierFile());
   }
 
   public void noteEarlier(Collection<Fingerprint> replaced) {
     Set<Fingerprint> all = earlier();
     if (all.addAll(replaced)) {
-      String lines = all.stream().map(each -> each + "\n").collect(joining());
-      PlainFiles.write(earlierFile(), lines.getBytes(US_ASCII));
+      write(earlierFile(), all);
     }
+  }
+
+  /** Notes under which identities the ledger lists the node's parties as a change begins. */
+  public void noteListed(Collection<Fingerprint> listed) {
+    write(listedFile(), listed);
+  }
+
+  /** Whether the ledger had only other identities for the node when this change began. */
+  boolean wasSuperseded(Fingerprint identity) {
+    Set<Fingerprint> listed = read(listedFile());
+    return !listed.isEmpty() && !listed.contains(identity);
   }
 
   /** Keeps an identity that is of no more use, under a name of its own. */
@@ -87,12 +93,13 @@ public record IdentityFiles(Path current) {
     return before != null && !before.isBlank() && !Files.exists(previous());
   }
 
-  boolean isChangingTo(Identity identity) {
+  public boolean isChangingTo(Identity identity) {
     return Files.exists(next())
         && Identity.read(next()).fingerprint().equals(identity.fingerprint());
   }
 
-  void endChange() {
+  /** The new identity has a log of its own. */
+  public void endChange() {
     Identity.read(next()).write(current);
     if (Files.exists(previous())) {
       retire(previous());
@@ -100,10 +107,28 @@ public record IdentityFiles(Path current) {
     try {
       Files.deleteIfExists(acceptLoss());
       Files.delete(next());
+      Files.deleteIfExists(listedFile());
       PlainFiles.syncFolder(current.resolveSibling("."));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot delete " + next(), e);
     }
+  }
+
+  private static Set<Fingerprint> read(Path file) {
+    Set<Fingerprint> all = new LinkedHashSet<>();
+    if (Files.exists(file)) {
+      PlainFiles.read(file).lines().map(Fingerprint::parse).forEach(all::add);
+    }
+    return all;
+  }
+
+  private static void write(Path file, Collection<Fingerprint> identities) {
+    String lines = identities.stream().map(each -> each + "\n").collect(joining());
+    PlainFiles.write(file, lines.getBytes(US_ASCII));
+  }
+
+  private Path listedFile() {
+    return current.resolveSibling("listed-identities");
   }
 
   private Path earlierFile() {

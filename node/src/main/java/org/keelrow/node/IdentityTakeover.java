@@ -22,6 +22,12 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
     }
     if (Files.exists(files().previous())) {
       Identity previous = Identity.read(files().previous());
+      if (files().wasSuperseded(previous.fingerprint()) && !Files.exists(files().acceptLoss())) {
+        throw new ConfigException(
+            files().previous(),
+            "is not the node's last identity, under which the ledger listed it. Put that one here. "
+                + waiver());
+      }
       LOG.info(
           "Catching up under the previous identity {}, which the keepers must still serve",
           previous.fingerprint());
@@ -53,6 +59,12 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
     if (!stop.wasAt(succession.cache().end())) {
       throw oldCopy("its records are not those with which the node stopped");
     }
+    // A run under a replaced identity takes a later epoch too, so epochs would not show this.
+    if (files().wasSuperseded(succession.authorOr(transport.identity().fingerprint()))) {
+      throw oldCopy(
+          "the ledger listed the node under a later identity than that of these records, which are"
+              + " whole only if it never started under that one");
+    }
     boolean ousted = files().isPreviousShunned() && stop.wasFenced();
     if (!ousted && succession.hasRunElsewhere(transport, files().earlier())) {
       throw oldCopy("the keepers show that the node has run on another disk since");
@@ -62,9 +74,13 @@ record IdentityTakeover(ProcessConfig config, Transport transport, Succession su
   private ConfigException oldCopy(String evidence) {
     return new ConfigException(
         config.data(),
-        ("is an old copy: %s. Restore its latest disk, or the old identity as %s. To go on without the later records, and"
-                + " risk signing from old versions, create the file %s")
-            .formatted(evidence, files().previous(), files().acceptLoss()));
+        "is an old copy: %s. Restore its latest disk, or its last identity as %s. %s"
+            .formatted(evidence, files().previous(), waiver()));
+  }
+
+  private String waiver() {
+    return "To go on without the later records, and risk signing from old versions, create the file "
+        + files().acceptLoss();
   }
 
   private IdentityFiles files() {

@@ -95,7 +95,8 @@ public final class KeyCommands {
             home,
             () -> screen.effects().sending("The change has begun. A repeat goes on with it."));
     if (change.repeated()) {
-      screen.say("The node has not started under the last new identity yet, so that one is kept.");
+      screen.say("Its keepers show no start under the last new identity, so that one is kept.");
+      screen.say("If that one has leaked too, finish these steps and run this command again.");
     }
     screen.say("Its parties are listed under a new " + home.config().identity() + ". Back it up.");
     screen.say("1. On the machine of each of its keepers:");

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.keelrow.keeper.quorum.Message;
@@ -16,6 +17,7 @@ import org.keelrow.keeper.wire.Download;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Transport;
+import org.keelrow.net.Warnings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public record Succession(Supplier<List<Endpoint>> keepers, Cache cache) {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+  private static final Warnings WARNINGS = new Warnings(LOG);
   private static final long PAUSE_MILLIS = 500;
 
   /** Whether this identity has a log yet. Unless the disk says so, it waits for two keepers. */
@@ -36,22 +39,38 @@ public record Succession(Supplier<List<Endpoint>> keepers, Cache cache) {
       return true;
     }
     while (true) {
-      int begun = 0;
-      int empty = 0;
-      for (Endpoint keeper : keepers.get()) {
-        try (Download from = new Download(transport, keeper, node)) {
-          boolean isEmpty =
-              from.fetch(List.of(Position.START)) instanceof Message.Entries all
-                  && all.head().equals(Position.START);
-          if ((isEmpty ? ++empty : ++begun) > 1) {
-            return !isEmpty;
-          }
-        } catch (IOException e) {
-          LOG.warn("Keeper {} is away, or does not serve the new identity yet", keeper);
-        }
+      Optional<Boolean> begun = askWhetherBegun(transport, keepers.get());
+      if (begun.isPresent()) {
+        return begun.get();
       }
+      WARNINGS.warn("Waiting for two keepers that serve the new identity, of {}", keepers.get());
       Thread.sleep(PAUSE_MILLIS);
     }
+  }
+
+  /** Asks each keeper once whether this identity has a log. Empty unless two say the same. */
+  public static Optional<Boolean> askWhetherBegun(Transport transport, List<Endpoint> keepers)
+      throws InterruptedException {
+    int begun = 0;
+    int empty = 0;
+    for (Endpoint keeper : keepers) {
+      try (Download from = new Download(transport, keeper, transport.identity().fingerprint())) {
+        boolean isEmpty =
+            from.fetch(List.of(Position.START)) instanceof Message.Entries all
+                && all.head().equals(Position.START);
+        if ((isEmpty ? ++empty : ++begun) > 1) {
+          return Optional.of(!isEmpty);
+        }
+      } catch (IOException e) {
+        LOG.debug("Keeper {} is away, or does not serve the new identity yet", keeper);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The identity under which the disk's records were saved, or this one if they name none. */
+  public Fingerprint authorOr(Fingerprint node) {
+    return Watermark.decode(node, requireNonNull(cache.watermark())).node();
   }
 
   /**
