@@ -34,8 +34,35 @@ and therefore starts in the second.
 - More evidence must come from outside. Four keepers with three to a save would do. So would a note on the ledger, made before the node saves without
   one keeper. But every save would then wait for all three, and for a block whenever one fails.
 
-So fixes exist, and each costs availability. A model that reviewed this page held that the cost is no reason to leave the empty disk open, since a start
-that waits for all three keepers, until the operator waives one, closes the case that was shown. That has not been tried. The table of trust in
-docs/protocol.md excepts this case, which is no fix. `UntrustedKeepersTest.aLiarCannotHideASaveWhileItsHonestHolderIsAway` is expected to fail.
+### The attempt
+
+A build was made in which a node with an empty disk gives up on no keeper. It closed the case that was shown:
+`aLiarCannotHideASaveWhileItsHonestHolderIsAway` passed, and so did `keelrow check --seed 7`. But eight fault tests then failed, since each starts an
+empty node beside one dead keeper, with no operator:
+
+| test | how it failed |
+|---|---|
+| `KeeperServerTest`: `aNodeRestartsWhileAKeeperIsDown`, `aCacheOlderThanTheRetainedLogIsCopiedInFull`, `anOldDiskDoesNotOutvoteTheOnlyKeeperThatHasASave`, `anEmptyKeeperCatchesUpWhileItsNodeWritesAndTheThirdIsDown`, `aKeeperRestartsEmptyWhileItsNodeAndTheThirdAreDown` and `aKeeperThatStoppedInGoodOrderCountsAgainThoughItsNodeAndTheThirdAreDown` | The start had not ended after 120 s. |
+| `UntrustedKeepersTest.aForgedRecordReachesNeitherTheNodeNorAnotherKeeper` | The same. Here the liar is the one that is away. |
+| `SimulationTest.oneLyingKeeperLosesNoSaveAndStopsNobody` | At seed 4 the log made no progress once the faults had stopped. |
+
+The first five and the seventh are tests of 0.5.0. Its manual promises that nothing waits while one keeper is gone, and that a liar delays a start by
+about 10 s. With the wait, one silent keeper keeps a node down for good, and an old disk is still not covered. So those promises and this one cannot
+all hold, and the wait was not kept. No waiver was built, since it needs the operator whom those tests lack. Drills were not run on that build.
+
+### What was narrowed
+
+- A node whose disk is empty, or from before the last run that a keeper shows, gives the third keeper 10 s, not 2. That is as long as a liar could
+  already delay it. It costs 8 s more at such a start beside a dead keeper. A copy from within the last run still looks like a crash, and gets 2 s.
+- A keeper that comes back with entries that it knows to be saved already refused the later log, but said so only in its own log. It now has the fault
+  `log_forked`, so that nobody empties it as a keeper that merely lags.
+- One that had not yet heard that they were saved replaced them without a word. It still must follow the later log, since that is also what a crash
+  leaves. It now warns, and keeps them in `data/dropped`. No command reads that file, and the keeper does not answer disputes from it.
+
+The tests are in `UntrustedKeepersTest`, and each failed before: `aLiarCannotHideASaveWhoseHolderIsOnlySlow`,
+`aKeeperWhoseSavesTheNodeWentOnWithoutKeepsThemAndSaysSo` and `aKeeperKeepsTheEntriesThatALaterLogPassesBy`.
+
+The loss remains if the honest holder is away for longer. The table of trust in docs/protocol.md excepts this case, which is no fix.
+`UntrustedKeepersTest.aLiarCannotHideASaveWhileItsHonestHolderIsAway` is expected to fail.
 
 The other half of the report, a version that is shown though it was never saved, has not been shown on real processes. See [known-2](known-2.md).

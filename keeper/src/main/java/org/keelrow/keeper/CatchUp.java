@@ -32,6 +32,13 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
   /** The other keeper is busy saving, so one full copy takes at most 50 MB a second from it. */
   private static final long COPY_NANOS_PER_BYTE = 20;
 
+  /** The other log lacks saves that this keeper holds, so only an operator can choose. */
+  static final class Forked extends IOException {
+    Forked(String message) {
+      super(message);
+    }
+  }
+
   void run() throws IOException, InterruptedException {
     if (loop.call(() -> replica().condition()) == Replica.Condition.DAMAGED) {
       mend();
@@ -93,6 +100,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
     boolean holdsRecords = holdsRecords();
     Lineage ofSaved = new Lineage(holdsRecords ? loop.call(() -> vault.saved(node)) : START);
     Lineage ofHeld = new Lineage(holdsRecords ? loop.call(() -> replica().committed()) : START);
+    Lineage ofTail = new Lineage(loop.call(() -> replica().head()));
     ofSaved.see(first.position());
     after.forEach(ofSaved::see);
     after.forEach(ofHeld::see);
@@ -109,6 +117,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
                 records -> {
                   ofSaved.see(records);
                   ofHeld.see(records);
+                  ofTail.see(records);
                   requireNoFork(ofSaved);
                   add(copy, Writes.encode(records));
                 });
@@ -121,7 +130,13 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
             node.brief(),
             vault.keepRecordsAside());
       }
-      return loop.call(() -> vault.install(node, copy, first.position(), after));
+      return loop.call(
+          () -> {
+            if (ofTail.isForked()) {
+              vault.keepDropped(node, replica().stored().tail());
+            }
+            return vault.install(node, copy, first.position(), after);
+          });
     }
   }
 
@@ -154,7 +169,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
   private void requireSameOrigin(@Nullable Seal theirs) throws IOException {
     Seal ours = ourSeal();
     if (theirs != null && holdsRecords() && theirs.origin() != (ours == null ? 0 : ours.origin())) {
-      throw new IOException(
+      throw new Forked(
           "that log was begun without the records that this keeper holds, so they are kept. To"
               + " give them up, move this keeper's data away");
     }
@@ -162,7 +177,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
 
   private static void requireNoFork(Lineage ofSaved) throws IOException {
     if (ofSaved.isForked()) {
-      throw new IOException(
+      throw new Forked(
           "that log lacks saves that this keeper holds, as when the node has run on keepers with"
               + " old disks, so they are kept. To go on from them, move away the data that holds"
               + " that log. To give them up, move this keeper's data away");

@@ -49,6 +49,7 @@ public final class KeeperMain implements AutoCloseable {
             config,
             new Problems()
                 .watch(server::recordsProblem)
+                .watch(server::forkProblem)
                 .watch(server::peersProblem)
                 .watch(watch::problem)
                 .watch(server::quotaProblem)

@@ -121,6 +121,19 @@ public final class KeeperServer implements AutoCloseable {
             "has damaged records of " + damaged + " of its nodes, and needs a copy from a peer");
   }
 
+  /** Null unless one of its nodes has gone on without saves that it holds. */
+  @Nullable Problem forkProblem() {
+    List<String> nodes =
+        loop.call(peers::forked).stream().map(Fingerprint::brief).sorted().toList();
+    return nodes.isEmpty()
+        ? null
+        : Problem.fault(
+            "log_forked",
+            "holds saves that the later log of node "
+                + String.join(", ", nodes)
+                + " lacks, and may have their only copy. Do not delete its data");
+  }
+
   void report(Scrape scrape) {
     new Figures(vault, loop, quotas).addTo(scrape, peers.roster().peersByNode().keySet());
   }

@@ -1,6 +1,7 @@
 package org.keelrow.keeper;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,8 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Message;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Download;
@@ -41,6 +44,9 @@ final class Peers implements AutoCloseable {
     long writerHeardAt = -TICKS_A_SECOND;
     boolean counted;
     boolean damaged;
+
+    /** Where its log ended when it last refused a later one. */
+    @Nullable Position forkedAt;
   }
 
   private final Transport transport;
@@ -106,6 +112,20 @@ final class Peers implements AutoCloseable {
     if (known != null) {
       known.writerHeardAt = -TICKS_A_SECOND;
     }
+  }
+
+  /** The nodes that have gone on in a later epoch, with a log that this keeper refuses. */
+  List<Fingerprint> forked() {
+    List<Fingerprint> forked = new ArrayList<>();
+    nodes.forEach(
+        (node, known) -> {
+          Replica replica = vault.replica(node);
+          Position head = replica.head();
+          if (head.equals(known.forkedAt) && replica.promise().epoch() > head.epoch()) {
+            forked.add(node);
+          }
+        });
+    return forked;
   }
 
   void tick() {
@@ -189,6 +209,9 @@ final class Peers implements AutoCloseable {
                 node.brief(),
                 source,
                 e.getMessage());
+            if (e instanceof CatchUp.Forked) {
+              loop.execute(() -> known.forkedAt = vault.replica(node).head());
+            }
           } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();
           }

@@ -26,8 +26,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.client.Restore;
 import org.keelrow.keeper.disk.IncomingCopy;
+import org.keelrow.keeper.disk.Vault;
 import org.keelrow.keeper.quorum.Entry;
 import org.keelrow.keeper.quorum.Message.Append;
+import org.keelrow.keeper.quorum.Message.Entries;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.quorum.Promise;
 import org.keelrow.keeper.quorum.Replica;
@@ -36,6 +38,7 @@ import org.keelrow.keeper.seal.Notary;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Download;
+import org.keelrow.keeper.wire.Packet;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Problem;
@@ -137,6 +140,91 @@ class UntrustedKeepersTest {
     var _ = catchThrowable(() -> start.get(1, TimeUnit.MINUTES));
     keepers.start(1);
     assertThat(start.get()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLiarCannotHideASaveWhoseHolderIsOnlySlow(boolean onAnEmptyDisk) throws Exception {
+    node(disk).close();
+    MapCache used = onAnEmptyDisk ? new MapCache() : disk.copy();
+    Path holding = leaveTheLastSaveOnlyAtKeeperOne();
+    keepers.stop(1);
+    keepers.rollBack(1, holding);
+
+    var start =
+        CompletableFuture.supplyAsync(
+            () -> catchThrowable(() -> node(used).close()), Thread::startVirtualThread);
+    var _ = catchThrowable(() -> start.get(4, TimeUnit.SECONDS));
+    keepers.start(1);
+    assertThat(start.get()).isNull();
+    assertThat(used.records).isEqualTo(disk.records);
+  }
+
+  @Test
+  void aKeeperWhoseSavesTheNodeWentOnWithoutKeepsThemAndSaysSo() throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(1);
+    }
+    Position saved;
+    keepers.stop(0, 1, 2);
+    List<Path> without = List.of(keepers.backUp(0), keepers.backUp(2));
+    keepers.start(0, 1, 2);
+    try (TestNode node = node(new MapCache())) {
+      node.save(1);
+      saved = node.cache.end();
+      Keepers.await("it knows that to be saved", () -> keepers.committed(1).equals(saved));
+    }
+    keepers.stop(0, 1, 2);
+    Path holding = keepers.backUp(1);
+    keepers.wipe(1);
+    keepers.rollBack(0, without.get(0));
+    keepers.rollBack(2, without.get(1));
+    keepers.start(0, 1, 2);
+    try (TestNode node = node(new MapCache())) {
+      node.save(1);
+      keepers.stop(1);
+      keepers.rollBack(1, holding);
+      keepers.start(1);
+
+      Keepers.await("it reports it", () -> keepers.get(1).forkProblem() != null);
+      assertThat(keepers.committed(1)).isEqualTo(saved);
+      assertThat(keepers.get(0).forkProblem()).isNull();
+    }
+  }
+
+  /** It cannot tell an entry that was never saved from one whose other holder has hidden it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400})
+  void aKeeperKeepsTheEntriesThatALaterLogPassesBy(int savesMeanwhile) throws Exception {
+    try (TestNode node = node(disk)) {
+      node.save(1);
+      Keepers.await("it is committed", () -> keepers.committed(1).equals(disk.end()));
+    }
+    keepers.stop(1);
+    Position end = disk.end();
+    Entry last = new Entry(end, end.epoch(), Writes.encode(List.of()));
+    try (Vault away = new Vault(keepers.data(1), Keepers.SMALL)) {
+      away.replica(keepers.node.fingerprint()).replay(last, end.seq());
+      away.sync();
+    }
+    try (TestNode node = node(disk)) {
+      for (int saves = 0; saves < savesMeanwhile; saves += 20) {
+        node.save(20);
+      }
+    }
+    keepers.start(1);
+    Keepers.await("it has the later log", () -> head(1).equals(disk.end()));
+
+    try (Stream<Path> files = Files.walk(keepers.data(1))) {
+      assertThat(files.filter(file -> file.endsWith("entries")))
+          .singleElement()
+          .satisfies(
+              file ->
+                  assertThat(
+                          ((Entries) Packet.decode(Files.readAllBytes(file)).message()).entries())
+                      .extracting(Entry::position)
+                      .containsExactly(last.position()));
+    }
   }
 
   @Test

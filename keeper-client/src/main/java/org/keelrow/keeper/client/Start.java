@@ -45,6 +45,7 @@ final class Start {
   private final Restore restore;
   private final Unsealed unsealed;
   private final Position confirmed;
+  private final Position found;
   private final Map<Integer, Thread> refills = new HashMap<>();
   private long complainAt = System.nanoTime() + COMPLAIN_NANOS;
   private int pairings;
@@ -68,6 +69,7 @@ final class Start {
     this.restore = restore;
     this.unsealed = new Unsealed(transport.identity(), cache, restore);
     this.confirmed = LastSave.read(cache, transport.identity().fingerprint());
+    this.found = restore.reached();
     synchronized (lock) {
       writer.expect(confirmed);
     }
@@ -100,12 +102,16 @@ final class Start {
         if (writer.phase() == Phase.FENCED) {
           throw new IllegalStateException("a newer copy of this node has started");
         }
+        List<Position> claims =
+            IntStream.range(0, Writer.KEEPERS)
+                .mapToObj(writer::claimOf)
+                .filter(Objects::nonNull)
+                .toList();
+        if (found.equals(Position.START)
+            || claims.stream().anyMatch(claim -> claim.epoch() > found.epoch())) {
+          writer.doubtDisk();
+        }
         if (writer.mayAdopt()) {
-          List<Position> claims =
-              IntStream.range(0, Writer.KEEPERS)
-                  .mapToObj(writer::claimOf)
-                  .filter(Objects::nonNull)
-                  .toList();
           if (unsealed.isInCache()) {
             return () -> seal(claims);
           }
@@ -196,7 +202,9 @@ final class Start {
       complainAt = System.nanoTime() + COMPLAIN_NANOS;
       LOG.warn(
           "Waiting for two keepers that are up and have caught up{}, of {}",
-          confirmed.isAfter(restore.reached()) ? ", and for one with this node's last saves" : "",
+          confirmed.isAfter(restore.reached())
+              ? ", and for one with this node's last saves"
+              : ", and then up to 10 s for the third",
           keepers.get());
     }
   }

@@ -21,12 +21,18 @@ final class Hearing {
   private final @Nullable Position[] heads = new Position[Writer.KEEPERS];
   private final int[] failures = new int[Writer.KEEPERS];
   private final int[] waited = new int[Writer.KEEPERS];
+  private int patience = SILENT_TICKS;
   private int lastAsked;
   private Position confirmed = Position.START;
 
   /** Until the node has read this far, it gives up on no keeper. */
   void expect(Position saved) {
     confirmed = saved;
+  }
+
+  /** A silent keeper then gets as long as a liar could hold up the start anyway. */
+  void waitLonger() {
+    patience = CLAIM_TICKS;
   }
 
   /** A keeper has promised the node's epoch. What it said still stands if it then goes away. */
@@ -78,7 +84,7 @@ final class Hearing {
       Position head = heads[keeper];
       boolean done =
           head == null
-              ? waited[keeper] >= SILENT_TICKS
+              ? waited[keeper] >= patience
               : !head.isAfter(held) || (failures[keeper] >= TRIES && waited[keeper] >= CLAIM_TICKS);
       if (!done) {
         return false;

@@ -53,6 +53,9 @@ public final class Replica {
     /** Stores an entry in place of any with this or a later number. */
     void append(Entry entry, long committed);
 
+    /** A later log has passed by these entries of the tail, which are about to be replaced. */
+    default void drop(List<Entry> entries) {}
+
     /** The next entry that is known to be saved, and so may be applied to the records. */
     void commit(Entry entry);
 
@@ -421,9 +424,7 @@ public final class Replica {
 
   /** The entries that it must be given again, by {@link #replay}, if it takes this copy. */
   public List<Entry> entriesBeyond(Position copy) {
-    return holds(copy)
-        ? tail.all().stream().filter(entry -> entry.seq() > copy.seq()).toList()
-        : List.of();
+    return holds(copy) ? tail.after(copy.seq()) : List.of();
   }
 
   /** Its records are now those of a copy. If it {@link #isPassedBy} that, the entries come next. */
@@ -491,6 +492,9 @@ public final class Replica {
   private boolean accept(Entry entry) {
     if (!holds(entry.previous()) || holds(entry.position())) {
       return false;
+    }
+    if (entry.seq() <= head().seq()) {
+      storage.drop(tail.after(entry.previous().seq()));
     }
     tail.put(entry);
     storage.append(entry, committed().seq());

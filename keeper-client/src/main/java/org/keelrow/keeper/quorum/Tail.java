@@ -32,6 +32,10 @@ final class Tail {
     return List.copyOf(entries.subList(0, (int) (seq - base.seq())));
   }
 
+  List<Entry> after(long seq) {
+    return List.copyOf(entries.subList((int) (seq - base.seq()), entries.size()));
+  }
+
   List<Entry> all() {
     return List.copyOf(entries);
   }

@@ -107,6 +107,11 @@ public final class Writer {
     hearing.expect(saved);
   }
 
+  /** The node's disk missed its last run, so only the third keeper could show up a liar. */
+  public void doubtDisk() {
+    hearing.waitLonger();
+  }
+
   public long epoch() {
     return promise.epoch();
   }

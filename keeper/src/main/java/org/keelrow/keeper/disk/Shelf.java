@@ -82,6 +82,11 @@ final class Shelf implements Replica.Storage {
   }
 
   @Override
+  public void drop(List<Entry> entries) {
+    vault.keepDropped(node, entries);
+  }
+
+  @Override
   public void commit(Entry entry) {
     changed = true;
     asCopied = false;

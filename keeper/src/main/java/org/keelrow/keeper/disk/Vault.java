@@ -237,6 +237,13 @@ public final class Vault implements AutoCloseable {
     return set;
   }
 
+  /** Keeps entries of a node's tail that a later log lacks. */
+  public void keepDropped(Fingerprint node, List<Entry> entries) {
+    if (!replaying && !entries.isEmpty()) {
+      DroppedEntries.keep(folder, node, entries);
+    }
+  }
+
   /** About how much disk a node's records take. Any thread may call it. */
   public long bytes(Fingerprint node) {
     Shelf shelf = shelves.get(node);
