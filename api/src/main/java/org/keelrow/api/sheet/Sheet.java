@@ -30,6 +30,7 @@ public final class Sheet {
   public static final int MAX_BYTES = 32 << 20;
 
   private static final Pattern SEPARATOR_HINT = Pattern.compile("\"?sep=([,;\\t|])\"?(?=\\R)");
+  private static final Pattern BETWEEN_CELLS = Pattern.compile("[,;\\t\"]");
   private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
 
   private static final int MOST_TITLE_LINES = 20;
@@ -134,15 +135,26 @@ public final class Sheet {
     return text.chars().filter(c -> c == mark).count();
   }
 
-  /** The place of the first of the top lines that names most of the columns. */
+  /**
+   * The place of the first of the top lines that names most of the columns. A title may mention
+   * them, so a name counts only as a whole cell, by any separator.
+   */
   private static int headerAmong(Stream<String> lines, List<String> required) {
     List<Long> named =
         lines
             .limit(MOST_TITLE_LINES)
-            .map(Sheet::columnName)
-            .map(line -> required.stream().filter(line::contains).count())
+            .map(Sheet::namesIn)
+            .map(names -> required.stream().filter(names::contains).count())
             .toList();
     return named.indexOf(Collections.max(named));
+  }
+
+  private static List<String> namesIn(String line) {
+    return BETWEEN_CELLS.splitAsStream(line).limit(MOST_CELLS).map(cell -> columnName(unpadded(cell))).toList();
+  }
+
+  private static String unpadded(String cell) {
+    return PADDING.matcher(cell).replaceAll("");
   }
 
   private static String columnName(String heading) {
@@ -160,7 +172,7 @@ public final class Sheet {
   }
 
   private static List<String> cells(CsvRecord record) {
-    return record.getFields().stream().map(cell -> PADDING.matcher(cell).replaceAll("")).toList();
+    return record.getFields().stream().map(Sheet::unpadded).toList();
   }
 
   private static Map<String, Integer> columns(List<String> header) {

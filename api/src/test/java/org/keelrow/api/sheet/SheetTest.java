@@ -25,6 +25,19 @@ class SheetTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "Contract prices\ncontract,price\nT1,5\n",
+        "Contract prices, March\nContract;Price\nT1;5\n",
+        "Contract price,,\n\"contract\"\t\"price\"\nT1\t5\n",
+        "contract;price\nT1;5\ncontract;price\n"
+      })
+  void aTitleThatMentionsTheColumnsIsNotTheHeader(String text) {
+    List<Row> rows = Sheet.read(text.getBytes(UTF_8), List.of("contract", "price"), List.of());
+    assertThat(rows.getFirst().cents("price", 1)).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "trade_date,value\n2027-03-24,1250.5\n",
         "\uFEFFTrade Date, Value ,Note,\r\n24-Mar-27,\"$1,250.50\",\"a\r\nb\",\r\n,,,\r\n",
         "Values, as of March\nDesk: dry\n\ntrade_date;value\n24.03.2027;1250,50\n",
