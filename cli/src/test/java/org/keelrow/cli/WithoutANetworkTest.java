@@ -2,6 +2,7 @@ package org.keelrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,11 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
+import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Version;
 
 class WithoutANetworkTest {
@@ -131,6 +136,45 @@ class WithoutANetworkTest {
             .formatted(old.fingerprint(), old.address(), "ab".repeat(32), site.folder());
     String first = Outcome.of(replace).done();
     assertThat(Outcome.of(replace).done()).endsWith(first.substring(first.indexOf("For hubs-0")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewKeeperTakesOverTheQuotasOfTheOneThatItReplaces(boolean onItsMachine) throws IOException {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "a\nb\nc\nd\n");
+    Outcome.of("plan " + hosts + " --hubs 2 --traders 4 --out " + folder.resolve("net")).done();
+    Site site = new Site(folder.resolve("net/a"));
+    Site other = new Site(folder.resolve("net/b"));
+    Home old =
+        site.homes().stream().filter(home -> !home.config().serves().isEmpty()).findFirst().get();
+    Served node = old.config().serves().getLast();
+    String table = "fingerprint = '" + node.fingerprint() + "'";
+    String config = Files.readString(old.configFile());
+    assertThat(config).containsOnlyOnce(table);
+    Files.writeString(old.configFile(), config.replace(table, table + ", quota_mb = 64"));
+    Site target = onItsMachine ? site : other;
+    String add = "keeper add fresh --listen e:7400 --dir " + target.folder();
+    String card = Outcome.of(add).done().strip();
+    Endpoint was = old.endpoint();
+    String replace =
+        "keeper replace %s@%s %s --dir %s"
+            .formatted(was.fingerprint(), was.address(), card, site.folder());
+
+    Outcome.of(replace).done();
+    for (String line : Outcome.of(replace).done().lines().map(String::strip).toList()) {
+      if (line.startsWith("keelrow keeper serve")) {
+        Outcome.of(line.substring("keelrow ".length()) + " --dir " + target.folder()).done();
+      }
+    }
+
+    assertThat(target.home("fresh").config().serves())
+        .filteredOn(served -> served.quotaMb() != null)
+        .extracting(Served::fingerprint, Served::quotaMb)
+        .containsExactly(tuple(node.fingerprint(), 64));
+    assertThat(other.homes())
+        .filteredOn(home -> !home.name().equals("fresh"))
+        .flatMap(home -> home.config().serves())
+        .allMatch(served -> served.quotaMb() == null);
   }
 
   @Test

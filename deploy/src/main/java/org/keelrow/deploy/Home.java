@@ -20,6 +20,11 @@ public record Home(Path folder) {
     return folder.resolve("config.toml");
   }
 
+  /** Where the config goes when another process replaces this one. */
+  public Path retiredFile() {
+    return folder.resolve("retired.toml");
+  }
+
   public Path resourcesFile() {
     return folder.resolve("jvm.toml");
   }

@@ -12,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
@@ -66,6 +68,55 @@ public record Rewiring(Site site) {
     return keeper.serves().reversed().stream()
         .filter(served -> nodes.contains(served.fingerprint()))
         .findFirst();
+  }
+
+  /** The nodes that had a quota at a keeper which was retired here, with its successor's card. */
+  public List<Served> quotasLeftBy(Endpoint old, Endpoint next) {
+    return site.retired().stream()
+        .map(home -> ProcessConfig.read(home.retiredFile()))
+        .filter(config -> Files.exists(config.identity()))
+        .filter(config -> Identity.read(config.identity()).fingerprint().equals(old.fingerprint()))
+        .flatMap(config -> config.serves().stream())
+        .filter(node -> node.quotaMb() != null)
+        .map(node -> new Served(node.fingerprint(), joined(node, old, next), node.quotaMb()))
+        .toList();
+  }
+
+  /** A keeper need not list itself among a node's keepers. */
+  private static List<Endpoint> joined(Served node, Endpoint old, Endpoint next) {
+    return lists(node.keepers(), old)
+        ? swapped(node.keepers(), old, next)
+        : Stream.concat(node.keepers().stream(), Stream.of(next)).toList();
+  }
+
+  /**
+   * Makes one keeper serve a node with its quota, unless that keeper has a quota for it already.
+   *
+   * @return whether the keeper runs here
+   */
+  public boolean giveQuota(Fingerprint keeper, Served node) {
+    return EditLock.during(
+        site,
+        () -> {
+          Optional<Home> found =
+              site.homes().stream()
+                  .filter(home -> home.config().role() == Role.KEEPER)
+                  .filter(home -> home.endpoint().fingerprint().equals(keeper))
+                  .findAny();
+          found.ifPresent(home -> addQuota(home, node));
+          return found.isPresent();
+        });
+  }
+
+  private static void addQuota(Home keeper, Served node) {
+    ProcessConfig config = keeper.config();
+    Optional<Served> known = lastOf(config, List.of(node.fingerprint()));
+    if (known.map(Served::quotaMb).isEmpty()) {
+      List<Served> serves = new ArrayList<>(config.serves());
+      known.ifPresent(serves::remove);
+      serves.add(new Served(node.fingerprint(), known.orElse(node).keepers(), node.quotaMb()));
+      save(keeper, with(config, config.ledger(), config.keepers(), serves));
+    }
   }
 
   /** Makes the keepers here that serve a node stop, and returns them. */
@@ -128,7 +179,7 @@ public record Rewiring(Site site) {
         site.homes().stream()
             .filter(home -> !home.isNode() && isReplaced(home.endpoint(), old, next))
             .findAny();
-    retired.ifPresent(home -> move(home.configFile(), home.folder().resolve("retired.toml")));
+    retired.ifPresent(home -> move(home.configFile(), home.retiredFile()));
     return retired;
   }
 

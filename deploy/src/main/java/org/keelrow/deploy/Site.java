@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.keelrow.ledger.client.GenesisFile;
 import org.keelrow.protocol.chain.Genesis;
@@ -33,11 +34,20 @@ public record Site(Path folder) {
 
   /** Its processes, by name. */
   public List<Home> homes() {
+    return homesWith(Home::configFile);
+  }
+
+  /** The processes that others have replaced. */
+  List<Home> retired() {
+    return homesWith(Home::retiredFile);
+  }
+
+  private List<Home> homesWith(Function<Home, Path> file) {
     if (!exists()) {
       throw new DeployException("There is no network in " + folder + ".");
     }
     try (Stream<Path> children = Files.list(folder)) {
-      return children.sorted().map(Home::new).filter(h -> Files.exists(h.configFile())).toList();
+      return children.sorted().map(Home::new).filter(h -> Files.exists(file.apply(h))).toList();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot list " + folder, e);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
@@ -43,14 +44,31 @@ public final class KeeperCommands {
               split = ",",
               description = "Its earlier fingerprints, whose quota it keeps")
           @Nullable List<Fingerprint> was,
+      @Option(
+              names = "--quota-mb",
+              paramLabel = "KEEPER=MB",
+              description = "A quota for the keeper with this fingerprint, if it has none yet")
+          @Nullable Map<Fingerprint, Integer> quotas,
       @Mixin SiteOption folder,
       @Mixin Screen screen) {
-    List<Home> serving =
-        new Rewiring(folder.existing())
-            .serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
+    Rewiring rewiring = new Rewiring(folder.existing());
+    Map<Fingerprint, Integer> given = requireNonNullElse(quotas, Map.of());
+    given.forEach(
+        (keeper, mb) -> {
+          if (mb <= 0 || keepers.stream().noneMatch(card -> card.fingerprint().equals(keeper))) {
+            throw Failure.refused("--quota-mb takes one of those keepers, and a size above 0.");
+          }
+        });
+    List<Home> serving = rewiring.serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
+    given.forEach(
+        (keeper, mb) -> {
+          if (!rewiring.giveQuota(keeper, new Served(node, keepers, mb))) {
+            throw Failure.refused("Keeper " + keeper.brief() + " is not here, so it got no quota.");
+          }
+        });
     serving.forEach(keeper -> screen.say(keeper.name() + " serves node " + node.brief() + "."));
   }
 
@@ -81,11 +99,20 @@ public final class KeeperCommands {
       throw Failure.refused("That is a replica. Use 'keelrow replica replace'.");
     }
     ReplicaCommands.swap(site, old, next, screen);
+    Rewiring rewiring = new Rewiring(site);
+    for (Served node : rewiring.quotasLeftBy(old, next)) {
+      if (!rewiring.giveQuota(next.fingerprint(), node)) {
+        screen.say(
+            "To keep node " + node.fingerprint().brief() + "'s quota, run on the new keeper's machine:");
+        screen.say(
+            "  %s --quota-mb %s=%d".formatted(serveCommand(node), next.fingerprint(), node.quotaMb()));
+      }
+    }
     // Not only the nodes that this run changed, since an earlier run's output may be lost.
     for (Home home : site.homes()) {
       if (home.config().keepers().contains(next)) {
         Served node = new Served(home.endpoint().fingerprint(), home.config().keepers());
-        if (new Rewiring(site)
+        if (rewiring
             .serve(node).stream()
                 .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
