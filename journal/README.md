@@ -382,3 +382,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [core3-6](core3-6.md): A row stayed unopened after the contract that held its id had ended.
 - [user-5](user-5.md): `keys new-identity` kept a leaked identity after a restore.
 - [user-6](user-6.md): A restore with an earlier identity, and then a new one, undid confirmed deals.
+- [user-7](user-7.md): A blotter offered a trade again after a person had withdrawn or rejected it.
+- [row-1](row-1.md): A row still differed after the other side had changed its counterparty.
+- [row-2](row-2.md): A title was taken for a file's header.
+- [row-3](row-3.md): A new keeper had none of the quotas of the one that it replaced.

@@ -159,7 +159,7 @@ final class Clients {
     if (!request.hasEnded()) {
       request.outcome = reply;
       request.endedAt = world.clock.now();
-      if (request.command instanceof Command.WithdrawAsk(Hash contract, long ask)) {
+      if (request.command instanceof Command.WithdrawAsk(Hash contract, long ask, _)) {
         request.heldWhenAsked = world.defences.heldWhenAsked(request.account, contract, ask);
       }
     }

@@ -150,7 +150,11 @@ public final class Sheet {
   }
 
   private static List<String> namesIn(String line) {
-    return BETWEEN_CELLS.splitAsStream(line).limit(MOST_CELLS).map(cell -> columnName(unpadded(cell))).toList();
+    return BETWEEN_CELLS
+        .splitAsStream(line)
+        .limit(MOST_CELLS)
+        .map(cell -> columnName(unpadded(cell)))
+        .toList();
   }
 
   private static String unpadded(String cell) {

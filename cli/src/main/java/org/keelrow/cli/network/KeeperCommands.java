@@ -59,7 +59,8 @@ public final class KeeperCommands {
             throw Failure.refused("--quota-mb takes one of those keepers, and a size above 0.");
           }
         });
-    List<Home> serving = rewiring.serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
+    List<Home> serving =
+        rewiring.serve(new Served(node, keepers), requireNonNullElse(was, List.of()));
     if (serving.isEmpty()) {
       throw Failure.refused("None of those keepers is in " + folder.any().folder() + ".");
     }
@@ -103,18 +104,20 @@ public final class KeeperCommands {
     for (Served node : rewiring.quotasLeftBy(old, next)) {
       if (!rewiring.giveQuota(next.fingerprint(), node)) {
         screen.say(
-            "To keep node " + node.fingerprint().brief() + "'s quota, run on the new keeper's machine:");
+            "To keep node "
+                + node.fingerprint().brief()
+                + "'s quota, run on the new keeper's machine:");
         screen.say(
-            "  %s --quota-mb %s=%d".formatted(serveCommand(node), next.fingerprint(), node.quotaMb()));
+            "  %s --quota-mb %s=%d"
+                .formatted(serveCommand(node), next.fingerprint(), node.quotaMb()));
       }
     }
     // Not only the nodes that this run changed, since an earlier run's output may be lost.
     for (Home home : site.homes()) {
       if (home.config().keepers().contains(next)) {
         Served node = new Served(home.endpoint().fingerprint(), home.config().keepers());
-        if (rewiring
-            .serve(node).stream()
-                .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
+        if (rewiring.serve(node).stream()
+            .noneMatch(keeper -> keeper.endpoint().fingerprint().equals(next.fingerprint()))) {
           screen.say("For " + home.name() + ", run on the new keeper's machine:");
           screen.say("  " + serveCommand(node));
         }

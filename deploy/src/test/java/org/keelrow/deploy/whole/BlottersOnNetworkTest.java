@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
@@ -167,6 +169,104 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     await("the row", () -> state("bob", "REVIVED") == State.OPENED_DIFFERENTLY);
   }
 
+  @Test
+  void anOfferThatItsOwnerWithdrawsCancelsItsRow() throws Exception {
+    enter("alice", "TAKEN", "buy", 2000, 0);
+    await("the offer", () -> contracts("bob", "TAKEN", Phase.INVITED).size() == 1);
+    withdraw("alice", contracts("alice", "TAKEN", Phase.OPENING).getFirst());
+    enter("alice", "TAKEN", "buy", 2000, 0);
+    await("the withdrawal", () -> contracts("bob", "TAKEN", Phase.FAILED).size() == 1);
+    enter("bob", "TAKEN", "sell", 2000, 0);
+    await("the row's end", () -> hasEnded("alice", "TAKEN"));
+    assertThat(state("alice", "TAKEN")).isEqualTo(State.CANCELLED);
+    assertThat(enter("alice", "TAKEN", "buy", 2000, 0).getUnchanged()).isEqualTo(1);
+  }
+
+  @Test
+  void anApprovalThatItsOwnerWithdrawsCancelsItsRowAndOneThatTheBlotterWithdrawsDoesNot()
+      throws Exception {
+    for (String id : List.of("UNDONE", "SHORTER")) {
+      enter("alice", id, "buy", 2000, 0);
+      await("the offer", () -> contracts("bob", id, Phase.INVITED).size() == 1);
+    }
+    stop("alice");
+    try {
+      for (String id : List.of("UNDONE", "SHORTER")) {
+        enter("bob", id, "sell", 2000, 0);
+        await("the approval", () -> contracts("bob", id, Phase.OPENING).size() == 1);
+      }
+      withdraw("bob", contracts("bob", "UNDONE", Phase.OPENING).getFirst());
+      enter("bob", "SHORTER", "sell", 2000, 1000);
+      assertThat(contracts("bob", "SHORTER", Phase.FAILED)).hasSize(1);
+      enter("bob", "SHORTER", "sell", 2000, 3_600_000);
+    } finally {
+      start("alice");
+    }
+    await("the row that stands", () -> state("bob", "SHORTER") == State.OPENED);
+    await("the row's end", () -> hasEnded("bob", "UNDONE"));
+    assertThat(state("bob", "UNDONE")).isEqualTo(State.CANCELLED);
+  }
+
+  @Test
+  void aPersonsRejectionHoldsThroughARestartUntilTheSellerEntersTheTrade() throws Exception {
+    reject("NO");
+    assertNotOfferedAgain("NO");
+    restart("alice", false);
+    assertNotOfferedAgain("NO");
+    enter("bob", "NO", "sell", 2000, 0);
+    await("the open", () -> state("alice", "NO") == State.OPENED);
+  }
+
+  @Test
+  void aRejectedRowIsOfferedAgainWhenItIsImportedAgain() throws Exception {
+    reject("ONCE-MORE");
+    restart("alice", false);
+    enter("alice", "ONCE-MORE", "buy", 2000, 0);
+    await("the next offer", () -> contracts("bob", "ONCE-MORE", Phase.INVITED).size() == 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alice,buy,bob,sell", "bob,sell,alice,buy", "alice,sell,bob,sell"})
+  void aRowNoLongerDiffersOnceTheOtherSideHasAnotherCounterparty(
+      String mover, String side, String other, String othersSide) throws Exception {
+    done("far", "set_policy { trust_anyone: false }");
+    String id = "MOVED-" + mover + side;
+    enter(mover, id, side, 2000, 0);
+    enter(other, id, othersSide, 2100, 0);
+    await(
+        "both rows", () -> state(mover, id) == State.DIFFERS && state(other, id) == State.DIFFERS);
+    enter(mover, "far", id, side, 2000, 0);
+    await("the other row", () -> state(other, id) == State.WAITING);
+    enter(mover, id, othersSide.equals("buy") ? "sell" : "buy", 2100, 0);
+    await("the open", () -> state(other, id) == State.OPENED);
+  }
+
+  private static boolean hasEnded(String desk, String id) {
+    return List.of(State.CANCELLED, State.OPENED).contains(state(desk, id));
+  }
+
+  private static void reject(String id) throws Exception {
+    enter("alice", id, "buy", 2000, 0);
+    await("the offer", () -> contracts("bob", id, Phase.INVITED).size() == 1);
+    Contract offer = contracts("bob", id, Phase.INVITED).getFirst();
+    done("bob", "decide { contract: '%s' ask: %s }", offer.getId(), offer.getAsks(0).getId());
+    await("the buyer to hear of it", () -> state("alice", id) == State.RETRYING);
+  }
+
+  /** A later row's offer shows that the blotter has had its turn, after the first pause. */
+  private static void assertNotOfferedAgain(String id) throws Exception {
+    long paused = height("alice") + 10;
+    await("the pause", () -> height("alice") > paused);
+    String later = id + "-" + paused;
+    enter("alice", later, "buy", 2000, 0);
+    await("the later offer", () -> contracts("bob", later, Phase.INVITED).size() == 1);
+    assertThat(contracts("alice", id, Phase.OPENING)).isEmpty();
+  }
+
+  private static void withdraw(String desk, Contract offer) throws Exception {
+    done(desk, "withdraw_ask { contract: '%s' ask: %s }", offer.getId(), offer.getAsks(0).getId());
+  }
+
   private static Contract offerByHand(String id) throws Exception {
     String open =
         "open { peer: 'bob' reference: '%s' confirm: true %s }"
@@ -206,7 +306,11 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   private static BlotterReceipt enter(String desk, String id, String side, int price, long ms) {
-    String peer = desk.equals("alice") ? "bob" : "alice";
+    return enter(desk, desk.equals("alice") ? "bob" : "alice", id, side, price, ms);
+  }
+
+  private static BlotterReceipt enter(
+      String desk, String peer, String id, String side, int price, long ms) {
     String line = "%s,%s,%s,TC,2099-03,1,day,%d,600,600\n".formatted(id, peer, side, price);
     BlotterReceipt receipt =
         calls(desk)

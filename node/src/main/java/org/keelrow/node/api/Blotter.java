@@ -33,7 +33,7 @@ import org.keelrow.rules.StripTerms;
 
 /**
  * Changes one party's blotter, and carries out its matching. Each change starts from the saved rows
- * and contracts, so a restart loses only the pauses between offers. Its methods block.
+ * and contracts, so a restart loses only the short pauses between offers. Its methods block.
  */
 final class Blotter {
   private static final String NOT_OFFERED = "not offered, since ";
@@ -113,9 +113,20 @@ final class Blotter {
       change.tradeIds().forEach(pace::forget);
       dueAt = 0;
       takeBack(change.narrowed());
+      change.narrowed().forEach(this::tellFormerCounterparty);
       save(change.changes());
     }
     return change.receipt();
+  }
+
+  /** The party takes commands in order, so this is saved before the row forgets whom it had. */
+  private void tellFormerCounterparty(TradeNote known, TradeNote next) {
+    if (known.state() == State.DIFFERS && known.trade().peer() != next.trade().peer()) {
+      TradeMatching matching = matching();
+      long height = matching.clock().height();
+      var notice = SaleNotices.farewell(known, matching.terms(known.trade()), height);
+      host.submit(account, OWN_ID + "moved/" + height + "/" + known.id(), notice, _ -> {});
+    }
   }
 
   private Set<String> runningAmong(List<TradeNote> notes) {
@@ -274,7 +285,11 @@ final class Blotter {
       move.decisions().forEach(decision -> decide(decision, height));
       commands += move.decisions().size();
       TradeNote after = withRefusal(move.note());
+      if (notices.isOutdated(after, related)) {
+        after = matching.waiting(after, after.contract());
+      }
       if (move.offer()) {
+        pace.recall(after, related, notices);
         Hash notice = notices.latest(note);
         if (pace.nextOffer(after, notice) <= height) {
           pace.offered(after, notice, height);

@@ -1,10 +1,15 @@
 package org.keelrow.node.api;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import org.keelrow.api.v1.BlotterRow.State;
+import java.util.Set;
 import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Side;
 
 /**
  * When each of a blotter's rows may be offered again. Every offer that fails stays at both ends as
@@ -24,8 +29,25 @@ final class OfferPace {
   private final Map<String, Offer> offers = new HashMap<>();
   private final Map<String, Long> quiet = new HashMap<>();
 
+  /** The rows that have been imported since their last offer, which nothing holds back. */
+  private final Set<String> imported = new HashSet<>();
+
   OfferPace(Params params) {
     this.params = params;
+  }
+
+  /** After a restart, finds a rejected offer again among the row's saved contracts. */
+  void recall(TradeNote note, List<ContractView> contracts, SaleNotices notices) {
+    if (offers.containsKey(note.id())
+        || imported.contains(note.id())
+        || !TradeMatching.wasRejected(note)) {
+      return;
+    }
+    contracts.stream()
+        .filter(contract -> contract.side() == Side.FIRST)
+        .map(ContractView::progressedAt)
+        .max(Comparator.naturalOrder())
+        .ifPresent(height -> offered(note, notices.latest(note, height), height));
   }
 
   /** The height from which the row may be offered, given the seller's latest notice or zero. */
@@ -38,7 +60,7 @@ final class OfferPace {
       // An offer's request id holds its height, so one in the same block would be a mere repeat.
       return last.height + 1;
     }
-    boolean rejected = note.state() == State.DIFFERS && note.contract().isZero();
+    boolean rejected = TradeMatching.wasRejected(note);
     return last.height + (rejected ? (long) TERMS_AFTER_A_REJECTION * params.lease() : last.pause);
   }
 
@@ -46,6 +68,7 @@ final class OfferPace {
     Offer last = offers.get(note.id());
     long longest = Math.max(params.window(), params.lease() / LONGEST_PAUSES_PER_TERM);
     long pause = last == null ? FIRST_PAUSE_BLOCKS : Math.min(GROWTH * last.pause, longest);
+    imported.remove(note.id());
     offers.put(note.id(), new Offer(height, pause, notice));
   }
 
@@ -55,11 +78,13 @@ final class OfferPace {
   }
 
   void forget(String tradeId) {
+    imported.add(tradeId);
     offers.remove(tradeId);
     quiet.remove(tradeId);
   }
 
   void forgetAll() {
+    imported.clear();
     offers.clear();
     quiet.clear();
   }

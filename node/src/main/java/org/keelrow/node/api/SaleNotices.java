@@ -28,10 +28,13 @@ import org.keelrow.rules.StripTerms;
  * whoever approves it, and it is withdrawn once it has arrived. Both ends keep it as a failed
  * contract, where a row that is entered later finds it. The party with the lower account speaks
  * first, and the other only answers.
+ *
+ * <p>Either side also gives notice when a row that differed moves to another counterparty, since
+ * the former one would hear no more of it. That notice carries the old terms.
  */
 final class SaleNotices {
   private static final Pattern REFERENCE =
-      Pattern.compile("notice at (\\d{1,18}) of the sale (.*)", Pattern.DOTALL);
+      Pattern.compile("notice at (\\d{1,18}) of the (sale|moved trade) (.*)", Pattern.DOTALL);
 
   private record Key(int peer, String tradeId) {
     Key {
@@ -44,6 +47,10 @@ final class SaleNotices {
   private final int account;
   private final long lease;
   private final Map<Key, List<Notice>> byTrade = new HashMap<>();
+
+  /** When this node last heard that the counterparty has moved its row. */
+  private final Map<Key, Long> moved = new HashMap<>();
+
   private final List<Notice> onTheWay = new ArrayList<>();
 
   /** The lease length is in blocks. */
@@ -57,12 +64,21 @@ final class SaleNotices {
   }
 
   static Command.Open notice(TradeNote note, StripTerms terms, long height) {
+    return notice(note, terms, height, "sale");
+  }
+
+  /** For the counterparty of a row as it was before it got another. */
+  static Command.Open farewell(TradeNote old, StripTerms terms, long height) {
+    return notice(old, terms, height, "moved trade");
+  }
+
+  private static Command.Open notice(TradeNote note, StripTerms terms, long height, String what) {
     Trade trade = note.trade();
     return new Command.Open(
         trade.peer(),
         terms.rules(),
         terms.toBlob(),
-        "notice at " + height + " of the sale " + note.id(),
+        "notice at " + height + " of the " + what + " " + note.id(),
         Route.via(List.of(trade.peer())),
         Ask.Scope.LONGEST,
         true);
@@ -82,7 +98,12 @@ final class SaleNotices {
     var notice =
         new Notice(
             Long.parseLong(reference.group(1)), contract, Trade.of(terms, contract.side(), peer));
-    byTrade.computeIfAbsent(new Key(peer, reference.group(2)), _ -> new ArrayList<>()).add(notice);
+    Key key = new Key(peer, reference.group(3));
+    if (reference.group(2).equals("sale")) {
+      byTrade.computeIfAbsent(key, _ -> new ArrayList<>()).add(notice);
+    } else if (contract.side() == Side.SECOND) {
+      moved.merge(key, contract.progressedAt(), Math::max);
+    }
     if (contract.side() == Side.FIRST && contract.phase() == ContractView.Phase.OPENING) {
       onTheWay.add(notice);
     }
@@ -90,22 +111,42 @@ final class SaleNotices {
 
   /**
    * The counterparty's latest sale under this row's id, from this desk's side. There is none if it
-   * has offered to buy since, or has stopped repeating it.
+   * has offered to buy or moved its row since, or has stopped repeating it.
    */
   Optional<Trade> theirs(TradeNote note, List<ContractView> contracts, long height) {
     long offered = lastOffer(contracts);
     return sent(note, Side.SECOND)
         .filter(notice -> notice.height > Math.max(offered, height - 2 * lease))
+        .filter(notice -> notice.contract.progressedAt() > movedAt(note))
         .max(Comparator.comparingLong(Notice::height))
         .map(Notice::trade);
   }
 
   /** The counterparty's latest notice under this row's id, or zero. */
   Hash latest(TradeNote note) {
+    return latest(note, Long.MAX_VALUE);
+  }
+
+  /** The same among those that had arrived before a height. */
+  Hash latest(TradeNote note, long before) {
     return sent(note, Side.SECOND)
+        .filter(notice -> notice.contract.progressedAt() < before)
         .max(Comparator.comparingLong(Notice::height))
         .map(notice -> notice.contract.address())
         .orElse(Hash.ZERO);
+  }
+
+  /** Whether the row differs from one that has since moved to another counterparty. */
+  boolean isOutdated(TradeNote note, List<ContractView> contracts) {
+    return note.state() == State.DIFFERS
+        && Stream.concat(contracts.stream(), sent(note, Side.SECOND).map(Notice::contract))
+                .mapToLong(ContractView::progressedAt)
+                .reduce(0, Math::max)
+            <= movedAt(note);
+  }
+
+  private long movedAt(TradeNote note) {
+    return moved.getOrDefault(new Key(note.trade().peer(), note.id()), -1L);
   }
 
   /** Whether the row is a sale that has changed since an offer for it failed. */

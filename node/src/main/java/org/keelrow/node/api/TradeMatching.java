@@ -38,8 +38,14 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   /** Starts the reason for a rejection, by which the other blotter knows it. */
   private static final String DIFFERS = "its blotter has ";
 
+  /** Tells the blotter's own withdrawals from a person's. */
+  static final String TAKEN_BACK =
+      ContractView.WITHDRAWN + ", since its blotter's row has changed or ended";
+
+  private static final String FAILED = "the last try failed: ";
+
   /** For an offer that left no contract. */
-  static final String REFUSED_HERE = "the last try failed: this node did not send it";
+  static final String REFUSED_HERE = FAILED + "this node did not send it";
 
   /** The row afterwards, the decisions to make, and whether an offer should be sent. */
   record Move(TradeNote note, List<Command.Once> decisions, boolean offer) {
@@ -69,6 +75,9 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     }
     if (note.state() == State.CANCELLED) {
       return Move.to(note.with(State.CANCELLED, Hash.ZERO, ""));
+    }
+    if (contracts.stream().anyMatch(contract -> wasWithdrawnByHand(note, contract))) {
+      return Move.to(note.cancelled().with(State.CANCELLED, Hash.ZERO, "it was withdrawn by hand"));
     }
     if (isOver(note.trade())) {
       return Move.to(note.with(State.EXPIRED, Hash.ZERO, "its month ended before it opened"));
@@ -101,6 +110,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   /** A sale that nothing is under way for, once the counterparty is known to have a sale too. */
   TradeNote bothSell(TradeNote note, Trade theirs) {
     return differs(note, Hash.ZERO, String.join("; ", note.trade().differences(theirs, nameOf)));
+  }
+
+  /** Whether the seller, by hand or by its blotter, said no to the row's last offer. */
+  static boolean wasRejected(TradeNote note) {
+    return note.contract().isZero()
+        && (note.state() == State.DIFFERS
+            || note.detail().startsWith(FAILED + ContractView.REJECTED));
   }
 
   /** Whether nothing more can come of a row. One that expired by a wrong clock is not finished. */
@@ -191,6 +207,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     return answer(standing, contracts, false);
   }
 
+  /** The row may not have named the contract yet, if that was offered or approved by hand. */
+  private boolean wasWithdrawnByHand(TradeNote note, ContractView contract) {
+    return contract.reason().equals(ContractView.WITHDRAWN)
+        && (contract.address().equals(note.contract()) || contract.progressedAt() > note.pricedAt())
+        && differences(note.trade(), contract).isEmpty();
+  }
+
   /** The party enforces only the ask's own expiry, and does so before it signs. */
   private static boolean outlasts(ContractView contract, TradeNote note) {
     return contract.asks().stream().anyMatch(ask -> ask.expiry() > note.lastHeight());
@@ -202,7 +225,9 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     contract
         .asks()
         .forEach(
-            ask -> withdrawals.add(new Command.WithdrawAsk(contract.address(), ask.step().id())));
+            ask ->
+                withdrawals.add(
+                    new Command.WithdrawAsk(contract.address(), ask.step().id(), TAKEN_BACK)));
     return new Move(note, withdrawals, false);
   }
 
@@ -210,9 +235,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   private TradeNote idle(TradeNote note, List<ContractView> contracts) {
     for (ContractView last : contracts) {
       if (last.address().equals(note.contract()) && differences(note.trade(), last).isEmpty()) {
+        if (last.reason().equals(TAKEN_BACK)) {
+          // The buyer takes a withdrawn approval for a rejection, and a waiting sale tells it more.
+          return waiting(note, Hash.ZERO);
+        }
         int told = last.reason().indexOf(DIFFERS);
         return told < 0
-            ? note.with(State.RETRYING, Hash.ZERO, "the last try failed: " + last.reason())
+            ? note.with(State.RETRYING, Hash.ZERO, FAILED + last.reason())
             : differs(note, Hash.ZERO, last.reason().substring(told + DIFFERS.length()));
       }
     }
@@ -280,7 +309,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     return note.state() == State.DIFFERS || note.state() == State.RETRYING;
   }
 
-  private TradeNote waiting(TradeNote note, Hash contract) {
+  TradeNote waiting(TradeNote note, Hash contract) {
     String awaited =
         note.trade().buying() ? "no answer from %s yet" : "%s has not entered it as a purchase yet";
     return note.with(State.WAITING, contract, awaited.formatted(peerOf(note)));

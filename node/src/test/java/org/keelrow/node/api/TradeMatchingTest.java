@@ -60,7 +60,7 @@ class TradeMatchingTest {
     ContractView own =
         contract(Side.FIRST, Phase.OPENING, usual(buy.trade(), after.cutOff(buy.trade())));
     assertThat(after.next(buy, List.of(own)).decisions())
-        .containsExactly(new Command.WithdrawAsk(own.address(), ASK));
+        .containsExactly(new Command.WithdrawAsk(own.address(), ASK, TradeMatching.TAKEN_BACK));
   }
 
   @Test
@@ -81,7 +81,8 @@ class TradeMatchingTest {
     ContractView own = contract(Side.FIRST, Phase.OPENING, agreed);
     TradeNote row = buy.with(State.WAITING, own.address(), "");
     TradeMatching.Move move = matching.replaced(row, List.of(others, own));
-    assertThat(move.decisions()).containsExactly(new Command.WithdrawAsk(own.address(), ASK));
+    assertThat(move.decisions())
+        .containsExactly(new Command.WithdrawAsk(own.address(), ASK, TradeMatching.TAKEN_BACK));
     assertThat(matching.isFinished(move.note())).isFalse();
     assertThat(matching.isFinished(matching.replaced(move.note(), List.of(others)).note()))
         .isTrue();
@@ -102,7 +103,8 @@ class TradeMatchingTest {
     TradeNote amended = row(true, 101);
     ContractView old = contract(Side.FIRST, Phase.OPENING, agreed);
     TradeMatching.Move standing = matching.next(amended, List.of(old));
-    assertThat(standing.decisions()).containsExactly(new Command.WithdrawAsk(old.address(), ASK));
+    assertThat(standing.decisions())
+        .containsExactly(new Command.WithdrawAsk(old.address(), ASK, TradeMatching.TAKEN_BACK));
     assertThat(standing.offer()).isFalse();
     assertThat(standing.note().detail()).contains("before it was amended");
     assertThat(matching.next(amended, List.of(contract(Side.FIRST, Phase.FAILED, agreed))).offer())
@@ -215,7 +217,7 @@ class TradeMatchingTest {
         .isEmpty();
     ContractView offer = contract(Side.FIRST, Phase.OPENING, agreed);
     assertThat(matching.next(buy.standing(0, 49), List.of(offer)).decisions())
-        .containsExactly(new Command.WithdrawAsk(offer.address(), ASK));
+        .containsExactly(new Command.WithdrawAsk(offer.address(), ASK, TradeMatching.TAKEN_BACK));
   }
 
   private void assertRejected(ContractView offer, String difference) {

@@ -187,8 +187,14 @@ public sealed interface Command {
   /**
    * Takes back this end's ask, or its approval of the other end's, unless this end has signed it.
    * Done when saved.
+   *
+   * @param reason what this end's record says of it. Under one id, the wording does not matter.
    */
-  record WithdrawAsk(Hash contract, long ask) implements OnContract {
+  record WithdrawAsk(Hash contract, long ask, String reason) implements OnContract {
+    public WithdrawAsk(Hash contract, long ask) {
+      this(contract, ask, ContractView.WITHDRAWN);
+    }
+
     @Override
     public void write(Out out) {
       out.u8(17).put(contract).i64(ask);

@@ -48,6 +48,12 @@ public record ContractView(
   /** The reason of one that its ends settled at a gain of their choice. */
   public static final String BY_AGREEMENT = "settled by agreement";
 
+  /** The reason of an open that this end's owner took back. */
+  public static final String WITHDRAWN = "withdrawn by this end";
+
+  /** Starts the reason of an open that the other end's owner, or its blotter, said no to. */
+  public static final String REJECTED = "the other end rejected it";
+
   /** Its number does not tell: an open that was signed and refused leaves an empty version. */
   public boolean isOpened() {
     return !version.lease().isZero();

@@ -110,17 +110,23 @@ final class ContractAsks {
     }
     if (deny.code() != Refusal.NEEDS_APPROVAL) {
       String detail =
-          deny.code() == Refusal.STALE
-              ? AskBases.STALE.detail()
-              : deny.by() == contract.side
-                  ? "the other end refused it"
-                  : "the other end gave it up";
-      detail += deny.reason().isEmpty() ? "" : ": " + deny.reason();
+          whatBecameOf(contract, deny) + (deny.reason().isEmpty() ? "" : ": " + deny.reason());
       ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
       contract.asks.put(ask.at(Ask.Stage.WAITING));
       ContractRepeats.resolve(c, contract, ask.step(), Reply.Pending.APPROVAL);
     }
+  }
+
+  private static String whatBecameOf(ContractState contract, ContractMessage.Deny deny) {
+    if (deny.code() == Refusal.STALE) {
+      return AskBases.STALE.detail();
+    } else if (deny.by() != contract.side) {
+      return "the other end gave it up";
+    }
+    return deny.code() == Refusal.REJECTED && !contract.isOpened()
+        ? ContractView.REJECTED
+        : "the other end refused it";
   }
 
   /** The owner's decision on what the other end asked for. */
@@ -165,7 +171,7 @@ final class ContractAsks {
    * Only a signature binds, so until this end has given one it may change its mind. The other end
    * chooses its own ids and could copy one of this end's, so an id may stand for two.
    */
-  static void withdraw(ContractContext c, ContractState contract, long id) {
+  static void withdraw(ContractContext c, ContractState contract, long id, String reason) {
     List<Ask> asks =
         contract.asks.all().stream()
             .filter(ask -> ask.step().id() == id)
@@ -180,16 +186,15 @@ final class ContractAsks {
               && !Endings.isByRelease(contract, ask),
           "too late: this end has signed it");
     }
-    asks.forEach(ask -> withdraw(c, contract, ask));
+    asks.forEach(ask -> withdraw(c, contract, ask, reason));
   }
 
-  private static void withdraw(ContractContext c, ContractState contract, Ask ask) {
+  private static void withdraw(ContractContext c, ContractState contract, Ask ask, String reason) {
     if (ask.step().by() != contract.side) {
       // The ask can outlast its approval, and trust would approve a repeat of it.
       AskBases.shown(c, contract, ask.step().id());
     }
-    ContractOutcomes.drop(
-        c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, "withdrawn by this end"));
+    ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(Refusal.REJECTED, reason));
   }
 
   /** The last height at which this end holds to an ask. */

@@ -195,7 +195,7 @@ final class ContractCommands {
   }
 
   static Reply.Done withdrawAsk(ContractContext c, Command.WithdrawAsk ask) {
-    ContractAsks.withdraw(c, find(c, ask.contract()), ask.ask());
+    ContractAsks.withdraw(c, find(c, ask.contract()), ask.ask(), ask.reason());
     return new Reply.Done(ask.contract(), c.height(), null);
   }
 
