@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView.Phase;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
@@ -75,6 +76,21 @@ class UnsavedWaitsTest {
     assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.LIVE);
     assertThat(scene.view(ALICE, contract).pending()).isFalse();
     scene.done(payment);
+  }
+
+  @Test
+  void anAskerThatCannotSaveSignsNothingOnAnApproval() {
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    scene.clients.ask(ALICE, new Command.Settle(contract, 1L));
+    world.run(3);
+    long ask = scene.view(BOB, contract).asks().getFirst().step().id();
+    stall(ALICE, 2 * WINDOW);
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
+    world.run(WINDOW);
+    world.host(BOB).kill();
+    world.run(MARGINS.optionWait() + 3 * WINDOW);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.LIVE);
+    assertThat(scene.view(ALICE, contract).pending()).isFalse();
   }
 
   @Test

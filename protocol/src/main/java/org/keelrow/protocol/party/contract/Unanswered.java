@@ -35,19 +35,23 @@ final class Unanswered {
   /**
    * Whether to sign nothing yet, because an option is due to an end that may be away. It is signed
    * only in the batch in which that end is heard, as by its grant, and not on mail that may have
-   * waited through a pause. Unsigned, it can wait without a claim. One that was overtaken is signed
+   * waited through a pause. This end must just have saved, too, or the signature could leave long
+   * after. Unsigned, it can wait without a claim. One that was overtaken is signed
    * again at once, or its wait would start anew.
    */
   static boolean holdsBack(ContractContext c, ContractState contract) {
     long newFrom = c.mailIsNewFrom.getAsLong();
     boolean mailIsNew = c.height() >= newFrom;
-    if ((mailIsNew && contract.inFlight.heardIn == c.batches.current())
+    boolean idle = c.batches.needsAWriteToShowItSaves(c.height());
+    boolean saves = !idle || c.batches.isSaved(contract.inFlight.pingedAfter);
+    if ((mailIsNew && saves && contract.inFlight.heardIn == c.batches.current())
         || contract.waits.signedAt().isPresent()
         || !contract.versions.pending().isEmpty()
         || contract.inFlight.queue.values().stream()
             .noneMatch(step -> waitsToHear(c, contract, step))
         || ContractSteps.isMature(c, contract)) {
       contract.inFlight.nextPing = OptionalLong.empty();
+      contract.inFlight.pingedAfter = Long.MAX_VALUE;
       return false;
     }
     if (!mailIsNew) {
@@ -55,6 +59,10 @@ final class Unanswered {
     } else if (c.height() >= contract.inFlight.nextPing.orElse(c.height())) {
       contract.inFlight.nextPing =
           OptionalLong.of(c.margins.resend(contract.waits.since(), c.height()));
+      if (idle) {
+        c.contracts.write(contract);
+      }
+      contract.inFlight.pingedAfter = idle ? c.batches.current() : 0;
       c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, true));
     }
     return true;
