@@ -386,3 +386,6 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [row-1](row-1.md): A row still differed after the other side had changed its counterparty.
 - [row-2](row-2.md): A title was taken for a file's header.
 - [row-3](row-3.md): A new keeper had none of the quotas of the one that it replaced.
+- [books-1](books-1.md): An asker that could not save signed on an approval, and sent that minutes later.
+- [books-2](books-2.md): An end that could not save still repeated its approval.
+- [books-3](books-3.md): The version that replaced a refused mark carried an unwind, on old mail.

@@ -52,7 +52,8 @@ class ContractRecordsTest {
     written.clear();
     run("pay", new Command.Update(contract, new BalancePayment(5).toBlob()));
 
-    assertThat(kindsWrittenBy(0)).containsExactly(Kind.CONTRACT, Kind.CONTRACT, Kind.CONTRACT);
+    // A payer that has just started first writes to see that it can.
+    assertThat(kindsWrittenBy(0)).containsOnly(Kind.CONTRACT).hasSize(4);
     assertThat(kindsWrittenBy(1)).containsExactly(Kind.CONTRACT, Kind.CONTRACT);
     assertThat(written)
         .filteredOn(write -> RecordCodecs.kindOf(write.key()) == Kind.CONTRACT)

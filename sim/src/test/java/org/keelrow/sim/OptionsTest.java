@@ -33,7 +33,9 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.message.Objection;
 import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.ForwardOperation;
 
@@ -124,6 +126,33 @@ class OptionsTest {
     world.run(WINDOW);
     assertThat(phase(contract)).isNotEqualTo(ContractView.Phase.FROZEN);
     scene.audit();
+  }
+
+  @Test
+  void theVersionThatReplacesARefusedMarkCarriesNoStepOnOldMail() {
+    Hash contract = scene.openForward(LIFE);
+    List<Message> held = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            switch (letter.message()) {
+              case ContractMessage.Grant grant -> !held.add(grant);
+              case ContractMessage.Propose(_, var proposal) when held.size() < 2 ->
+                  !held.add(
+                      new ContractMessage.Refuse(
+                          contract,
+                          proposal.version().number(),
+                          List.of(new Objection(0, Refusal.NEEDS_APPROVAL))));
+              default -> true;
+            });
+    scene.clients.ask(ALICE, update(contract, new ForwardOperation.Unwind(5, PRICE)));
+    scene.clients.ask(ALICE, update(contract, new ForwardOperation.Mark(PRICE)));
+    assertThat(world.runUntil(2, () -> held.size() >= 2)).isTrue();
+    world.host(ALICE).feedFrozenUntil = world.clock.now() + 2L * WINDOW * Clock.BLOCK;
+    world.host(BOB).kill();
+    world.run(WINDOW);
+    held.forEach(this::sendAsBob);
+    world.run(OPTION + 3 * WINDOW);
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
   }
 
   @Test

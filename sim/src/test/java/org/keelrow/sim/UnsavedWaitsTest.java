@@ -94,6 +94,27 @@ class UnsavedWaitsTest {
   }
 
   @Test
+  void anEndThatCannotSaveDoesNotRepeatItsApproval() {
+    scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
+    scene.clients.ask(ALICE, new Command.Settle(contract, 1L));
+    world.run(3);
+    long ask = scene.view(BOB, contract).asks().getFirst().step().id();
+    world.host(ALICE).kill();
+    scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
+    world.run(3);
+    long stall = stall(BOB, MARGINS.optionWait() + 4 * WINDOW);
+    world.host(ALICE).start();
+    // She keeps saving, so that nothing on her side holds the step back.
+    for (int block = 0; block < 2 * WINDOW; block++) {
+      scene.clients.ask(ALICE, new Command.SetPolicy(Policy.DEFAULT));
+      world.run(1);
+    }
+    world.run(stall - 2 * WINDOW - 1);
+    assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.LIVE);
+    assertThat(scene.view(ALICE, contract).pending()).isFalse();
+  }
+
+  @Test
   void aHubGivesANeighbourThatCameBackTimeToPay() {
     world.host(ALICE).kill();
     Hash lease = world.host(HUB).leases().getFirst().address();

@@ -31,7 +31,7 @@ final class ContractInFlight {
   /** A proposal that came before its base, or before the lease that it names counts here. */
   @Nullable Proposal<ContractVersion, Step> parked;
 
-  /** The last batch in which mail about it was read from the other end. */
+  /** The last batch in which a sign of life was read from the other end. */
   long heardIn;
 
   /** While a step waits for the other end to answer a ping, when to send the next. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.TokenLimit;
@@ -164,13 +165,22 @@ public final class ContractMachine extends Machine<ContractState> {
       return;
     }
     if (message instanceof ContractMessage.Request request) {
+      Ask known = contract == null ? null : contract.asks.get(StepId.of(request.ask().step()));
+      if (contract != null
+          && contract.peer() == from
+          && known != null
+          && known.stage() == Ask.Stage.GRANTED) {
+        Unanswered.showItSaves(c, contract);
+      }
       ContractAsks.onRequest(c, from, request);
       return;
     }
     if (contract == null || contract.peer() != from) {
       return;
     }
-    contract.inFlight.heardIn = c.batches.current();
+    if (Unanswered.isASignOfLife(message)) {
+      contract.inFlight.heardIn = c.batches.current();
+    }
     switch (message) {
       case ContractMessage.Ping m -> Unanswered.onPing(c, contract, m);
       case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m.proposal());

@@ -24,6 +24,7 @@ final class ContractVersions {
     ContractVersion version = proposal.version();
     Versions.Reception reception = contract.versions.receive(version);
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
+      Unanswered.showItSaves(c, contract);
       sendAcceptance(c, contract);
     } else if (reception == Versions.Reception.KEEP) {
       contract.inFlight.parked = proposal;
@@ -79,9 +80,12 @@ final class ContractVersions {
       send(c, contract, overdue);
     } else if (contract.maySign()
         && contract.versions.mayPropose()
-        && !(contract.inFlight.queue.isEmpty() && contract.versions.pending().isEmpty())
-        && !Unanswered.holdsBack(c, contract)) {
-      propose(c, contract);
+        && !(contract.inFlight.queue.isEmpty() && contract.versions.pending().isEmpty())) {
+      boolean heldBack = Unanswered.holdsBack(c, contract);
+      // A refused version must be replaced in any case, if only by the unchanged state.
+      if (!heldBack || !contract.versions.pending().isEmpty()) {
+        propose(c, contract, heldBack || contract.versions.mustProposeNothing());
+      }
     }
   }
 
@@ -97,13 +101,13 @@ final class ContractVersions {
             Credit.Subject.contract(contract.address), List.of(c.account, contract.peer()));
   }
 
-  private static void propose(ContractContext c, ContractState contract) {
+  private static void propose(ContractContext c, ContractState contract, boolean nothing) {
     Versions<ContractVersion, Step> versions = contract.versions;
     ContractSteps next = new ContractSteps(c, contract);
     List<Step> steps = new ArrayList<>();
     List<Step> queued =
         contract.inFlight.queue.values().stream().limit(Proposal.MAX_CHANGES).toList();
-    for (Step step : versions.mustProposeNothing() ? List.<Step>of() : queued) {
+    for (Step step : nothing ? List.<Step>of() : queued) {
       try {
         if (!contract.inFlight.givenUp.containsKey(StepId.of(step))) {
           Step priced = Maturities.repriced(step, next);

@@ -36,17 +36,18 @@ final class Unanswered {
    * Whether to sign nothing yet, because an option is due to an end that may be away. It is signed
    * only in the batch in which that end is heard, as by its grant, and not on mail that may have
    * waited through a pause. This end must just have saved, too, or the signature could leave long
-   * after. Unsigned, it can wait without a claim. One that was overtaken is signed
-   * again at once, or its wait would start anew.
+   * after. Unsigned, it can wait without a claim. One that was overtaken is signed again at once,
+   * or its wait would start anew.
    */
   static boolean holdsBack(ContractContext c, ContractState contract) {
     long newFrom = c.mailIsNewFrom.getAsLong();
     boolean mailIsNew = c.height() >= newFrom;
-    boolean idle = c.batches.needsAWriteToShowItSaves(c.height());
-    boolean saves = !idle || c.batches.isSaved(contract.inFlight.pingedAfter);
+    boolean saves =
+        !c.batches.needsAWriteToShowItSaves(c.height())
+            || c.batches.isSaved(contract.inFlight.pingedAfter);
     if ((mailIsNew && saves && contract.inFlight.heardIn == c.batches.current())
         || contract.waits.signedAt().isPresent()
-        || !contract.versions.pending().isEmpty()
+        || contract.versions.anyPending(step -> isAnOption(c, contract, step))
         || contract.inFlight.queue.values().stream()
             .noneMatch(step -> waitsToHear(c, contract, step))
         || ContractSteps.isMature(c, contract)) {
@@ -59,22 +60,34 @@ final class Unanswered {
     } else if (c.height() >= contract.inFlight.nextPing.orElse(c.height())) {
       contract.inFlight.nextPing =
           OptionalLong.of(c.margins.resend(contract.waits.since(), c.height()));
-      if (idle) {
-        c.contracts.write(contract);
-      }
-      contract.inFlight.pingedAfter = idle ? c.batches.current() : 0;
+      contract.inFlight.pingedAfter = showItSaves(c, contract) ? c.batches.current() : 0;
       c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, true));
     }
     return true;
   }
 
+  /**
+   * Comes before mail on which a step may be signed. Only a write shows that the keepers' disks
+   * work, so an idle party makes one for that mail to wait for, and then this returns true.
+   */
+  static boolean showItSaves(ContractContext c, ContractState contract) {
+    boolean idle = c.batches.needsAWriteToShowItSaves(c.height());
+    if (idle) {
+      c.contracts.write(contract);
+    }
+    return idle;
+  }
+
+  /** Whether mail shows that its sender could save an acceptance just then. */
+  static boolean isASignOfLife(ContractMessage message) {
+    return message instanceof ContractMessage.Ping
+        || message instanceof ContractMessage.Grant
+        || message instanceof ContractMessage.Accept;
+  }
+
   static void onPing(ContractContext c, ContractState contract, ContractMessage.Ping ping) {
     if (ping.wantsReply()) {
-      // Only a write shows that the keepers' disks could take an acceptance. The reply waits for
-      // it.
-      if (c.batches.needsAWriteToShowItSaves(c.height())) {
-        c.contracts.write(contract);
-      }
+      showItSaves(c, contract);
       c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, false));
     }
     if (!contract.inFlight.queue.isEmpty()) {
