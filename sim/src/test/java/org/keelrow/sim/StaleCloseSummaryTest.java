@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.Command;
@@ -31,6 +32,7 @@ import org.keelrow.protocol.doc.MerkleTree;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.LeaseMessage;
 
 /** An end's channel closes at a version from before its proxy, because nobody answered. */
 class StaleCloseSummaryTest {
@@ -110,6 +112,37 @@ class StaleCloseSummaryTest {
     closeUnanswered(ALICE, hub, stale);
 
     assertThat(Math.abs(wealth(scene.summary(ALICE)) - before)).isLessThan(STAKE / 20);
+  }
+
+  /** The hub refuses a proxy whose offer is late. The version that replaces it then stands. */
+  @Test
+  @ExpectedToFail("audit-8-stale: a party does not keep which of its proposals had a proxy")
+  void aStakeIsCountedOnceThoughItsProxyWasRefusedJustBeforeTheStaleVersion() {
+    int hub = PATH.getFirst();
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    List<Cosigned<ChannelVersion>> without = new ArrayList<>();
+    scene.world.wires.gates.add(
+        letter -> {
+          if (letter.from() == ALICE
+              && letter.message() instanceof ChannelMessage.Propose propose
+              && propose.proposal().changes().isEmpty()) {
+            ChannelVersion version = propose.proposal().version();
+            without.add(
+                Cosigned.of(
+                    version,
+                    Side.proposerOf(version.number()),
+                    propose.proposal().signature(),
+                    Stamps.keyOf(hub).sign(version.digest(scene.world.network.id()))));
+          }
+          return !(letter.message() instanceof LeaseMessage.Offer) || !without.isEmpty();
+        });
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    long before = wealth(scene.summary(ALICE));
+    closeUnanswered(ALICE, hub, without.getFirst());
+
+    assertThat(wealth(scene.summary(ALICE)) - before).isLessThan(STAKE / 2);
   }
 
   /** A pot has left the channel short, so the proxy does not end when the ledger pays it. */

@@ -10,8 +10,6 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.LeaseView;
-import org.keelrow.protocol.doc.Amounts;
-import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.protocol.party.Views;
 
 /** Where is my money? Lists every cent of a party that is not free. */
@@ -52,7 +50,7 @@ final class MoneyReport {
             .page(
                 query.getPageToken(),
                 query.getPageSize(),
-                view -> view.locked() > 0 || stakeInPot(view) > 0);
+                view -> view.locked() > 0 || view.inPot() > 0);
     page.items().forEach(this::addLease);
     return found.setNextPageToken(page.nextToken()).build();
   }
@@ -103,10 +101,10 @@ final class MoneyReport {
 
   private void addLease(LeaseView view) {
     add(view, lock(Lock.Kind.LEASE, view.locked()), why(view), Release.of(view, views, params));
-    if (stakeInPot(view) > 0) {
+    if (view.inPot() > 0) {
       add(
           view,
-          lock(Lock.Kind.POT, stakeInPot(view)),
+          lock(Lock.Kind.POT, view.inPot()),
           "this end's stake in a handed-off contract",
           Release.ofPot(view, views, params, clock.height()));
     }
@@ -121,17 +119,6 @@ final class MoneyReport {
             .setWhy(because(why, view.reason()))
             .setWaitingFor(release.waitingFor()),
         release.backBy());
-  }
-
-  /** Until the verdict is known, the stake is counted in the lease's own proxies. */
-  private static long stakeInPot(LeaseView view) {
-    Amounts stakes = view.terms().stakes();
-    if (!(view.verdict() instanceof Verdict.HandedOff)
-        || (view.status() != null && view.status().potPaid() != null)
-        || Release.isHub(view)) {
-      return 0;
-    }
-    return view.position() == 0 ? stakes.first() : stakes.second();
   }
 
   private static String why(LeaseView view) {

@@ -76,6 +76,7 @@ class ReleaseTest {
         null,
         null,
         0,
+        STAKES.first(),
         "",
         0,
         armBy,

@@ -19,6 +19,7 @@ import org.keelrow.protocol.doc.Verdict;
  * @param right the proxy on hop {@code position}, likewise
  * @param verdict what the proxies pay by, once that is known
  * @param locked this party's cents in those proxies, or what they owe it under the verdict
+ * @param inPot an end's stake that the lease's pot has yet to pay
  * @param waitingFor in words, what the money waits for; empty once nothing is locked
  * @param backBy the latest height at which the locked money is free, if the ledger has room and
  *     this party renews no more
@@ -38,6 +39,7 @@ public record LeaseView(
     Status.@Nullable Lease status,
     @Nullable Verdict verdict,
     long locked,
+    long inPot,
     String waitingFor,
     long backBy,
     long waitsFrom,

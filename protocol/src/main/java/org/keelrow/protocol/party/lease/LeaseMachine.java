@@ -306,7 +306,7 @@ public final class LeaseMachine extends Machine<LeaseState> {
     Status.Lease status = lease == null ? null : lease.status();
     return lease != null
         && !lease.isHub()
-        && !lease.isCollected()
+        && (!lease.isCollected() || lease.isClosed())
         && (status == null || status.potPaid() == null || potsToCome.contains(address));
   }
 

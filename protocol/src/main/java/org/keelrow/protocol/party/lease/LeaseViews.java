@@ -120,6 +120,9 @@ public final class LeaseViews implements SavedProxies {
         lease.status(),
         verdict,
         locked,
+        lease.status() == null || lease.status().potPaid() == null
+            ? lease.inFlight.counted.inPot()
+            : 0,
         waitingFor(lease),
         stage == LeaseView.Stage.ENDED ? 0 : backBy(lease),
         Math.max(lease.since(), lease.ending.closingSince().orElse(lease.terms.armBy())),

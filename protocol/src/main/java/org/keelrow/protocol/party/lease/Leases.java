@@ -48,6 +48,8 @@ final class Leases {
     }
     if (!lease.isHub() && !lease.isCollected()) {
       Pots.advance(c, lease, verdict, repeat);
+    } else if (LatePots.isUnpaid(lease)) {
+      LatePots.advance(c, lease, repeat);
     }
     if (!lease.ending.requests().isEmpty() && Grounds.likelyVerdict(lease, c.params) != null) {
       answerHandOffRequests(c, lease);
@@ -113,6 +115,7 @@ final class Leases {
     if (!areProxiesGone(c, lease)
         || lease.window() != null
         || lease.isDrawnOn()
+        || LatePots.isUnpaid(lease)
         || !(lease.isHub() || lease.isCollected())) {
       return;
     }

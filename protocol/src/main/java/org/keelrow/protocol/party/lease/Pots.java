@@ -58,15 +58,14 @@ final class Pots {
 
   static void onRelease(
       LeaseContext c, int from, LeaseState lease, LeaseMessage.Releasing message) {
-    if (lease.isHub() || lease.isCollected() || !(lease.verdict() instanceof Verdict.HandedOff)) {
+    if (lease.isHub() || !(lease.verdict() instanceof Verdict.HandedOff)) {
       return;
     }
-    ContractFacts contract = c.contractOf(lease);
     Release release = message.release();
     Hash digest = release.digest(c.network);
     if (from == lease.otherEnd()
         && release.expiry() <= c.margins.expiry(c.height())
-        && contract.releaseShares(lease.address, lease.terms).contains(release.leftShare())
+        && agrees(c, lease, release)
         && c.isBy(from, message.signature(), digest)) {
       lease.release();
       SpareLeases.onRelease(c, lease, release);
@@ -76,12 +75,30 @@ final class Pots {
     }
   }
 
+  /** Signs a release, and sends it to the other end. */
+  static void offer(LeaseContext c, LeaseState lease, long leftShare) {
+    lease.release();
+    Release release = new Release(lease.address, leftShare, c.margins.expiry(c.height()));
+    c.outbox.send(
+        lease.otherEnd(),
+        new LeaseMessage.Releasing(c.height(), release, c.sign(release.digest(c.network))));
+  }
+
   /**
    * Rule 6: the left end's share if the contract is done with this lease; null while it may be
    * needed.
    */
   static @Nullable Long leftShare(LeaseContext c, LeaseState lease) {
     return lease.isCollected() ? null : c.contractOf(lease).leftShare(lease.address, lease.terms);
+  }
+
+  private static boolean agrees(LeaseContext c, LeaseState lease, Release release) {
+    if (LatePots.isUnpaid(lease)) {
+      return release.leftShare() == LatePots.leftShare(lease);
+    }
+    ContractFacts contract = lease.isCollected() ? null : c.contractOf(lease);
+    return contract != null
+        && contract.releaseShares(lease.address, lease.terms).contains(release.leftShare());
   }
 
   /** The first end goes at once, and the second only if that has come to nothing. */
@@ -96,12 +113,7 @@ final class Pots {
       }
     } else if (!shares.isEmpty()) {
       if (act) {
-        lease.release();
-        Release release =
-            new Release(lease.address, shares.getFirst(), c.margins.expiry(c.height()));
-        c.outbox.send(
-            lease.otherEnd(),
-            new LeaseMessage.Releasing(c.height(), release, c.sign(release.digest(c.network))));
+        offer(c, lease, shares.getFirst());
       }
       // A contract that goes on elsewhere is claimed for an old pot only by SpareLeases.
       if (!contract.isLive() && c.height() >= c.outOfPatience(since)) {
