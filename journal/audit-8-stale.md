@@ -18,5 +18,7 @@ writes its leases once more.
 
 **What a party cannot know.** The ledger tells only the number of the version that stood. If that may be the very proposal in which a proxy was first
 offered, or a later one before the proxy counted, the stake is counted as locked until the channel is empty. The same holds for crossings under 0.5.0.
+In the later case the summary counts the stake twice, and that is still open. To tell the cases apart, a party would have to store which of its
+proposals had each proxy. `StaleCloseSummaryTest.aStakeIsCountedOnceThoughItsProxyWasRefusedJustBeforeTheStaleVersion` shows it, and is expected to fail.
 
 **Wrong guesses.** Teaching `Exposure` about channels would not do. It is worked out again at each load, so a close would have unbalanced the totals.
