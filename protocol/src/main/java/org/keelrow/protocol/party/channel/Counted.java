@@ -73,6 +73,7 @@ final class Counted extends Stored.Part {
   /** Notes the overtaken proposals here, since an earlier release did not tell the leases. */
   void noteOvertaken() {
     overtaken.forEach(own -> lastOvertaken = Math.max(lastOvertaken, own.version().number()));
+    saveWithTheNextChange();
   }
 
   /** The held version counts, and its changes have been applied. The caller decides on a save. */

@@ -46,6 +46,7 @@ final class Proxies extends Stored.Part {
 
   void restoreFirstOffered(long version) {
     firstOffered = version;
+    saveWithTheNextChange();
   }
 
   void offeredIn(long version) {
