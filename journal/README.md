@@ -390,3 +390,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [books-2](books-2.md): An end that could not save still repeated its approval.
 - [books-3](books-3.md): The version that replaced a refused mark carried an unwind, on old mail.
 - [books-4](books-4.md): Nobody collected the pot of a lease that had already closed.
+- [keep-1](keep-1.md): A keeper threw out the files that its operator had put back.

@@ -51,7 +51,6 @@ public final class KeeperServer implements AutoCloseable {
     mending = new Mending(data);
     mending.prepare(roster.peersByNode().keySet());
     vault = new Vault(data, limits);
-    mending.tieMarksToFiles();
     Stream.concat(vault.nodes().stream(), roster.peersByNode().keySet().stream())
         .forEach(node -> mending.tell(node, vault.replica(node)));
     loop = new SyncLoop(vault, transport.identity());

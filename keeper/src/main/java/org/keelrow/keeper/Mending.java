@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Damage;
@@ -31,7 +33,7 @@ record Mending(Path data) {
   /** The mark that says that the files in use have confirmed nothing. */
   private static final String UNUSED = "unused";
 
-  /** It lies among the marks and among the records that they speak of. */
+  /** It lies among the marks and in the log of the files that they speak of. */
   private static final String TIE = "incomplete";
 
   /** Comes before the files are opened. */
@@ -42,24 +44,28 @@ record Mending(Path data) {
       if (Files.exists(damage().aside().folder())) {
         nodes.forEach(node -> PlainFiles.write(mark(node.toString()), new byte[0]));
         PlainFiles.write(mark(UNUSED), new byte[0]);
+        tieMarksToFiles();
       }
+    }
+    if (Files.exists(mark(TIE))
+        && Files.exists(data.resolve(LOG_FILES))
+        && Files.notExists(data.resolve(LOG_FILES).resolve(TIE))) {
+      onPutBack(nodes);
     }
     for (Optional<Path> set; (set = toTakeBack()).isPresent(); ) {
       takeBack(set.get());
     }
-    if (Files.exists(mark(TIE)) && Files.notExists(data.resolve(RECORDS).resolve(TIE))) {
-      onPutBack(nodes);
-    }
+    tieMarksToFiles();
   }
 
-  /** Comes after the files are opened, so that a later start can tell if they were exchanged. */
-  void tieMarksToFiles() throws IOException {
-    Path inRecords = data.resolve(RECORDS).resolve(TIE);
-    if (markedNodes().isEmpty()) {
+  /** So that a later start can tell if the files were exchanged, even if they never opened. */
+  private void tieMarksToFiles() throws IOException {
+    Path inLog = data.resolve(LOG_FILES).resolve(TIE);
+    if (markedNodes(data).isEmpty()) {
       unmark(TIE);
-      Files.deleteIfExists(inRecords);
+      Files.deleteIfExists(inLog);
     } else if (Files.notExists(mark(TIE))) {
-      PlainFiles.write(inRecords, new byte[0]);
+      PlainFiles.write(inLog, new byte[0]);
       PlainFiles.write(mark(TIE), new byte[0]);
     }
   }
@@ -79,14 +85,26 @@ record Mending(Path data) {
   }
 
   private Optional<Path> toTakeBack() throws IOException {
-    return Files.exists(mark(UNUSED)) ? damage().readableAgain() : Optional.empty();
+    return Files.exists(mark(UNUSED))
+        ? damage().readableAgain().filter(set -> !isEmptied(set))
+        : Optional.empty();
   }
 
-  /** After a crash it goes on, since the marks go last. */
+  /** Whether a set had caught up for every node, and its files have been moved out. */
+  private static boolean isEmptied(Path set) {
+    return isWhole(set)
+        && Stream.of(LOG_FILES, RECORDS).map(set::resolve).allMatch(Files::notExists);
+  }
+
+  private static boolean isWhole(Path set) {
+    return Files.notExists(set.resolve(MARKS).resolve(TIE));
+  }
+
+  /** After a crash it goes on, since the log with its tie goes late, and the marks last. */
   private void takeBack(Path set) throws IOException {
     LOG.warn("Taking back the files in {}, which can be read again", set);
     Instant now = Instant.now();
-    for (String part : List.of(LOG_FILES, RECORDS)) {
+    for (String part : List.of(RECORDS, LOG_FILES)) {
       if (Files.exists(set.resolve(part))) {
         if (Files.exists(data.resolve(part))) {
           new Aside(data, "replaced").take(now, List.of(part));
@@ -103,10 +121,17 @@ record Mending(Path data) {
     damage().aside().drop(set);
   }
 
-  /** The old files hold all saves of the marked nodes, but the others may have saved since. */
+  /** The old files hold all saves of a node only if no later files have caught up for it. */
   private void onPutBack(Collection<Fingerprint> nodes) throws IOException {
     LOG.warn("The files in {} have been put back", data);
-    List<String> whole = markedNodes();
+    List<String> whole = new ArrayList<>(markedNodes(data));
+    List<Path> sets = damage().aside().sets();
+    // Files that were copied back leave no set empty, and are taken to be the latest whole ones.
+    Predicate<Path> isSource =
+        sets.stream().anyMatch(Mending::isEmptied) ? Mending::isEmptied : Mending::isWhole;
+    for (Path later : sets.stream().takeWhile(isSource.negate()).toList()) {
+      whole.retainAll(markedNodes(later));
+    }
     unmark(UNUSED);
     unmark(TIE);
     nodes.forEach(node -> PlainFiles.write(mark(node.toString()), new byte[0]));
@@ -115,11 +140,11 @@ record Mending(Path data) {
     }
   }
 
-  private List<String> markedNodes() throws IOException {
-    if (Files.notExists(data.resolve(MARKS))) {
+  private static List<String> markedNodes(Path folder) throws IOException {
+    if (Files.notExists(folder.resolve(MARKS))) {
       return List.of();
     }
-    try (Stream<Path> marks = Files.list(data.resolve(MARKS))) {
+    try (Stream<Path> marks = Files.list(folder.resolve(MARKS))) {
       return marks
           .map(mark -> mark.toFile().getName())
           .filter(name -> !name.equals(UNUSED) && !name.equals(TIE))

@@ -235,20 +235,55 @@ class LastCopyTest {
     }
     keepers.stop(0, 1, 2);
     for (int keeper : List.of(0, 1)) {
-      Path data = keepers.data(keeper);
-      try (Stream<Path> sets = Files.list(data.resolve("damaged"))) {
-        Path set = sets.findAny().orElseThrow();
-        for (String part : List.of("log", "records")) {
-          PlainFiles.deleteTree(data.resolve(part));
-          Files.move(set.resolve(part), data.resolve(part));
-        }
-      }
+      putBack(keeper, setsOf(keeper).getFirst());
     }
     keepers.start(0, 1, 2);
     keepers.awaitCounting(0, 1, 2);
     assertKeepersHaveTheGoodLog();
     assertThat(keepers.get(0).counts(keepers.otherNode.fingerprint())).isFalse();
     assertThat(keepers.get(1).counts(keepers.otherNode.fingerprint())).isFalse();
+  }
+
+  /** In a long outage of reads, a keeper sets aside its new, empty files too. */
+  @Test
+  void filesThatAreMovedBackByHandStayThoughALaterSetCanBeReadAgain() throws Exception {
+    for (int outage = 0; outage < 2; outage++) {
+      keepers.stop(0, 1, 2);
+      for (int keeper = 0; keeper < 3; keeper++) {
+        Files.createSymbolicLink(keepers.data(keeper).resolve("log/unreadable"), Path.of("none"));
+        crash(keeper, new Damage.Found("a file cannot be read"));
+      }
+      keepers.start(0, 1, 2);
+    }
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      assertThat(setsOf(keeper)).hasSize(2);
+      for (Path set : setsOf(keeper)) {
+        Files.delete(set.resolve("log/unreadable"));
+      }
+      putBack(keeper, setsOf(keeper).getFirst());
+    }
+    keepers.start(0, 1, 2);
+    assertKeepersHaveTheGoodLog();
+  }
+
+  @Test
+  void filesFromBeforeAnEarlierDamageDoNotCountOnceTheyAreMovedBack() throws Exception {
+    try (TestNode node = new TestNode(keepers.node, keepers.endpoints(), disk)) {
+      keepers.stop(0, 1);
+      crash(0, new Damage.Found("a flipped bit"));
+      crash(1, new Damage.Found("a flipped bit"));
+      keepers.start(0, 1);
+      node.save(1);
+      keepers.awaitCounting(0, 1);
+    }
+    keepers.stop(0, 1, 2);
+    crash(0, new Damage.Found("another flipped bit"));
+    keepers.start(0);
+    keepers.stop(0);
+    putBack(0, setsOf(0).getFirst());
+    keepers.start(0);
+    assertThat(keepers.data(0).resolve("mending/" + keepers.node.fingerprint())).exists();
   }
 
   @Test
@@ -363,6 +398,19 @@ class LastCopyTest {
   }
 
   /** What a keeper's process does to its files when it dies of this failure. */
+  private List<Path> setsOf(int keeper) throws IOException {
+    try (Stream<Path> sets = Files.list(keepers.data(keeper).resolve("damaged"))) {
+      return sets.sorted().toList();
+    }
+  }
+
+  private void putBack(int keeper, Path set) throws IOException {
+    for (String part : List.of("log", "records")) {
+      PlainFiles.deleteTree(keepers.data(keeper).resolve(part));
+      Files.move(set.resolve(part), keepers.data(keeper).resolve(part));
+    }
+  }
+
   private void crash(int keeper, Throwable failure) {
     new Damage(keepers.data(keeper)).note(failure);
   }

@@ -47,13 +47,18 @@ public record Aside(Path data, String name) {
     return folder().resolve(time.toString().replace(':', '-'));
   }
 
-  Optional<Path> latest() throws IOException {
+  /** The latest comes first. */
+  public List<Path> sets() throws IOException {
     if (Files.notExists(folder())) {
-      return Optional.empty();
+      return List.of();
     }
     try (Stream<Path> sets = Files.list(folder())) {
-      return sets.max(Comparator.naturalOrder());
+      return sets.sorted(Comparator.reverseOrder()).toList();
     }
+  }
+
+  Optional<Path> latest() throws IOException {
+    return sets().stream().findFirst();
   }
 
   private void deleteAllButLargestBefore(Path latest) throws IOException {
