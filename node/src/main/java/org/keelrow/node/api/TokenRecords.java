@@ -177,7 +177,7 @@ final class TokenRecords implements AutoCloseable {
     }
   }
 
-  /** A node with no party has no records. */
+  /** A node that has never had a party has no records, and so only its file. */
   private void save(String id, AccessToken token) {
     if (!host.accounts().isEmpty()) {
       Change before = sent.getOrDefault(id, latest.get(id));
@@ -186,6 +186,9 @@ final class TokenRecords implements AutoCloseable {
       new Notes(host, Collections.min(host.accounts()))
           .putToken(id, next.toBlob(), () -> applyIfLate(id, next));
       latest.put(id, next);
+    } else if (!Records.accounts(host.store()).isEmpty()) {
+      throw new ApiError(
+          ErrorCode.NOT_READY, "the node has no key that it can use for its records, to save this");
     }
   }
 

@@ -55,6 +55,7 @@ final class ScriptedHost implements Host {
   record Submitted(int account, String requestId, Command command, Consumer<Reply> callback) {}
 
   final BlockingQueue<Submitted> submitted = new LinkedBlockingQueue<>();
+  volatile Set<Integer> hosted = Set.of(ALICE, BOB);
   volatile boolean viewsClosed;
   volatile State state = State.SERVING;
   volatile boolean latest = true;
@@ -201,7 +202,7 @@ final class ScriptedHost implements Host {
 
   @Override
   public Set<Integer> accounts() {
-    return Set.of(ALICE, BOB);
+    return hosted;
   }
 
   @Override

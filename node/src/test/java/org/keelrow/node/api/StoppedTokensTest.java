@@ -3,6 +3,9 @@ package org.keelrow.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.Set;
+import org.keelrow.protocol.store.Records;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,26 @@ class StoppedTokensTest {
         Thread.sleep(10);
       }
       assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aNodeWithRecordsButNoKeyConfirmsNoChange(@TempDir Path folder) {
+    ScriptedHost host = new ScriptedHost(folder);
+    host.hosted = Set.of();
+    Tokens tokens = new Tokens(folder.resolve("tokens"));
+    var wanted = AccessToken.newBuilder().setParty("alice").setRole(AccessToken.Role.TRADING);
+    String id = tokens.create(wanted.build()).getId();
+    try (TokenRecords records = new TokenRecords(host, tokens)) {
+      var change = AccessToken.newBuilder().setId(id).setDailyLimit(7);
+      assertThat(records.update(change.build()).getDailyLimit()).isEqualTo(7);
+
+      host.keys = List.of(Records.prefix(ScriptedHost.ALICE, Records.Kind.PARTY));
+      assertThatThrownBy(() -> records.update(change.setDailyLimit(1).build()))
+          .hasMessageContaining("no key");
+      assertThat(tokens.all().getFirst().getDailyLimit()).isEqualTo(7);
+      assertThatThrownBy(() -> records.revoke(id)).hasMessageContaining("no key");
+      assertThat(tokens.byId().values()).singleElement().matches(Caller::isStopped);
     }
   }
 
