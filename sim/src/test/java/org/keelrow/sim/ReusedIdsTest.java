@@ -7,6 +7,7 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -210,6 +211,55 @@ class ReusedIdsTest {
     }
     assertReused(run("old", new Command.Update(second, new ForwardOperation.Mark(PRICE).toBlob())));
     assertThat(((Reply.Done) run("old", mark(PRICE + 1))).number()).isEqualTo(number);
+  }
+
+  @Test
+  void anEarlierReleasesMarksUnderOneIdAreEachDone() {
+    Map<Hash, Long> numbers = new LinkedHashMap<>();
+    for (Hash each : List.of(contract, scene.openForward(3 * LEASE))) {
+      contract = each;
+      numbers.put(each, ((Reply.Done) run("old", mark(PRICE + 1))).number());
+    }
+    for (Hash each : numbers.keySet()) {
+      contract = each;
+      upgrade();
+    }
+    for (int round = 0; round < 2; round++) {
+      numbers.forEach(
+          (each, number) -> {
+            contract = each;
+            assertDone(run("old", mark(PRICE + 1)), number);
+            fillTheContractsRecord();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, In.MAX_CENTS})
+  void anEarlierReleasesMarkStaysDoneIfATransferTakesItsId(long amount) {
+    long number = ((Reply.Done) run("old", mark(PRICE + 1))).number();
+    upgrade();
+    Command transfer = new Command.Transfer(BOB, amount);
+    Reply transferred = run("old", transfer);
+    assertDone(run("old", mark(PRICE + 1)), number);
+    fillTheContractsRecord();
+    scene.restart(ALICE);
+    assertDone(run("old", mark(PRICE + 1)), number);
+    assertThat(run("old", transfer)).isEqualTo(transferred);
+  }
+
+  @Test
+  void aStepThatIsNoMarkIsNotTakenForAnEarlierReleasesMark() {
+    assertThat(run("moved", reroute(Ask.Scope.USUAL))).isInstanceOf(Reply.Done.class);
+    assertReused(run("moved", mark(PRICE + 1)));
+    fillTheContractsRecord();
+    assertReused(run("moved", mark(PRICE + 1)));
+  }
+
+  private static void assertDone(Reply reply, long number) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Done.class, done -> assertThat(done.number()).isEqualTo(number));
   }
 
   @Test

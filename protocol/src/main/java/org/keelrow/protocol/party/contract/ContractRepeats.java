@@ -58,16 +58,48 @@ final class ContractRepeats {
     }
     long digest = Requests.digestOf(mark);
     RequestState own = c.requests.findMark(step.id(), digest);
+    if (own == null) {
+      own = c.requests.findMark(step.id(), Requests.someMarkOn(contract.address));
+    }
     StepId id = StepId.of(step);
     RecentSteps.Done recent = contract.recent.get(id);
     if (own != null
-        || (recent != null && recent.mark() == digest)
+        || (recent != null && (recent.mark() == digest || isDisplaced(c, contract, recent)))
         || step.equals(contract.inFlight.queue.getOrDefault(id, contract.overtaken(id)))) {
       return own;
     }
     Refusal.TOO_OLD.unless(
         !contract.recent.hasOverflowed() || mark.ageMs() <= c.margins.oldestRepeatMs(), TOO_OLD);
     return c.requests.find(step.id(), mark);
+  }
+
+  /**
+   * Whether this is an earlier release's mark, which has no digest, and its id's record is not
+   * known to be its own. The first step is the open, and any other that is no mark has a record
+   * that names the contract. Once a contract files its marks, their records have their numbers.
+   */
+  private static boolean isDisplaced(
+      ContractContext c, ContractState contract, RecentSteps.Done recent) {
+    if (recent.mark() != RequestState.SOME_MARK
+        || recent.step().by() != contract.side
+        || recent.number() == 1) {
+      return false;
+    }
+    RequestState known = c.requests.table.get(recent.step().id());
+    if (known == null || known.command == RequestState.SOME_MARK) {
+      return false;
+    }
+    Reply.Done done = known.done();
+    return done == null
+        || !(done.subject().equals(contract.address)
+            || (contract.recent.hasOverflowed() && done.number() == recent.number()));
+  }
+
+  private static void fileIfDisplaced(
+      ContractContext c, ContractState contract, RecentSteps.Done recent) {
+    if (isDisplaced(c, contract, recent)) {
+      c.requests.file(recent.step().id(), Requests.someMarkOn(contract.address), recent.number());
+    }
   }
 
   /** Whether the request has ended or is under way. Its reply is then thrown, or is to come. */
@@ -121,6 +153,7 @@ final class ContractRepeats {
       ContractContext c, ContractState contract, Step step, Reply.Done done, boolean open) {
     if (contract.recent.isFull()) {
       startFiling(c, contract);
+      fileIfDisplaced(c, contract, contract.recent.all().getFirst());
     }
     boolean ownMark = step.by() == contract.side && isMark(c, contract, step);
     long mark = ownMark ? Requests.digestOf(commandOf(contract, step)) : RequestState.SOME_MARK;
@@ -167,6 +200,7 @@ final class ContractRepeats {
     if (contract.recent.hasOverflowed()) {
       return;
     }
+    contract.recent.all().forEach(recent -> fileIfDisplaced(c, contract, recent));
     contract.recent.overflow();
     for (RecentSteps.Done recent : contract.recent.all()) {
       if (recent.step().by() == contract.side) {
