@@ -391,3 +391,6 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [books-3](books-3.md): The version that replaced a refused mark carried an unwind, on old mail.
 - [books-4](books-4.md): Nobody collected the pot of a lease that had already closed.
 - [keep-1](keep-1.md): A keeper threw out the files that its operator had put back.
+- [retest-1](retest-1.md): A done mark of 0.5.0 was failed after the upgrade.
+- [retest-2](retest-2.md): A node with no key confirmed a token's change without saving it.
+- [retest-3](retest-3.md): The repeat of a request that named no party was failed.

@@ -44,6 +44,13 @@ class OwnIdsTest {
   }
 
   @Test
+  void aRepeatWhosePartyNoNodeHereHostsIsPending() {
+    keelrow("transfer london 5 --as keyless").failed(2);
+    assertThat(keelrow("transfer london 5 --as keyless --request-id paid").failed(3))
+        .contains("No node here hosts keyless", "under the same id");
+  }
+
+  @Test
   void aChangeOfTrustThatAnEarlierReleaseSentAsAWholeListIsNoRefusal() {
     Request.Builder whole = Request.newBuilder().setParty("miller").setRequestId("old");
     whole.getSetPolicyBuilder().getTrustedBuilder().addParties("london");

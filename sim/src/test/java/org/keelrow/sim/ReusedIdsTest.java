@@ -7,8 +7,8 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.WINDOW;
 
-import java.util.LinkedHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

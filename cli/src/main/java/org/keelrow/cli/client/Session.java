@@ -263,12 +263,14 @@ public final class Session {
     }
     List<String> names = nodes.stream().flatMap(node -> node.parties().stream()).toList();
     if (names.isEmpty()) {
-      throw Failure.usage("This machine runs no node. Name one with --node.");
+      throw screen.effects().wrongForNow("This machine runs no node. Name one with --node.");
     }
-    throw Failure.usage(
-        (party.isEmpty() ? "Say who you are with --as." : "No node here hosts " + party + ".")
-            + " The parties here are "
-            + String.join(", ", names.subList(0, Math.min(names.size(), NAMES_LISTED)))
-            + (names.size() > NAMES_LISTED ? " and more." : "."));
+    throw screen
+        .effects()
+        .wrongForNow(
+            (party.isEmpty() ? "Say who you are with --as." : "No node here hosts " + party + ".")
+                + " The parties here are "
+                + String.join(", ", names.subList(0, Math.min(names.size(), NAMES_LISTED)))
+                + (names.size() > NAMES_LISTED ? " and more." : "."));
   }
 }

@@ -50,6 +50,11 @@ public final class Effects {
     whole = true;
   }
 
+  /** For a command line that is wrong now, but may have been right for an earlier run. */
+  public Failure wrongForNow(String message) {
+    return earlierTry ? Failure.refused(message) : Failure.usage(message);
+  }
+
   /** How the run ends, given what stopped it. */
   public Failure judge(Failure failure) {
     if (whole) {

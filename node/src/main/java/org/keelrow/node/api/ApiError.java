@@ -72,8 +72,8 @@ final class ApiError extends RuntimeException {
   }
 
   /** For a caller that is refused, though an earlier try under its id may have been taken. */
-  ApiError withholding() {
-    return new ApiError(code, detail + "; this id is in use, so ask with that role", true);
+  ApiError withholding(String advice) {
+    return new ApiError(code, detail + "; this id is in use, so " + advice, true);
   }
 
   boolean isWithheld() {

@@ -54,6 +54,7 @@ final class Commands {
   private final Names names;
   private final Audit audit;
   private final QuotedRates quoted;
+  private final OtherParties others;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
 
   /** A change that reads a value first. One at a time, so that none undoes another. */
@@ -90,6 +91,11 @@ final class Commands {
     this.access = access;
     this.names = access.names();
     this.quoted = new QuotedRates(host, QUOTES_A_PARTY);
+    this.others = new OtherParties(access);
+  }
+
+  OtherParties others() {
+    return others;
   }
 
   QuotedRates quoted() {
@@ -118,6 +124,7 @@ final class Commands {
   }
 
   private Accepted accept(Caller caller, Request request, IntFunction<Command> reader) {
+    others.requireNoneTook(caller, request);
     Terms terms = request.getOpen().getTerms();
     if (terms.hasRaw()
         && !StandardRules.BOOK.has(terms.getRaw().getRules())
@@ -130,7 +137,7 @@ final class Commands {
     } catch (ApiError refused) {
       if (refused.code() == ErrorCode.FORBIDDEN) {
         audit.forbidden(caller, request, refused.detail());
-        throw isKnown(caller, request) ? refused.withholding() : refused;
+        throw isKnown(caller, request) ? refused.withholding("ask with that role") : refused;
       }
       throw refused;
     }

@@ -39,6 +39,11 @@ final class ContractNames {
     return !name.isEmpty() && !isId(name);
   }
 
+  /** Whether a request under this id has named its contract by a reference. */
+  static boolean hasResolved(String requestId, Views views) {
+    return views.knows(ID_PREFIX + requestId);
+  }
+
   /** The reference stood for no single contract when its request was first tried. */
   static final class Unclear extends Exception {
     private static final long serialVersionUID = 1;

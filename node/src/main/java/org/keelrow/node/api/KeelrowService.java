@@ -156,7 +156,10 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         out,
         call -> {
           int account = trader(call.caller(), choices.getParty());
-          return new KeptChoices(host, account, call.caller()).keep(choices);
+          Choices kept = new KeptChoices(host, account, call.caller()).keep(choices);
+          return commands.others().know(call.caller(), kept.getParty(), kept.getRequestId())
+              ? kept.toBuilder().setKnown(true).build()
+              : kept;
         });
   }
 

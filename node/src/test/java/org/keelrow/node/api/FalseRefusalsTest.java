@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.Choices;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
@@ -83,6 +85,40 @@ class FalseRefusalsTest extends ScriptedApiTestBase {
     assertThat(operator.calls().execute(request).getOutcome()).isEqualTo(Result.Outcome.FAILED);
     host.keys = List.of(Records.prefix(CAROL, Records.Kind.PARTY));
     assertThat(operator.calls().execute(request).getOutcome()).isEqualTo(Result.Outcome.PENDING);
+  }
+
+  @Test
+  void soIsARepeatThatNamesNoPartyOnceTheNodeHasTwo() {
+    aliceHasTaken("paid");
+    assertThat(unnamed("paid").getOutcome()).isEqualTo(Result.Outcome.PENDING);
+    assertThat(unnamed("new").getOutcome()).isEqualTo(Result.Outcome.FAILED);
+  }
+
+  @Test
+  void itIsNotCarriedOutAgainByTheOnlyPartyThatHasItsKey() {
+    aliceHasTaken("paid");
+    host.hosted = Set.of(ScriptedHost.BOB);
+    assertThat(unnamed("paid").getOutcome()).isEqualTo(Result.Outcome.PENDING);
+    assertThat(host.submitted).isEmpty();
+    var choices = Choices.newBuilder().setRequestId("paid").build();
+    assertThat(operator.calls().keepChoices(choices).getKnown()).isTrue();
+    assertThat(unnamed("new").getOutcome()).isEqualTo(Result.Outcome.DONE);
+    host.hosted = Set.of(ScriptedHost.ALICE);
+    assertThat(unnamed("paid").getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
+
+  private void aliceHasTaken(String requestId) {
+    long id = Requests.idOf(ScriptedHost.ALICE, requestId);
+    host.keys =
+        List.of(
+            Records.prefix(ScriptedHost.ALICE, Records.Kind.PARTY),
+            Records.key(ScriptedHost.ALICE, Records.Kind.REQUEST, id));
+  }
+
+  private Result unnamed(String requestId) {
+    Request.Builder request = Request.newBuilder().setRequestId(requestId);
+    request.getTransferBuilder().setTo("carol").setAmount(5);
+    return operator.calls().execute(request.build());
   }
 
   @Test

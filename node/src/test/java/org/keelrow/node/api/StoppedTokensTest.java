@@ -3,11 +3,10 @@ package org.keelrow.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
-import java.util.Set;
-import org.keelrow.protocol.store.Records;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.store.Records;
 
 class StoppedTokensTest {
   @Test
