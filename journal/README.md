@@ -394,3 +394,6 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [retest-1](retest-1.md): A done mark of 0.5.0 was failed after the upgrade.
 - [retest-2](retest-2.md): A node with no key confirmed a token's change without saving it.
 - [retest-3](retest-3.md): The repeat of a request that named no party was failed.
+- [keep-3](keep-3.md): An older set of files that was put back counted for a node that had saved since.
+- [keep-4](keep-4.md): A keeper deleted its only whole files for a larger, stale set.
+- [keep-5](keep-5.md): One outage of reads made keepers delete their whole files.

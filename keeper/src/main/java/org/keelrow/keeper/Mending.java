@@ -38,7 +38,7 @@ record Mending(Path data) {
 
   /** Comes before the files are opened. */
   void prepare(Collection<Fingerprint> nodes) throws IOException {
-    damage().setAside(MARKS, LOG_FILES, RECORDS);
+    damage().setAside(neededSets(), MARKS, LOG_FILES, RECORDS);
     if (Files.notExists(data.resolve(RECORDS))) {
       unmark(TIE);
       if (Files.exists(damage().aside().folder())) {
@@ -82,6 +82,17 @@ record Mending(Path data) {
     if (toTakeBack().isPresent()) {
       throw new IllegalStateException("stopping, to take back files that can be read again");
     }
+  }
+
+  /** The latest set that had caught up for every node, and the latest that confirmed anything. */
+  private List<Path> neededSets() throws IOException {
+    List<Path> sets = damage().aside().sets().stream().filter(set -> !isEmptied(set)).toList();
+    return Stream.concat(
+            sets.stream().filter(Mending::isWhole).limit(1),
+            sets.stream()
+                .filter(set -> Files.notExists(set.resolve(MARKS).resolve(UNUSED)))
+                .limit(1))
+        .toList();
   }
 
   private Optional<Path> toTakeBack() throws IOException {
@@ -158,7 +169,7 @@ record Mending(Path data) {
     }
   }
 
-  private void onMended(Fingerprint node) {
+  void onMended(Fingerprint node) {
     try {
       Files.deleteIfExists(mark(UNUSED));
       unmark(node.toString());

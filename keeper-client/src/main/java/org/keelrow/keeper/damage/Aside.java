@@ -23,6 +23,11 @@ public record Aside(Path data, String name) {
 
   /** Moves these parts of the data folder, in order, into the set of this time, and returns it. */
   public Path take(Instant time, List<String> parts) throws IOException {
+    return take(time, parts, List.of());
+  }
+
+  /** The same, and keeps these earlier sets whatever their size. */
+  Path take(Instant time, List<String> parts, List<Path> needed) throws IOException {
     Path set = PlainFiles.createFolder(setOf(time));
     for (String part : parts) {
       if (Files.exists(data.resolve(part))) {
@@ -31,7 +36,7 @@ public record Aside(Path data, String name) {
         PlainFiles.syncFolder(data);
       }
     }
-    deleteAllButLargestBefore(set);
+    deleteAllButLargestBefore(set, needed);
     return set;
   }
 
@@ -61,10 +66,11 @@ public record Aside(Path data, String name) {
     return sets().stream().findFirst();
   }
 
-  private void deleteAllButLargestBefore(Path latest) throws IOException {
+  private void deleteAllButLargestBefore(Path latest, List<Path> needed) throws IOException {
     Map<Path, Long> sizes = new HashMap<>();
     try (Stream<Path> sets = Files.list(folder())) {
-      for (Path set : sets.filter(each -> !each.equals(latest)).toList()) {
+      for (Path set :
+          sets.filter(each -> !each.equals(latest) && !needed.contains(each)).toList()) {
         try (Stream<Path> files = Files.walk(set)) {
           sizes.put(set, files.mapToLong(file -> file.toFile().length()).sum());
         }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -99,6 +100,11 @@ public record Damage(Path data) {
 
   /** If the note holds true, moves these parts of the folder away. After a crash it goes on. */
   public void setAside(String... parts) {
+    setAside(List.of(), parts);
+  }
+
+  /** The same, and keeps these earlier sets whatever their size. */
+  public void setAside(List<Path> needed, String... parts) {
     if (!isNoted()) {
       return;
     }
@@ -111,7 +117,8 @@ public record Damage(Path data) {
         Files.delete(data.resolve(NOTE));
         return;
       }
-      Path aside = aside().take(found, Stream.concat(Stream.of(parts), Stream.of(NOTE)).toList());
+      Path aside =
+          aside().take(found, Stream.concat(Stream.of(parts), Stream.of(NOTE)).toList(), needed);
       LOG.warn("Moved damaged files to {}. Their contents will be copied from keepers", aside);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot set aside the damaged files in " + data, e);
