@@ -57,6 +57,7 @@ final class Audit {
       new ReplyAudit(world, clients, host.account).run();
     }
     archive.contracts.values().forEach(terms -> Bookkeeping.checkPayments(world, clients, terms));
+    archive.contracts.values().forEach(terms -> StepEventAudit.check(world, clients, terms));
   }
 
   private void checkMoney(int account) {

@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
+import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
@@ -37,6 +39,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.message.Objection;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
@@ -87,6 +90,51 @@ class OutcomesTest {
     }
     assertThat(scene.done(payment).outcome).isEqualTo(new Reply.Done(contract, 3, hers));
     assertThat(scene.gain(ALICE, contract)).isEqualTo(-100);
+    assertThat(StepEventAudit.told(world.host(ALICE), contract))
+        .containsExactly(Event.Kind.CONTRACT_OPENED, Event.Kind.CONTRACT_UPDATED);
+  }
+
+  @ParameterizedTest(name = "it stands: {0}, with a restart: {1}")
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void aRefusedOpenIsToldAsFailedOnlyIfItDoesNotStandAfterAll(boolean stands, boolean restart) {
+    List<ContractVersion> proposed = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof ContractMessage.Propose m
+                && proposed.add(m.proposal().version())));
+    Clients.Request open = scene.askToOpen(3 * LEASE);
+    Hash contract = open.contract();
+    world.run(1);
+    ContractVersion hers = proposed.getFirst();
+    world.host(BOB).retire();
+    world.host(BOB).keepers.watching = false;
+    world.host(ALICE).answers = false;
+    world.host(ALICE).keepers.watching = false;
+    toAlice(
+        new ContractMessage.Refuse(
+            contract, hers.number(), List.of(new Objection(0, Refusal.REJECTED))));
+    world.run(1);
+    ContractVersion empty = proposed.getLast();
+    world.host(ALICE).savesStalledUntil = world.clock.now() + 2 * Clock.BLOCK;
+    toAlice(
+        new ContractMessage.Accept(
+            empty, Stamps.keyOf(BOB).sign(empty.digest(world.network.id()))));
+    if (stands) {
+      claim(hers);
+    } else {
+      Item claim = new Item.ClaimContract(scene.view(ALICE, contract).terms(), null);
+      assertThat(world.chain.submitNow(BOB, claim)).isNull();
+    }
+    world.run(3);
+    assertThat(scene.view(ALICE, contract).version()).isEqualTo(empty);
+    if (restart) {
+      scene.restart(ALICE);
+    }
+    world.run(WINDOW);
+
+    assertThat(scene.ended(open).isDone()).isEqualTo(stands);
+    assertThat(StepEventAudit.told(world.host(ALICE), contract))
+        .containsExactly(stands ? Event.Kind.CONTRACT_OPENED : Event.Kind.CONTRACT_FAILED);
   }
 
   @Test

@@ -85,6 +85,24 @@ class UncountedEventsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {ALICE, BOB})
+  void anEndThatDiesAtAnyPointOfAContractsLifeTellsOfEachStepOnce(int end) {
+    for (int effects = 0; ; effects++) {
+      Scene life = new Scene(1);
+      life.world.host(end).crashAfter(effects, Clock.BLOCK);
+      Hash contract = life.open(2 * LEASE);
+      life.done(life.pay(ALICE, contract, 500));
+      life.done(life.clients.ask(ALICE, new Command.Settle(contract, -500L)));
+      life.world.run(2);
+      if (life.world.host(end).spare()) {
+        assertThat(effects).isGreaterThan(10);
+        return;
+      }
+      life.audit();
+    }
+  }
+
   private void stallBobAtTheNextProposal() {
     world.wires.gates.add(
         letter -> {

@@ -293,7 +293,7 @@ final class ContractAsks {
     }
     if (!contract.isOpened() && !(contract.phase() instanceof Phase.Failed)) {
       contract.fail(failed);
-      c.book(Event.Kind.CONTRACT_FAILED, contract, 0, failed.code() + ": " + failed.detail());
+      StepEvents.openFailed(c, contract, failed);
     } else if (contract.isOpened() && failed.code() == Refusal.REJECTED) {
       c.book(Event.Kind.ASK_REJECTED, contract, step.id(), failed.detail());
     }

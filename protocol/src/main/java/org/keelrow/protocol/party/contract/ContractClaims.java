@@ -116,7 +116,7 @@ final class ContractClaims {
     Reply.Failed frozen = new Reply.Failed(Refusal.DISPUTED, "the contract is frozen");
     if (neverOpened && contract.isOpened() && stood.lease().isZero()) {
       contract.fail(frozen);
-      c.book(Event.Kind.CONTRACT_FAILED, contract, 0, frozen.code() + ": " + frozen.detail());
+      StepEvents.openFailed(c, contract, frozen);
     }
     takeStakes(c, contract, stood);
     contract.dropProposals();

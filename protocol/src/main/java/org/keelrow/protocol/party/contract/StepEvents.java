@@ -4,6 +4,7 @@ import java.util.List;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.party.contract.UntoldSteps.Untold;
@@ -31,6 +32,22 @@ final class StepEvents {
         : ContractView.BY_AGREEMENT;
   }
 
+  /** An overtaken open could still stand, so its failure waits for the version that kills it. */
+  static void openFailed(ContractContext c, ContractState contract, Reply.Failed why) {
+    Untold event =
+        new Untold(
+            contract.completedIn(),
+            contract.versions.held().number(),
+            Event.Kind.CONTRACT_FAILED,
+            0,
+            why.code() + ": " + why.detail());
+    if (contract.overtaken().isEmpty() || contract.isFrozen()) {
+      note(c, contract, event);
+    } else {
+      contract.untold.add(List.of(event));
+    }
+  }
+
   /** Notes those that count, and forgets those that a freeze has killed. */
   static void tell(ContractContext c, ContractState contract) {
     Status.Contract status = contract.dispute().status();
@@ -41,6 +58,9 @@ final class StepEvents {
         note(c, contract, next);
       } else if (!contract.isFrozen()) {
         break;
+      } else if (next.kind() == Event.Kind.CONTRACT_FAILED
+          && contract.standing().lease().isZero()) {
+        note(c, contract, next);
       }
       decided++;
     }
@@ -48,7 +68,7 @@ final class StepEvents {
   }
 
   static void note(ContractContext c, ContractState contract, Untold event) {
-    if (event.kind() == Event.Kind.CONTRACT_OPENED) {
+    if (event.kind() == Event.Kind.CONTRACT_OPENED || event.kind() == Event.Kind.CONTRACT_FAILED) {
       c.book(event.kind(), contract, event.amount(), event.text());
     } else {
       c.journal.note(event.kind(), contract.address, event.amount(), event.text());
