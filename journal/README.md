@@ -397,3 +397,5 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [keep-3](keep-3.md): An older set of files that was put back counted for a node that had saved since.
 - [keep-4](keep-4.md): A keeper deleted its only whole files for a larger, stale set.
 - [keep-5](keep-5.md): One outage of reads made keepers delete their whole files.
+- [told-1](told-1.md): An open that stood was first told as failed.
+- [told-2](told-2.md): `keys new-identity` exited with 1 in the middle of a change.

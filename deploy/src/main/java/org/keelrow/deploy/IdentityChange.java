@@ -61,11 +61,15 @@ public record IdentityChange(Fingerprint next, Set<Fingerprint> earlier, boolean
     IdentityFiles files = new IdentityFiles(config.identity());
     requireThisRelease(node);
     files.recoverChange();
-    endChangeIfBegun(config, files);
-    boolean repeated = Files.exists(files.next());
-    if (repeated) {
-      begun.run();
+    try {
+      endChangeIfBegun(config, files);
+    } finally {
+      // A change that is not known to have ended is still under way.
+      if (Files.exists(files.next())) {
+        begun.run();
+      }
     }
+    boolean repeated = Files.exists(files.next());
     boolean lost = !Files.exists(files.current()) && !Files.exists(files.previous());
     if (lost && !repeated && RunLock.process(site, node).isEmpty()) {
       new CleanStop(config).requireOrWaived();
