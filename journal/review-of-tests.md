@@ -53,3 +53,22 @@ each end has credit of its own, so the bug could not come back. `NodeOnNetworkTe
 | [ops-7](ops-7.md) | `ReleaseIT` checked only that no cache is made. It now also leaves a damaged one, and checks that the JVM is not given it. |
 | [record-4](record-4.md) | The test checked only a lower bound on the promise. `AbsentEndOnNetworkTest` stops the other end, and checks that the stake is paid by the first promise and that no later one is worse. It failed when the promise was counted from the present height. |
 | [store-9](store-9.md) | `LostEventsTest` is as strict, since it demands `EXPIRED` of both calls. Five of its cases failed when gaps were stepped over. |
+
+## A second review
+
+Another model read every change to an existing test or simulator check in the later fixes.
+
+| test | verdict |
+|---|---|
+| `ContractRecordsTest`, `LeaseWorkTest` | Their counts are still exact, and rose by recorded costs, such as that of [core3-3](core3-3.md). But the payment had been the only case that held an update to three saves. `LeaseWorkTest` now holds a mark to those, and to four round trips. |
+| `FarApart` | It was weaker. Any confirmation in the same flush dated a step's reply before its save. Each reply now has its own time. |
+| `ExitCodesTest` | It had lost the rejection that names no ask. It now runs both ways. |
+| `BareParties`, `SlowNeighbourTest` | They are as strict. They count the same steps, whose replies now wait for a save, with the same limits. |
+| `HubPriceTest`, `ReportsTest`, `KeeperServerTest`, `UpgradeTest`, `UntrustedKeepersTest`, `PostingsTest` | They keep every case and assertion, and have more. |
+| `RequestsTest`, `StaleCloseTest`, `StaleCloseSummaryTest` | They are stricter, since a case in each is no longer expected to fail. |
+| `ResultsTest`, `TradeMatchingTest` | They are as strict. Their exact values have one more column or field. |
+| `Chain`, `Host`, `PartyProcess`, `Clients`, `ReplyAudit` | They follow changed calls, and no check is lost. |
+
+No simulator check looked at the events of a contract's steps. `StepEventAudit` now demands each once and in order, and the mutation `untold-forgotten`
+shows that it can fail. The edits of `ration-closes-channel` and `p11-fees` no longer fitted the code, and that of `p10-payments` no longer
+compiled. All three are repaired and caught.

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.cli.network.Background;
@@ -254,28 +256,32 @@ class ExitCodesTest {
         .contains("REQUEST_REUSED");
   }
 
-  @Test
-  void aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer() throws IOException {
-    String offer = OPEN.replace("shipowner", "tanker-pool") + "anew --wait 1s";
-    String reject = "";
+  @ParameterizedTest(name = "it names the ask: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer(boolean namesAsk)
+      throws IOException {
+    String name = namesAsk ? "again" : "anew";
+    String offer = OPEN.replace("shipowner", "tanker-pool") + name + " --wait 1s";
+    String reject = "contract reject %s --request-id no-%s".formatted(name, name);
     for (String label : List.of("early", "late")) {
       as("miller", offer).failed(3);
-      await("tanker-pool", "contract list --waiting", "anew");
-      if (reject.isEmpty()) {
+      await("tanker-pool", "contract list --waiting", name);
+      if (namesAsk && label.equals("early")) {
         // The ask is named, so that the contract is all that the command line works out.
         Contract.Builder shown = Contract.newBuilder();
-        JsonFormat.parser().merge(as("tanker-pool", "contract show --json anew").done(), shown);
-        reject =
-            "contract reject anew --ask %d --request-id no --token-file "
-                .formatted(shown.getAsks(0).getId());
+        JsonFormat.parser().merge(as("tanker-pool", "contract show --json " + name).done(), shown);
+        reject += " --ask " + shown.getAsks(0).getId();
       }
-      Outcome outcome = as("tanker-pool", reject + token(label, "tanker-pool", "trading"));
+      Outcome outcome =
+          as(
+              "tanker-pool",
+              reject + " --token-file " + token(label + "-" + name, "tanker-pool", "trading"));
       assertThat(outcome.exit()).isEqualTo(label.equals("early") ? 0 : 3);
       if (label.equals("early")) {
-        await("miller", "contract list --phase failed", "anew");
+        await("miller", "contract list --phase failed", name);
       }
     }
-    as("tanker-pool", "contract reject anew").done();
+    as("tanker-pool", "contract reject " + name).done();
   }
 
   private static Path token(String label, String party, String role) {

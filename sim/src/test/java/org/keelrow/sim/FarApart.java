@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.party.Effects;
 
 /** Runs bare parties as if a message took half a round trip, a save a whole one, and work none. */
@@ -64,8 +65,11 @@ final class FarApart {
           });
     }
     send(account, effects.sends(), savedAt[account]);
-    if (BareParties.stepsDone(effects) > 0) {
-      confirmedAt = effects.confirmations().isEmpty() ? savedAt[account] : now;
+    if (effects.replies().stream().anyMatch(one -> one.reply() instanceof Reply.Done)) {
+      confirmedAt = Math.max(confirmedAt, savedAt[account]);
+    }
+    if (effects.confirmations().stream().anyMatch(one -> one.reply() instanceof Reply.Done)) {
+      confirmedAt = Math.max(confirmedAt, now);
     }
   }
 

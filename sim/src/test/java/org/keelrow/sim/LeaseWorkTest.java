@@ -15,13 +15,19 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Views;
+import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
+import org.keelrow.rules.ForwardOperation;
+import org.keelrow.rules.ForwardTerms;
+import org.keelrow.rules.LotUnit;
+import org.keelrow.rules.Waits;
 
 /** What five parties save and send for one lease through three hubs, and how long they wait. */
 class LeaseWorkTest {
@@ -48,6 +54,40 @@ class LeaseWorkTest {
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 12, "LEASE", 14, "writes", 45));
     assertThat(work.get("bytes")).isLessThan(11_800);
     assertThat(network.confirmedAfter()).isEqualTo(22);
+  }
+
+  @Test
+  void aMarkTakesThreeSavesAndItsReplyWaitsForNoOther() {
+    ForwardTerms terms =
+        new ForwardTerms(
+            Side.FIRST,
+            "made-up",
+            PARTIES,
+            Workload.DATES,
+            1_000_000,
+            10,
+            LotUnit.DAY,
+            Scene.PRICE,
+            1,
+            Scene.STAKE,
+            Scene.STAKE,
+            new Waits(2, 1_000_002));
+    var open = new Command.Open(1, terms.rules(), terms.toBlob(), "", Route.via(HUBS));
+    parties.get(0).party().onCommand(0, "open", open);
+    network.run();
+    Hash contract = open.terms(0, "open").address();
+    parties
+        .get(1)
+        .party()
+        .onCommand(0, "yes", new Command.Decide(contract, Requests.idOf(0, "open"), true));
+    network.run();
+    work.clear();
+    Blob mark = new ForwardOperation.Mark(Scene.PRICE + 1).toBlob();
+    parties.get(0).party().onCommand(0, "mark", new Command.Update(contract, mark));
+    network.run();
+
+    assertThat(work).containsAllEntriesOf(Map.of("CONTRACT", 3, "writes", 3, "saves", 3));
+    assertThat(network.confirmedAfter()).isEqualTo(4);
   }
 
   @Test
