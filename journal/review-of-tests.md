@@ -70,5 +70,5 @@ Another model read every change to an existing test or simulator check in the la
 | `Chain`, `Host`, `PartyProcess`, `Clients`, `ReplyAudit` | They follow changed calls, and no check is lost. |
 
 No simulator check looked at the events of a contract's steps. `StepEventAudit` now demands each once and in order, and the mutation `untold-forgotten`
-shows that it can fail. The edits of `ration-closes-channel` and `p11-fees` no longer fitted the code, and that of `p10-payments` no longer
-compiled. All three are repaired and caught.
+shows that it can fail. The edits of `ration-closes-channel`, `p11-fees` and `withdrawn-ask-signed` no longer fitted the code, and that of `p10-payments` no longer
+compiled. All four are repaired and caught.
