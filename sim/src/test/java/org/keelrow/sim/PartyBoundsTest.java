@@ -8,6 +8,7 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -176,6 +177,7 @@ class PartyBoundsTest {
   }
 
   private static Command dealBy(String token) {
-    return new Command.CountOpens(new TokenLimit(token, In.MAX_CENTS, _ -> 1), _ -> 1);
+    Blob row = new Blob(new byte[] {1});
+    return new Command.CountOpens(new TokenLimit(token, In.MAX_CENTS, _ -> 1), _ -> 1, Map.of(row, row));
   }
 }

@@ -8,6 +8,7 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.STAKE;
 
+import java.util.Map;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
@@ -25,6 +26,7 @@ import org.keelrow.rules.BalanceTerms;
 /** A party holds a token to its limit to the cent, across restarts, and for a day. */
 class TokenUsesTest {
   private static final long DAY = Duration.ofDays(1).toMillis() / Plan.BLOCK_MS;
+  private static final Blob ROW = new Blob(new byte[] {1});
 
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
@@ -40,6 +42,18 @@ class TokenUsesTest {
     scene.done(rows("other", 100));
     scene.done(open("desk", 10));
     assertForbidden(rows("desk", 1));
+  }
+
+  @Test
+  void rowsAreSavedAndCountedTogetherOrNotAtAll() {
+    scene.done(rows("desk", 100, Map.of()));
+    assertForbidden(rows("desk", 101, Map.of()));
+    assertForbidden(rows("desk", 101));
+    assertThat(used("desk", world.height())).isZero();
+    assertThat(world.host(ALICE).views().note(ROW)).isNull();
+    scene.done(rows("desk", 100));
+    assertThat(used("desk", world.height())).isEqualTo(100);
+    assertThat(world.host(ALICE).views().note(ROW)).isEqualTo(ROW);
   }
 
   @Test
@@ -77,7 +91,11 @@ class TokenUsesTest {
   }
 
   private Clients.Request rows(String token, long cents) {
-    return scene.clients.ask(ALICE, new Command.CountOpens(limit(token, cents), _ -> cents));
+    return rows(token, cents, Map.of(ROW, ROW));
+  }
+
+  private Clients.Request rows(String token, long cents, Map<Blob, Blob> notes) {
+    return scene.clients.ask(ALICE, new Command.CountOpens(limit(token, cents), _ -> cents, notes));
   }
 
   private static TokenLimit limit(String token, long weight) {

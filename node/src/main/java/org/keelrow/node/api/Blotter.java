@@ -1,5 +1,7 @@
 package org.keelrow.node.api;
 
+import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.InstantSource;
@@ -97,8 +99,14 @@ final class Blotter {
     this.pace = new OfferPace(host.network().params());
   }
 
-  /** The check sees the change before it is saved, and may refuse it. */
-  synchronized BlotterReceipt upload(BlotterUpload upload, Consumer<TradeImport> check) {
+  /**
+   * @param check sees the change before it is saved, and may refuse it
+   * @param saver saves one part of its rows, given what they could cost
+   */
+  synchronized BlotterReceipt upload(
+      BlotterUpload upload,
+      Consumer<TradeImport> check,
+      BiConsumer<Map<Blob, Blob>, LongUnaryOperator> saver) {
     if (!upload.getDryRun()) {
       awaitEarlierCommands();
     }
@@ -114,7 +122,9 @@ final class Blotter {
       dueAt = 0;
       takeBack(change.narrowed());
       change.narrowed().forEach(this::tellFormerCounterparty);
-      save(change.changes());
+      for (List<TradeNote> part : Lists.partition(change.changes(), NOTES_PER_SAVE)) {
+        saver.accept(encoded(part), change.riskAtRate(part));
+      }
     }
     return change.receipt();
   }
@@ -140,8 +150,10 @@ final class Blotter {
         .collect(Collectors.toSet());
   }
 
-  synchronized BlotterRow cancel(String id) {
+  /** The check runs once the call has had its wait, and may refuse it. */
+  synchronized BlotterRow cancel(String id, Runnable check) {
     awaitEarlierCommands();
+    check.run();
     Inputs.text("trade_id", id, TradeNote.MAX_LABEL);
     TradeNote note = saved(id);
     if (note == null) {
@@ -459,8 +471,12 @@ final class Blotter {
   }
 
   private void put(List<TradeNote> notes) {
+    new Notes(host, account).put(encoded(notes));
+  }
+
+  private static Map<Blob, Blob> encoded(List<TradeNote> notes) {
     Map<Blob, Blob> encoded = new HashMap<>();
     notes.forEach(note -> encoded.put(TradeNote.keyOf(note.id()), new Blob(note.encode())));
-    new Notes(host, account).put(encoded);
+    return encoded;
   }
 }

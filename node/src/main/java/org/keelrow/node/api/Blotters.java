@@ -2,6 +2,10 @@ package org.keelrow.node.api;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.function.LongUnaryOperator;
+import org.keelrow.protocol.codec.Blob;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -63,7 +67,7 @@ final class Blotters implements AutoCloseable {
     imports.acquireUninterruptibly();
     try {
       return ApiError.changing(
-          () -> of(account).upload(upload, change -> admit(caller, account, change)));
+          () -> of(account).upload(upload, change -> admit(caller, account, change), (rows, risk) -> save(caller, account, rows, risk)));
     } finally {
       imports.release();
     }
@@ -71,24 +75,44 @@ final class Blotters implements AutoCloseable {
 
   BlotterRow cancel(Caller caller, int account, String tradeId) {
     audit.requireRoom(caller);
-    BlotterRow row = ApiError.changing(() -> of(account).cancel(tradeId));
+    BlotterRow row = ApiError.changing(() -> of(account).cancel(tradeId, caller::requireValid));
     audit.done(caller, entry(account, "cancel_blotter_row").setDetail(tradeId));
     return row;
   }
 
-  /** A row opens with no more approval, so it counts against a trading token's limit at once. */
+  /** A row opens with no more approval, so the whole file must fit a trading token's limit. */
   private void admit(Caller caller, int account, TradeImport change) {
     // The import may have waited for others, and this is its last moment to be refused.
     caller.requireValid();
     long atRisk = 0;
     if (TradingLimits.applyTo(caller)) {
-      var count = new Command.CountOpens(TradingLimits.of(host, caller), change.riskAtRate());
-      atRisk = new Notes(host, account).save("blotter-import/" + UUID.randomUUID(), count).number();
+      atRisk = count(caller, account, Map.of(), change.riskAtRate(change.changes()));
     }
     String ids =
         change.changes().stream().map(TradeNote::id).limit(IDS_AUDITED).collect(joining(" "));
     String detail = change.changes().size() + " rows changed: " + ids;
     audit.done(caller, entry(account, "import_blotter").setDetail(detail).setAtRisk(atRisk));
+  }
+
+  /** Each part is saved with its own count, so an import that is cut short counts no more. */
+  private void save(Caller caller, int account, Map<Blob, Blob> rows, LongUnaryOperator risk) {
+    if (!TradingLimits.applyTo(caller)) {
+      new Notes(host, account).put(rows);
+      return;
+    }
+    try {
+      count(caller, account, rows, risk);
+    } catch (Refused refused) {
+      // Another deal may have taken the room since, and earlier parts stand.
+      throw refused.code() == Refusal.FORBIDDEN
+          ? Refusal.OVERLOADED.because(refused.detail())
+          : refused;
+    }
+  }
+
+  private long count(Caller caller, int account, Map<Blob, Blob> rows, LongUnaryOperator risk) {
+    var count = new Command.CountOpens(TradingLimits.of(host, caller), risk, rows);
+    return new Notes(host, account).save("blotter-import/" + UUID.randomUUID(), count).number();
   }
 
   private AuditEntry.Builder entry(int account, String action) {

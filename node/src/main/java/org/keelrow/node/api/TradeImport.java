@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ final class TradeImport {
   private final Map<TradeNote, TradeNote> narrowed = new HashMap<>();
   private final List<TradeNote> changes = new ArrayList<>();
   private final BlotterReceipt.Builder receipt = BlotterReceipt.newBuilder();
-  private final List<Trade> commitments = new ArrayList<>();
+  private final Map<String, Trade> commitments = new HashMap<>();
 
   /**
    * @param running the ids of rows whose trades have opened, whatever the saved rows say
@@ -67,9 +68,11 @@ final class TradeImport {
     return changes;
   }
 
-  /** What the trades could cost that are new, have new terms or are renewed. */
-  LongUnaryOperator riskAtRate() {
-    return TradingLimits.riskOf(commitments, matching);
+  /** What those of these changes could cost that are new, have new terms or are renewed. */
+  LongUnaryOperator riskAtRate(List<TradeNote> some) {
+    return TradingLimits.riskOf(
+        some.stream().map(note -> commitments.get(note.id())).filter(Objects::nonNull).toList(),
+        matching);
   }
 
   /** The saved rows whose offers or approvals may no longer hold, each with what it becomes. */
@@ -103,7 +106,7 @@ final class TradeImport {
       narrowed.put(known, next);
     }
     if (commits(known, next)) {
-      commitments.add(next.trade());
+      commitments.put(next.id(), next.trade());
     }
     if (next.equals(known)) {
       receipt.setUnchanged(receipt.getUnchanged() + 1);

@@ -77,7 +77,7 @@ class BlotterPassTest {
     save("e\u0301e\u0301", 2);
     pass();
     assertThat(offered).containsExactly(mixed);
-    assertThat(blotter.cancel("\u00e9\u00e9").getTradeId()).isEqualTo(mixed);
+    assertThat(blotter.cancel("\u00e9\u00e9", () -> {}).getTradeId()).isEqualTo(mixed);
   }
 
   @Test
@@ -93,8 +93,8 @@ class BlotterPassTest {
   void anExpiredDuplicateDoesNotStandForARowThatWasCancelled() {
     save("\u00e9", 1, State.EXPIRED);
     save("e\u0301", 2);
-    blotter.cancel("\u00e9");
-    assertThat(blotter.cancel("\u00e9").getTradeId()).isEqualTo("e\u0301");
+    blotter.cancel("\u00e9", () -> {});
+    assertThat(blotter.cancel("\u00e9", () -> {}).getTradeId()).isEqualTo("e\u0301");
   }
 
   @Test
@@ -103,7 +103,7 @@ class BlotterPassTest {
     var expired = new TradeNote("\u00e9", "", "", other, State.EXPIRED, Hash.ZERO, "", 9000, 2);
     put(TradeNote.keyOf(expired.id()), new Blob(expired.encode()));
     save("e\u0301", 1);
-    blotter.cancel("\u00e9");
+    blotter.cancel("\u00e9", () -> {});
     TradeNote row = requireNonNull(new SavedTrades(host, ALICE).find("e\u0301"));
     assertThat(row.state()).isEqualTo(State.CANCELLED);
     assertThat(row.stopped()).map(Trade::lots).containsExactlyInAnyOrder(5L, 6L);

@@ -379,8 +379,10 @@ public sealed interface Command {
    * Counts against a token's limit the opens that its host will make later. Done when saved.
    *
    * @param centsAtRate the most that they could cost, given the most that the hubs may charge
+   * @param notes stand for the opens, and are saved with the count. With none it only checks that
+   *     the count would fit.
    */
-  record CountOpens(TokenLimit limit, LongUnaryOperator centsAtRate) implements Command {}
+  record CountOpens(TokenLimit limit, LongUnaryOperator centsAtRate, Map<Blob, Blob> notes) implements Command {}
 
   /**
    * Saves the host's own data, such as a blotter, as records of kind NOTE. Done when saved.

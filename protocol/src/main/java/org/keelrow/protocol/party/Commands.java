@@ -149,7 +149,11 @@ final class Commands {
 
   private Reply countOpens(long id, Command.CountOpens opens) {
     long cents = opens.centsAtRate().applyAsLong(c.policy().trading().dearestPathPpm());
-    c.requests.uses.spend(c, opens.limit(), id, cents, () -> {});
+    if (opens.notes().isEmpty()) {
+      c.requests.uses.requireRoom(c, opens.limit(), cents);
+    } else {
+      c.requests.uses.spend(c, opens.limit(), id, cents, () -> putNotes(opens.notes()));
+    }
     return Reply.Done.with(cents);
   }
 

@@ -85,11 +85,18 @@ public final class TokenUses {
    * @param deal nothing is counted if it throws
    */
   public void spend(MachineContext c, TokenLimit limit, long request, long cents, Runnable deal) {
+    giveBack(request);
+    requireRoom(c, limit, cents);
+    deal.run();
+    save(new Use(limit.token(), request, c.height(), cents, 0));
+  }
+
+  /** Refuses a deal that would pass the limit, and counts nothing. */
+  public void requireRoom(MachineContext c, TokenLimit limit, long cents) {
     while (!byRequest.isEmpty()
         && !counts(byRequest.firstEntry().getValue(), c.height(), c.params)) {
       giveBack(byRequest.firstEntry().getKey());
     }
-    giveBack(request);
     Total used = totals.getOrDefault(limit.token(), Total.NONE);
     if (cents > Math.max(0, limit.cents() - used.cents)) {
       throw Refusal.FORBIDDEN.because(
@@ -101,8 +108,6 @@ public final class TokenUses {
     }
     Refusal.FORBIDDEN.unless(
         used.deals < MOST_DEALS, "a trading token makes at most 50,000 deals in 24 hours");
-    deal.run();
-    save(new Use(limit.token(), request, c.height(), cents, 0));
   }
 
   /** Notes that a request may now cost this much even if it fails. */
