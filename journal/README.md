@@ -399,3 +399,5 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [keep-5](keep-5.md): One outage of reads made keepers delete their whole files.
 - [told-1](told-1.md): An open that stood was first told as failed.
 - [told-2](told-2.md): `keys new-identity` exited with 1 in the middle of a change.
+- [retest-4](retest-4.md): An import that was cut short counted whole against its token.
+- [retest-5](retest-5.md): A revoked token cancelled a blotter row.

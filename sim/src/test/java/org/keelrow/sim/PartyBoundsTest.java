@@ -8,11 +8,11 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.WINDOW;
 
-import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
@@ -178,6 +178,7 @@ class PartyBoundsTest {
 
   private static Command dealBy(String token) {
     Blob row = new Blob(new byte[] {1});
-    return new Command.CountOpens(new TokenLimit(token, In.MAX_CENTS, _ -> 1), _ -> 1, Map.of(row, row));
+    return new Command.CountOpens(
+        new TokenLimit(token, In.MAX_CENTS, _ -> 1), _ -> 1, Map.of(row, row));
   }
 }

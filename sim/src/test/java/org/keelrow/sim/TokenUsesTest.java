@@ -8,8 +8,8 @@ import static org.keelrow.sim.Scene.LEASE;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.STAKE;
 
-import java.util.Map;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;

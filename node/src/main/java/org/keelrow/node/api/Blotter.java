@@ -1,7 +1,5 @@
 package org.keelrow.node.api;
 
-import java.util.function.BiConsumer;
-import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.InstantSource;
@@ -13,7 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterReceipt;

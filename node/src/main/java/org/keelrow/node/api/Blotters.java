@@ -2,10 +2,6 @@ package org.keelrow.node.api;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.function.LongUnaryOperator;
-import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.rules.Refusal;
-import org.keelrow.protocol.rules.Refused;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -13,6 +9,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongUnaryOperator;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
@@ -22,7 +19,10 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.node.Host;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +67,12 @@ final class Blotters implements AutoCloseable {
     imports.acquireUninterruptibly();
     try {
       return ApiError.changing(
-          () -> of(account).upload(upload, change -> admit(caller, account, change), (rows, risk) -> save(caller, account, rows, risk)));
+          () ->
+              of(account)
+                  .upload(
+                      upload,
+                      change -> admit(caller, account, change),
+                      (rows, risk) -> save(caller, account, rows, risk)));
     } finally {
       imports.release();
     }

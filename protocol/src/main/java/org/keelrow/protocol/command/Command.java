@@ -382,7 +382,8 @@ public sealed interface Command {
    * @param notes stand for the opens, and are saved with the count. With none it only checks that
    *     the count would fit.
    */
-  record CountOpens(TokenLimit limit, LongUnaryOperator centsAtRate, Map<Blob, Blob> notes) implements Command {}
+  record CountOpens(TokenLimit limit, LongUnaryOperator centsAtRate, Map<Blob, Blob> notes)
+      implements Command {}
 
   /**
    * Saves the host's own data, such as a blotter, as records of kind NOTE. Done when saved.
