@@ -401,3 +401,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [told-2](told-2.md): `keys new-identity` exited with 1 in the middle of a change.
 - [retest-4](retest-4.md): An import that was cut short counted whole against its token.
 - [retest-5](retest-5.md): A revoked token cancelled a blotter row.
+- [books-5](books-5.md): A save that was stuck counted as one that had just been made.

@@ -8,6 +8,8 @@ import static org.keelrow.sim.Scene.STAKE;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView.Phase;
@@ -78,13 +80,18 @@ class UnsavedWaitsTest {
     scene.done(payment);
   }
 
-  @Test
-  void anAskerThatCannotSaveSignsNothingOnAnApproval() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAskerThatCannotSaveSignsNothingOnAnApproval(boolean hasAWriteWaiting) {
     scene.done(scene.clients.ask(BOB, new Command.SetPolicy(Policy.DEFAULT)));
     scene.clients.ask(ALICE, new Command.Settle(contract, 1L));
     world.run(3);
     long ask = scene.view(BOB, contract).asks().getFirst().step().id();
     stall(ALICE, 2 * WINDOW);
+    if (hasAWriteWaiting) {
+      scene.done(scene.clients.ask(BOB, new Command.Transfer(ALICE, 1)));
+      world.run(1);
+    }
     scene.done(scene.clients.ask(BOB, new Command.Decide(contract, ask, true)));
     world.run(WINDOW);
     world.host(BOB).kill();

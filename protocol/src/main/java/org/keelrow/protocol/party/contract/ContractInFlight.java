@@ -37,7 +37,7 @@ final class ContractInFlight {
   /** While a step waits for the other end to answer a ping, when to send the next. */
   OptionalLong nextPing = OptionalLong.empty();
 
-  /** The batch whose save lets the last such ping leave, which is 0 if it needed none. */
+  /** The batch whose save lets the last such ping leave. */
   long pingedAfter = Long.MAX_VALUE;
 
   /** The earliest height at which the first end asks again for an operation that is due. */

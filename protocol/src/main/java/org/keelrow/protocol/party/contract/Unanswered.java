@@ -43,8 +43,7 @@ final class Unanswered {
     long newFrom = c.mailIsNewFrom.getAsLong();
     boolean mailIsNew = c.height() >= newFrom;
     boolean saves =
-        !c.batches.needsAWriteToShowItSaves(c.height())
-            || c.batches.isSaved(contract.inFlight.pingedAfter);
+        c.batches.hasJustSaved(c.height()) || c.batches.isSaved(contract.inFlight.pingedAfter);
     if ((mailIsNew && saves && contract.inFlight.heardIn == c.batches.current())
         || contract.waits.signedAt().isPresent()
         || contract.versions.anyPending(step -> isAnOption(c, contract, step))
@@ -60,7 +59,8 @@ final class Unanswered {
     } else if (c.height() >= contract.inFlight.nextPing.orElse(c.height())) {
       contract.inFlight.nextPing =
           OptionalLong.of(c.margins.resend(contract.waits.since(), c.height()));
-      contract.inFlight.pingedAfter = showItSaves(c, contract) ? c.batches.current() : 0;
+      contract.inFlight.pingedAfter =
+          showItSaves(c, contract) ? c.batches.current() : c.batches.lastWritten();
       c.outbox.send(contract.peer(), new ContractMessage.Ping(contract.address, true));
     }
     return true;

@@ -1,7 +1,7 @@
 package org.keelrow.protocol.party.core;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /** Numbers a party's atomic writes, and keeps each within its size. */
 public final class Batches {
@@ -10,7 +10,7 @@ public final class Batches {
 
   private record Written(long batch, long height) {}
 
-  private final Queue<Written> unsaved = new ArrayDeque<>(2);
+  private final Deque<Written> unsaved = new ArrayDeque<>(2);
 
   private long current = 1;
   private long saved;
@@ -62,7 +62,17 @@ public final class Batches {
 
   /** Whether mail would leave with no save in this block or the last to show that saves work. */
   public boolean needsAWriteToShowItSaves(long height) {
-    return unsaved.isEmpty() && savedFrom < height - 1;
+    return unsaved.isEmpty() && !hasJustSaved(height);
+  }
+
+  /** Whether one that was written in this block or the last has been saved. */
+  public boolean hasJustSaved(long height) {
+    return savedFrom >= height - 1;
+  }
+
+  /** The newest that has writes. */
+  public long lastWritten() {
+    return unsaved.isEmpty() ? saved : unsaved.getLast().batch;
   }
 
   public void onSaved(long batch) {
