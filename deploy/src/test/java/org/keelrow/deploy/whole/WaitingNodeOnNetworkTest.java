@@ -108,6 +108,55 @@ class WaitingNodeOnNetworkTest {
     }
   }
 
+  @Test
+  void aNodeThatRefusesToStartLeavesAloneABackupThatIsRestoredIntoItsFolder(@TempDir Path folder)
+      throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      aliceHasPaidBob(network);
+      Path lastSave = bobLosesHisLastSave(network);
+      Path records = lastSave.resolveSibling("records");
+      Path backup = lastSave.resolveSibling("lost");
+
+      whileBobIsRefused(
+          network,
+          (_, start) -> {
+            restore(backup, records);
+            Files.delete(lastSave);
+            assertThatThrownBy(start::get).hasMessageContaining("has been replaced");
+          });
+      assertSameFiles(records, backup);
+    }
+  }
+
+  @Test
+  void aNodeThatWaitsForItsKeepersEndsWhenABackupIsRestoredIntoItsFolder(@TempDir Path folder)
+      throws Exception {
+    try (OneJvmNetwork network = new OneJvmNetwork(folder)) {
+      network.start();
+      network.stop("bob");
+      network.stopKeepers();
+      Path records = network.home("bob").data().resolve("records");
+      Path backup = Files.move(records, folder.resolve("backup"));
+
+      try (Node bob = new Node(network.home("bob").config())) {
+        FutureTask<Node> start = new FutureTask<>(() -> started(bob));
+        Thread thread = Thread.ofPlatform().start(start);
+        try {
+          assertThatThrownBy(() -> start.get(1, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          restore(backup, records);
+          assertThatThrownBy(() -> start.get(60, TimeUnit.SECONDS))
+              .hasMessageContaining("has been replaced");
+        } finally {
+          thread.interrupt();
+          thread.join();
+        }
+      }
+      assertSameFiles(records, backup);
+    }
+  }
+
   /** Such a copy knows the start's epoch, so the keepers could not show that it is old. */
   @Test
   void aDiskThatIsCopiedDuringAStartDoesNotPassAsStoppedInGoodOrder(@TempDir Path folder)
@@ -147,6 +196,27 @@ class WaitingNodeOnNetworkTest {
       var reply = network.submit("alice", ALICE, "second", pay);
       assertThatThrownBy(() -> reply.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
+  }
+
+  /** The folder stays, and its files are exchanged. */
+  private static void restore(Path backup, Path records) throws Exception {
+    for (String name : namesIn(records)) {
+      Files.delete(records.resolve(name));
+    }
+    for (String name : namesIn(backup)) {
+      Files.copy(backup.resolve(name), records.resolve(name));
+    }
+  }
+
+  private static void assertSameFiles(Path records, Path backup) {
+    assertThat(namesIn(records)).containsExactlyInAnyOrder(namesIn(backup));
+    for (String name : namesIn(backup)) {
+      assertThat(records.resolve(name)).hasSameBinaryContentAs(backup.resolve(name));
+    }
+  }
+
+  private static String[] namesIn(Path folder) {
+    return requireNonNull(folder.toFile().list());
   }
 
   private interface Scene {
