@@ -1,6 +1,5 @@
 package org.keelrow.node;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -109,9 +108,8 @@ public final class Node implements Host, AutoCloseable {
     Map<Blob, Signer> signers = NodeFiles.signers(config.nodeSettings().keys());
     Identity identity = Identity.read(config.identity());
 
-    Path records = config.data().resolve("records");
-    this.cache = new RocksCache(records);
-    this.attempts = new StartAttempts(records);
+    this.cache = new RocksCache(config.data().resolve("records"));
+    this.attempts = new StartAttempts(cache);
     this.store = new WriteBehindStore(cache, WRITE_BEHIND, Runtime.getRuntime().maxMemory() / 4);
     this.archiver = new Archiver(this);
     this.books = new WithArchive(store, archiver.archive());

@@ -2,40 +2,42 @@ package org.keelrow.node;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.StartRefused;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.Problem;
+import org.keelrow.node.store.RocksCache;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Repeats a start that is refused until an operator has removed the cause. The process stays up
- * meanwhile, since its disk may be the only one that can answer a dispute.
+ * meanwhile, since its disk may be the only one that can answer a dispute. A start ends
+ * if its records are replaced, since it has the old ones open.
  */
 final class StartAttempts {
   private static final Logger LOG = LoggerFactory.getLogger(StartAttempts.class);
   private static final Duration PAUSE = Duration.ofSeconds(10);
+  private static final Duration LOOK = Duration.ofMillis(250);
 
   interface Attempt {
     void run() throws InterruptedException;
   }
 
-  private final Path records;
-  private final @Nullable Object opened;
+  private final RocksCache cache;
+  private final CompletableFuture<Boolean> lookoutEnded = new CompletableFuture<>();
   private volatile @Nullable Problem refusal;
 
-  /**
-   * @param records the folder of the cache, which is open
-   */
-  StartAttempts(Path records) {
-    this.records = records;
-    this.opened = folderKey();
+  StartAttempts(RocksCache cache) {
+    this.cache = cache;
+    cache.guardFiles(true);
   }
 
   /** Why the last attempt was refused, or null. */
@@ -44,20 +46,63 @@ final class StartAttempts {
   }
 
   void untilAccepted(Attempt attempt) throws InterruptedException {
-    while (true) {
+    Thread starting = Thread.currentThread();
+    Thread lookout =
+        Thread.ofPlatform().name("lookout").daemon().start(() -> interruptIfReplaced(starting));
+    try {
+      repeat(attempt);
+    } catch (InterruptedException | RuntimeException e) {
+      if (!cache.isReplaced()) {
+        throw e;
+      }
+    } finally {
+      lookout.interrupt();
+    }
+    if (cache.isReplaced()) {
+      lookoutEnded.join(); // Unlike a thread's, this join outlasts the lookout's interrupt.
+      var _ = Thread.interrupted();
+      awaitEndOfRestore();
+      cache.requireOwnFiles();
+    }
+    cache.guardFiles(false);
+  }
+
+  private void repeat(Attempt attempt) throws InterruptedException {
+    while (!cache.isReplaced()) {
       try {
         attempt.run();
         refusal = null;
         return;
       } catch (StartRefused | ConfigException why) {
+        cache.requireOwnFiles();
         report(why);
       }
       Thread.sleep(PAUSE);
-      // The open cache would go on in the folder that was moved away.
-      if (!Objects.equals(opened, folderKey())) {
-        throw new ConfigException(records, "has been replaced, so the node must start again");
-      }
     }
+  }
+
+  /** An attempt may wait for its keepers for ever. */
+  private void interruptIfReplaced(Thread starting) {
+    try {
+      while (!cache.isReplaced()) {
+        Thread.sleep(LOOK);
+      }
+      starting.interrupt();
+    } catch (InterruptedException over) {
+      Thread.currentThread().interrupt();
+    } finally {
+      lookoutEnded.complete(true);
+    }
+  }
+
+  /** A supervisor starts the node again at once, which must not find half of a backup. */
+  private void awaitEndOfRestore() throws InterruptedException {
+    LOG.warn("This node's records are being replaced, so it ends once its data is at rest");
+    List<String> before;
+    do {
+      before = listing(cache.damage().data());
+      Thread.sleep(PAUSE);
+    } while (!before.equals(listing(cache.damage().data())));
   }
 
   private void report(RuntimeException why) {
@@ -68,12 +113,14 @@ final class StartAttempts {
     LOG.error("This node {}", detail);
   }
 
-  private @Nullable Object folderKey() {
-    try {
-      return Files.readAttributes(records, BasicFileAttributes.class).fileKey();
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "cannot read " + records + ", so the node must start again", e);
+  private static List<String> listing(Path folder) {
+    try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return files
+          .map(Path::toFile)
+          .map(file -> file + " " + file.length() + " " + file.lastModified())
+          .toList();
+    } catch (IOException | UncheckedIOException e) {
+      return List.of(e.toString());
     }
   }
 }

@@ -18,6 +18,7 @@ import org.keelrow.keeper.client.Cache;
 import org.keelrow.keeper.damage.Aside;
 import org.keelrow.keeper.damage.Damage;
 import org.keelrow.keeper.damage.Scrubber;
+import org.keelrow.net.ConfigException;
 import org.keelrow.net.PlainFiles;
 import org.keelrow.protocol.store.Write;
 import org.rocksdb.BlockBasedTableConfig;
@@ -66,6 +67,7 @@ public final class RocksCache implements Cache, AutoCloseable {
   private final Damage damage;
   private final LastSaveFile lastSave;
   private volatile Scrubber scrubber;
+  private volatile @Nullable OpenFiles guarded;
 
   // A call into a closed RocksDB crashes the JVM, and API threads may still be reading at a stop.
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -115,6 +117,32 @@ public final class RocksCache implements Cache, AutoCloseable {
     }
   }
 
+  /**
+   * While its files are guarded, it stops writing in a folder that has been given other files.
+   * RocksDB would go on reading the old ones, and would write over the new.
+   */
+  public void guardFiles(boolean on) {
+    guarded = on ? new OpenFiles(folder) : null;
+  }
+
+  /** Whether the guarded files have been moved away, deleted or written over. */
+  public boolean isReplaced() {
+    lock.readLock().lock();
+    try {
+      OpenFiles files = guarded;
+      return files != null && files.areReplaced();
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** Throws if {@link #isReplaced}. */
+  public void requireOwnFiles() {
+    if (isReplaced()) {
+      throw new ConfigException(folder, "has been replaced, so the node must start again");
+    }
+  }
+
   /** Of the data folder, in which this cache's folder is. */
   public Damage damage() {
     return damage;
@@ -154,6 +182,7 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   @Override
   public void apply(List<Write> writes, byte @Nullable [] watermark) {
+    requireOwnFiles();
     use(
         db -> {
           try (WriteBatch batch = new WriteBatch()) {
@@ -184,6 +213,7 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   @Override
   public void clear() {
+    requireOwnFiles();
     use(
         db -> {
           try (WriteBatch batch = new WriteBatch()) {
@@ -198,6 +228,7 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   @Override
   public void setAside(@Nullable String why) {
+    requireOwnFiles();
     long epoch = lastEpoch();
     scrubber.close();
     lock.writeLock().lock();
@@ -214,6 +245,7 @@ public final class RocksCache implements Cache, AutoCloseable {
       }
       RocksDB opened = openUndamaged();
       db = opened;
+      guardFiles(guarded != null);
       scrubber = scrub(opened);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot set aside " + folder, e);
@@ -249,7 +281,9 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   @Override
   public byte @Nullable [] lastSave() {
-    return lastSave.read();
+    byte[] mark = lastSave.read();
+    requireOwnFiles(); // Or the mark would be that of other records.
+    return mark;
   }
 
   @Override
@@ -263,7 +297,9 @@ public final class RocksCache implements Cache, AutoCloseable {
     lastSave.close();
     lock.writeLock().lock();
     try {
-      if (db != null) {
+      if (isReplaced()) {
+        db = null; // A close would delete the new tables, and write a manifest of the old.
+      } else if (db != null) {
         db.close();
         db = null;
         List.of(options, unsynced, filter, pace, deletions).forEach(resource -> resource.close());
@@ -297,7 +333,16 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   private Scrubber scrub(RocksDB opened) {
     return new Scrubber(
-        damage, pass -> pass.check(opened, List.of(opened.getDefaultColumnFamily())));
+        damage,
+        pass -> {
+          try {
+            pass.check(opened, List.of(opened.getDefaultColumnFamily()));
+          } catch (RocksDBException e) {
+            if (!isReplaced()) {
+              throw e;
+            }
+          }
+        });
   }
 
   /** A damaged cache is set aside, and the keepers then fill an empty one. */
@@ -371,6 +416,7 @@ public final class RocksCache implements Cache, AutoCloseable {
       }
       return call.on(db);
     } catch (RocksDBException e) {
+      requireOwnFiles();
       damage.note(e);
       throw new UncheckedIOException("cannot use " + folder, new IOException(e));
     } finally {
