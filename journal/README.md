@@ -402,3 +402,5 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [retest-4](retest-4.md): An import that was cut short counted whole against its token.
 - [retest-5](retest-5.md): A revoked token cancelled a blotter row.
 - [books-5](books-5.md): A save that was stuck counted as one that had just been made.
+- [keep-2](keep-2.md): A backup that was restored under a refused start gave an empty log.
+- [keep-6](keep-6.md): A repeat of `keys new-identity` forgot that the old identity was shunned.

@@ -69,6 +69,9 @@ public record IdentityFiles(Path current) {
 
   /** Puts the new identity in use. Until the change ends, its file alone is a whole backup. */
   public void useNext() {
+    if (Files.exists(current) && isChangingTo(Identity.read(current)) && isPreviousShunned()) {
+      return; // A repeat must not make the old identity pass as lost.
+    }
     Identity before = Files.exists(previous()) ? Identity.read(previous()) : null;
     Identity.read(next()).writeSucceeding(before, current);
   }

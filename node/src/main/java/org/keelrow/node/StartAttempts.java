@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repeats a start that is refused until an operator has removed the cause. The process stays up
- * meanwhile, since its disk may be the only one that can answer a dispute. A start ends
- * if its records are replaced, since it has the old ones open.
+ * meanwhile, since its disk may be the only one that can answer a dispute. A start ends if its
+ * records are replaced, since it has the old ones open.
  */
 final class StartAttempts {
   private static final Logger LOG = LoggerFactory.getLogger(StartAttempts.class);
