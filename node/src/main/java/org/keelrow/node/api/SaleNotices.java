@@ -36,6 +36,9 @@ final class SaleNotices {
   private static final Pattern REFERENCE =
       Pattern.compile("notice at (\\d{1,18}) of the (sale|moved trade) (.*)", Pattern.DOTALL);
 
+  /** How the party words an offer that its owner, or its blotter, said no to. */
+  private static final String REJECTED_HERE = "rejected by this end";
+
   private record Key(int peer, String tradeId) {
     Key {
       tradeId = Labels.key(tradeId);
@@ -161,11 +164,12 @@ final class SaleNotices {
    */
   boolean isOwed(TradeNote note, List<ContractView> contracts, long height) {
     // The other cannot know that a desk which offered to buy now sells, so that desk speaks too.
-    boolean speaks =
-        theirs(note, contracts, height).isPresent()
-            || hasChanged(note, contracts)
+    boolean first =
+        hasChanged(note, contracts)
             || (account < note.trade().peer() && lastOffer(contracts) < height - lease / 2)
             || contracts.stream().anyMatch(contract -> contract.side() == Side.FIRST);
+    boolean speaks =
+        theirs(note, contracts, height).isPresent() || (first && !hasRejected(note, contracts));
     return speaks
         && sent(note, Side.FIRST)
             .max(Comparator.comparingLong(Notice::height))
@@ -174,6 +178,15 @@ final class SaleNotices {
                     last.trade.equals(note.trade())
                         && last.height > Math.max(note.pricedAt(), height - lease))
             .isEmpty();
+  }
+
+  /** Whether this end said no to the last offer while the row stood. A notice would bring it back. */
+  private static boolean hasRejected(TradeNote note, List<ContractView> contracts) {
+    return contracts.stream()
+        .filter(contract -> contract.side() == Side.SECOND)
+        .max(Comparator.comparingLong(ContractView::progressedAt))
+        .filter(last -> last.reason().equals(REJECTED_HERE) && last.progressedAt() > note.pricedAt())
+        .isPresent();
   }
 
   /** For this party's notices that have arrived. */

@@ -220,6 +220,38 @@ class TradeMatchingTest {
         .containsExactly(new Command.WithdrawAsk(offer.address(), ASK, TradeMatching.TAKEN_BACK));
   }
 
+  @Test
+  void aSaleDoesNotCallBackAnOfferThatWasRejectedWhileItStood() {
+    ContractView offer = invitation(agreed);
+    List<ContractView> rejected =
+        List.of(
+            new ContractView(
+                offer.address(),
+                offer.terms(),
+                Side.SECOND,
+                "T1",
+                Phase.FAILED,
+                offer.version(),
+                null,
+                Amounts.NONE,
+                List.of(),
+                List.of(),
+                false,
+                null,
+                0,
+                "rejected by this end",
+                40,
+                null,
+                false));
+    TradeNote earlier = matching.next(sell.standing(30, 900_000), rejected).note();
+    TradeNote later = matching.next(sell.standing(45, 900_000), rejected).note();
+    SaleNotices notices = new SaleNotices(SELLER, 86_400);
+    assertThat(notices.isOwed(earlier, rejected, 50)).isFalse();
+    assertThat(notices.isOwed(later, rejected, 50)).isTrue();
+    // The lower account would otherwise speak first once the offer is old.
+    assertThat(new SaleNotices(-1, 86_400).isOwed(earlier, rejected, 100_000)).isFalse();
+  }
+
   private void assertRejected(ContractView offer, String difference) {
     TradeMatching.Move move = matching.next(sell, List.of(offer));
     assertThat(move.decisions())
