@@ -404,3 +404,6 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [books-5](books-5.md): A save that was stuck counted as one that had just been made.
 - [keep-2](keep-2.md): A backup that was restored under a refused start gave an empty log.
 - [keep-6](keep-6.md): A repeat of `keys new-identity` forgot that the old identity was shunned.
+- [retest-6](retest-6.md): A row that was amended just after a withdrawal forgot the withdrawn terms.
+- [row-4](row-4.md): A seller's notice brought back an offer that it had rejected by hand.
+- [row-5](row-5.md): A row still differed after the other side's had been cancelled or had expired.

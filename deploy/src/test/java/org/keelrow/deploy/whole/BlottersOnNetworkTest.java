@@ -241,6 +241,42 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     await("the open", () -> state(other, id) == State.OPENED);
   }
 
+  @Test
+  void termsThatWereWithdrawnByHandStayStoppedThoughTheRowIsAmendedAtOnce() throws Exception {
+    for (String id : List.of("HASTY-1", "HASTY-2", "HASTY-3", "HASTY-4", "HASTY-5")) {
+      enter("alice", id, "buy", 2000, 0);
+      await("the offer", () -> contracts("bob", id, Phase.INVITED).size() == 1);
+      withdraw("alice", contracts("alice", id, Phase.OPENING).getFirst());
+      enter("alice", id, "buy", 1900, 0);
+      cancel("alice", id);
+      enter("alice", id, "buy", 2000, 0);
+      assertThat(state("alice", id)).isEqualTo(State.CANCELLED);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "alice,buy,bob,sell,call",
+    "bob,sell,alice,buy,file",
+    "alice,sell,bob,sell,call",
+    "bob,sell,alice,buy,expiry"
+  })
+  void aRowNoLongerDiffersOnceTheOtherSidesHasEnded(
+      String desk, String side, String other, String othersSide, String how) throws Exception {
+    String id = "ENDED-" + side + how;
+    enter(desk, id, side, 2000, 0);
+    enter(other, id, othersSide, 2100, 0);
+    await("both rows", () -> state(desk, id) == State.DIFFERS && state(other, id) == State.DIFFERS);
+    switch (how) {
+      case "call" -> cancel(desk, id);
+      case "file" -> upload(desk, id);
+      default -> enter(desk, id, side, 2000, 1000);
+    }
+    await("the other row", () -> state(other, id) == State.WAITING);
+    enter(desk, id, othersSide.equals("buy") ? "sell" : "buy", 2100, 3_600_000);
+    await("the open", () -> state(other, id) == State.OPENED);
+  }
+
   private static boolean hasEnded(String desk, String id) {
     return List.of(State.CANCELLED, State.OPENED).contains(state(desk, id));
   }

@@ -129,14 +129,23 @@ final class Blotter {
     return change.receipt();
   }
 
-  /** The party takes commands in order, so this is saved before the row forgets whom it had. */
-  private void tellFormerCounterparty(TradeNote known, TradeNote next) {
-    if (known.state() == State.DIFFERS && known.trade().peer() != next.trade().peer()) {
+  /**
+   * The party takes commands in order, so this is saved before the row forgets that it differed.
+   *
+   * @return whether a notice was sent
+   */
+  private boolean tellFormerCounterparty(TradeNote known, TradeNote next) {
+    boolean left = next.isClosed() || known.trade().peer() != next.trade().peer();
+    if (known.state() == State.DIFFERS && left) {
       TradeMatching matching = matching();
       long height = matching.clock().height();
-      var notice = SaleNotices.farewell(known, matching.terms(known.trade()), height);
+      var notice =
+          SaleNotices.farewell(known, next.isClosed(), matching.terms(known.trade()), height);
       host.submit(account, OWN_ID + "moved/" + height + "/" + known.id(), notice, _ -> {});
+      noticesOpen = true;
+      return true;
     }
+    return false;
   }
 
   private Set<String> runningAmong(List<TradeNote> notes) {
@@ -169,6 +178,7 @@ final class Blotter {
               .toList();
       cancelled = matching().next(cancelled, left).note();
       if (!cancelled.isOpened()) {
+        tellFormerCounterparty(note, cancelled);
         save(List.of(cancelled));
         return cancelled.show(names);
       }
@@ -325,6 +335,10 @@ final class Blotter {
           next = Math.min(next, at > height ? at : height + FIRST_PAUSE_BLOCKS);
         }
       }
+      if (tellFormerCounterparty(note, after)) {
+        commands++;
+        next = Math.min(next, height + FIRST_PAUSE_BLOCKS);
+      }
       if (!after.equals(note)) {
         changed.add(after);
         watchIfExpired(after);
@@ -446,14 +460,15 @@ final class Blotter {
         BlockClock.of(host, wall.instant()), host.network().params().lease(), names::nameOf);
   }
 
-  /** Its contract may have opened since the last pass. */
+  /** Its contract may have opened, or been withdrawn by hand, since the last pass. */
   private @Nullable TradeNote saved(String id) {
     TradeNote note = rows.find(id);
     if (note == null || note.isOpened() || note.contract().isZero()) {
       return note;
     }
     ContractView contract = host.views(account).contract(note.contract());
-    return contract != null && contract.isOpened()
+    return contract != null
+            && (contract.isOpened() || matching().wasWithdrawnByHand(note, contract))
         ? matching().next(note, List.of(contract)).note()
         : note;
   }

@@ -29,12 +29,13 @@ import org.keelrow.rules.StripTerms;
  * contract, where a row that is entered later finds it. The party with the lower account speaks
  * first, and the other only answers.
  *
- * <p>Either side also gives notice when a row that differed moves to another counterparty, since
- * the former one would hear no more of it. That notice carries the old terms.
+ * <p>Either side also gives notice when a row that differed ends or moves to another counterparty,
+ * since the former one would hear no more of it. That notice carries the old terms.
  */
 final class SaleNotices {
   private static final Pattern REFERENCE =
-      Pattern.compile("notice at (\\d{1,18}) of the (sale|moved trade) (.*)", Pattern.DOTALL);
+      Pattern.compile(
+          "notice at (\\d{1,18}) of the (sale|moved trade|ended trade) (.*)", Pattern.DOTALL);
 
   /** How the party words an offer that its owner, or its blotter, said no to. */
   private static final String REJECTED_HERE = "rejected by this end";
@@ -51,7 +52,7 @@ final class SaleNotices {
   private final long lease;
   private final Map<Key, List<Notice>> byTrade = new HashMap<>();
 
-  /** When this node last heard that the counterparty has moved its row. */
+  /** When this node last heard that the counterparty has moved or ended its row. */
   private final Map<Key, Long> moved = new HashMap<>();
 
   private final List<Notice> onTheWay = new ArrayList<>();
@@ -70,9 +71,9 @@ final class SaleNotices {
     return notice(note, terms, height, "sale");
   }
 
-  /** For the counterparty of a row as it was before it got another. */
-  static Command.Open farewell(TradeNote old, StripTerms terms, long height) {
-    return notice(old, terms, height, "moved trade");
+  /** For the counterparty of a row as it was before it ended or got another. */
+  static Command.Open farewell(TradeNote old, boolean ended, StripTerms terms, long height) {
+    return notice(old, terms, height, ended ? "ended trade" : "moved trade");
   }
 
   private static Command.Open notice(TradeNote note, StripTerms terms, long height, String what) {
@@ -139,7 +140,7 @@ final class SaleNotices {
         .orElse(Hash.ZERO);
   }
 
-  /** Whether the row differs from one that has since moved to another counterparty. */
+  /** Whether the row differs from one that has since ended, or moved to another counterparty. */
   boolean isOutdated(TradeNote note, List<ContractView> contracts) {
     return note.state() == State.DIFFERS
         && Stream.concat(contracts.stream(), sent(note, Side.SECOND).map(Notice::contract))
@@ -180,12 +181,15 @@ final class SaleNotices {
             .isEmpty();
   }
 
-  /** Whether this end said no to the last offer while the row stood. A notice would bring it back. */
+  /**
+   * Whether this end said no to the last offer while the row stood. A notice would bring it back.
+   */
   private static boolean hasRejected(TradeNote note, List<ContractView> contracts) {
     return contracts.stream()
         .filter(contract -> contract.side() == Side.SECOND)
         .max(Comparator.comparingLong(ContractView::progressedAt))
-        .filter(last -> last.reason().equals(REJECTED_HERE) && last.progressedAt() > note.pricedAt())
+        .filter(
+            last -> last.reason().equals(REJECTED_HERE) && last.progressedAt() > note.pricedAt())
         .isPresent();
   }
 

@@ -208,7 +208,7 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   }
 
   /** The row may not have named the contract yet, if that was offered or approved by hand. */
-  private boolean wasWithdrawnByHand(TradeNote note, ContractView contract) {
+  boolean wasWithdrawnByHand(TradeNote note, ContractView contract) {
     return contract.reason().equals(ContractView.WITHDRAWN)
         && (contract.address().equals(note.contract()) || contract.progressedAt() > note.pricedAt())
         && differences(note.trade(), contract).isEmpty();
