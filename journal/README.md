@@ -407,3 +407,5 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [retest-6](retest-6.md): A row that was amended just after a withdrawal forgot the withdrawn terms.
 - [row-4](row-4.md): A seller's notice brought back an offer that it had rejected by hand.
 - [row-5](row-5.md): A row still differed after the other side's had been cancelled or had expired.
+- [late-1](late-1.md): Keepers took old files back over the saves of a node that had just been added.
+- [late-2](late-2.md): Files that were put back during an outage were set aside as unused, and deleted.

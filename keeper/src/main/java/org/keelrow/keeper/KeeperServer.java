@@ -75,7 +75,11 @@ public final class KeeperServer implements AutoCloseable {
   /** Changes which nodes it serves, or their other keepers. It deletes no records. */
   public void serve(List<Served> nodes) {
     Roster roster = Roster.of(nodes, transport.identity().fingerprint());
-    loop.execute(() -> peers.use(roster));
+    loop.execute(
+        () -> {
+          mending.beforeServing(roster.peersByNode().keySet());
+          peers.use(roster);
+        });
   }
 
   /** Whether it has caught up for this node since it started. */

@@ -38,6 +38,11 @@ record Mending(Path data) {
 
   /** Comes before the files are opened. */
   void prepare(Collection<Fingerprint> nodes) throws IOException {
+    if (Files.exists(mark(TIE))
+        && Stream.of(LOG_FILES, RECORDS).map(data::resolve).allMatch(Files::exists)
+        && Files.notExists(data.resolve(LOG_FILES).resolve(TIE))) {
+      onPutBack(nodes);
+    }
     damage().setAside(neededSets(), MARKS, LOG_FILES, RECORDS);
     if (Files.notExists(data.resolve(RECORDS))) {
       unmark(TIE);
@@ -47,15 +52,22 @@ record Mending(Path data) {
         tieMarksToFiles();
       }
     }
-    if (Files.exists(mark(TIE))
-        && Files.exists(data.resolve(LOG_FILES))
-        && Files.notExists(data.resolve(LOG_FILES).resolve(TIE))) {
-      onPutBack(nodes);
-    }
     for (Optional<Path> set; (set = toTakeBack()).isPresent(); ) {
       takeBack(set.get());
     }
     tieMarksToFiles();
+    beforeServing(nodes);
+  }
+
+  /** A node that has no mark needs no catching up, so the files may confirm its saves at once. */
+  void beforeServing(Collection<Fingerprint> nodes) {
+    try {
+      if (nodes.stream().anyMatch(node -> !Files.exists(mark(node.toString())))) {
+        unmark(UNUSED);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write in " + data.resolve(MARKS), e);
+    }
   }
 
   /** So that a later start can tell if the files were exchanged, even if they never opened. */
@@ -143,6 +155,7 @@ record Mending(Path data) {
     for (Path later : sets.stream().takeWhile(isSource.negate()).toList()) {
       whole.retainAll(markedNodes(later));
     }
+    damage().dropNote();
     unmark(UNUSED);
     unmark(TIE);
     nodes.forEach(node -> PlainFiles.write(mark(node.toString()), new byte[0]));

@@ -48,6 +48,42 @@ class MendingTest {
     assertThat(kept()).containsExactlyInAnyOrder("whole", "partial", "unused", "unused");
   }
 
+  @Test
+  void filesThatServeANewNodeAreNotDisplacedByThoseThatCanBeReadAgain() throws IOException {
+    PlainFiles.write(data.resolve("log/old"), new byte[0]);
+    PlainFiles.write(data.resolve("records/old.sst"), new byte[0]);
+    Path unreadable = Files.createSymbolicLink(data.resolve("log/unreadable"), Path.of("none"));
+    new Damage(data).note(new Damage.Found("a file cannot be read"));
+    new Mending(data).prepare(nodes.subList(0, 1));
+    PlainFiles.write(data.resolve("records/new.sst"), new byte[0]);
+    new Mending(data).prepare(nodes);
+
+    Files.delete(firstSet().resolve(data.relativize(unreadable)));
+    new Mending(data).prepare(nodes);
+
+    assertThat(data.resolve("records/new.sst")).exists();
+  }
+
+  @Test
+  void filesThatArePutBackStayThoughThoseBeforeThemWereFoundDamaged() throws IOException {
+    PlainFiles.write(data.resolve("log/old"), new byte[0]);
+    setAside("whole", 100);
+    new Damage(data).note(new Damage.Found("a flipped bit"));
+    PlainFiles.deleteTree(data.resolve("log"));
+    for (String part : List.of("log", "records")) {
+      Files.move(firstSet().resolve(part), data.resolve(part));
+    }
+
+    new Mending(data).prepare(nodes);
+
+    assertThat(data.resolve("records/whole.sst")).exists();
+    assertThat(data.resolve("mending")).isEmptyDirectory();
+  }
+
+  private Path firstSet() throws IOException {
+    return new Damage(data).aside().sets().getLast();
+  }
+
   private void setAside(String name, int bytes) throws IOException {
     PlainFiles.write(data.resolve("records").resolve(name + ".sst"), new byte[bytes]);
     new Damage(data).note(new Damage.Found("a flipped bit"));

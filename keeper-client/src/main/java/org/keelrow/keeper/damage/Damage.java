@@ -98,6 +98,11 @@ public record Damage(Path data) {
     return Files.exists(data.resolve(NOTE));
   }
 
+  /** For when the files that it spoke of are no longer in use. */
+  public void dropNote() throws IOException {
+    Files.deleteIfExists(data.resolve(NOTE));
+  }
+
   /** If the note holds true, moves these parts of the folder away. After a crash it goes on. */
   public void setAside(String... parts) {
     setAside(List.of(), parts);
@@ -114,7 +119,7 @@ public record Damage(Path data) {
           && Files.notExists(aside().setOf(found))
           && Stream.of(parts).map(data::resolve).allMatch(part -> isReadable(part, READS))) {
         LOG.warn("A read in {} had failed, but all its files can be read now", data);
-        Files.delete(data.resolve(NOTE));
+        dropNote();
         return;
       }
       Path aside =
