@@ -409,3 +409,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [row-5](row-5.md): A row still differed after the other side's had been cancelled or had expired.
 - [late-1](late-1.md): Keepers took old files back over the saves of a node that had just been added.
 - [late-2](late-2.md): Files that were put back during an outage were set aside as unused, and deleted.
+- [late-4](late-4.md): A node whose records were restored under it still ended at once.

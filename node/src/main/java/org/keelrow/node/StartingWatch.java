@@ -10,6 +10,7 @@ import org.keelrow.keeper.client.Cache;
 import org.keelrow.ledger.client.Follower;
 import org.keelrow.ledger.client.Following;
 import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.net.ConfigException;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
@@ -43,7 +44,11 @@ final class StartingWatch implements Follower, AutoCloseable {
 
   @Override
   public void onBlock(Block block) {
-    sentry.onBlock(block, _ -> true);
+    try {
+      sentry.onBlock(block, _ -> true);
+    } catch (ConfigException replaced) {
+      // StartAttempts ends the node once the new records are whole.
+    }
   }
 
   @Override
@@ -71,6 +76,10 @@ final class StartingWatch implements Follower, AutoCloseable {
 
   /** None while the cache has no watermark, since a copy in it is then not proven. */
   private Collection<Integer> accounts() {
-    return cache.watermark() == null ? List.of() : Records.accounts(cache);
+    try {
+      return cache.watermark() == null ? List.of() : Records.accounts(cache);
+    } catch (ConfigException replaced) {
+      return List.of();
+    }
   }
 }
