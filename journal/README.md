@@ -125,6 +125,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Measurements
 
+- [cost-of-0.6.0](cost-of-0.6.0.md): What the fixes of that release cost, measured three times as they grew.
 - [baseline](baseline.md): The build that later ones are timed against.
 - [full-size-runs](full-size-runs.md): Runs of the full market on one machine, with their builds.
 - [many-machines](many-machines.md): What broke at each size of network.
@@ -410,3 +411,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [late-1](late-1.md): Keepers took old files back over the saves of a node that had just been added.
 - [late-2](late-2.md): Files that were put back during an outage were set aside as unused, and deleted.
 - [late-4](late-4.md): A node whose records were restored under it still ended at once.
+- [late-3](late-3.md): Keepers count on empty files for a node that was off their list when they set files aside (open).

@@ -16,5 +16,4 @@ tester's script covers the change of the list.
 
 **Wrong guesses.** My first test passed without the fix, since its old set had no `records` to take back.
 
-**Leads,** by reading. A node that was not on the list when files were set aside has no mark, so the keeper counts for it as one with a lost disk. One
-that is taken off the list over a restart and added again is not told of its mark.
+[late-3](late-3.md) is its other side, and is open.
