@@ -412,3 +412,5 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [late-2](late-2.md): Files that were put back during an outage were set aside as unused, and deleted.
 - [late-4](late-4.md): A node whose records were restored under it still ended at once.
 - [late-3](late-3.md): Keepers count on empty files for a node that was off their list when they set files aside (open).
+- [late-3](late-3.md): Keepers counted on empty files for a node that was off their list when they set files aside.
+- [ci-2](ci-2.md): Keepers' tests in two JVMs could take the same ports.

@@ -16,4 +16,4 @@ tester's script covers the change of the list.
 
 **Wrong guesses.** My first test passed without the fix, since its old set had no `records` to take back.
 
-[late-3](late-3.md) is its other side, and is open.
+[late-3](late-3.md) is its other side.

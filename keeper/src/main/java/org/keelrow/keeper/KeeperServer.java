@@ -78,6 +78,7 @@ public final class KeeperServer implements AutoCloseable {
     loop.execute(
         () -> {
           mending.beforeServing(roster.peersByNode().keySet());
+          roster.peersByNode().keySet().forEach(node -> mending.tell(node, vault.replica(node)));
           peers.use(roster);
         });
   }

@@ -36,6 +36,12 @@ record Mending(Path data) {
   /** It lies among the marks and in the log of the files that they speak of. */
   private static final String TIE = "incomplete";
 
+  /** A folder beside the marks, which names every node that the keeper has had. */
+  private static final String SERVED = "served";
+
+  /** Ends the mark of a node that is not listed. It becomes a plain mark when the node is. */
+  private static final String UNLISTED = ".unlisted";
+
   /** Comes before the files are opened. */
   void prepare(Collection<Fingerprint> nodes) throws IOException {
     if (Files.exists(mark(TIE))
@@ -48,6 +54,11 @@ record Mending(Path data) {
       unmark(TIE);
       if (Files.exists(damage().aside().folder())) {
         nodes.forEach(node -> PlainFiles.write(mark(node.toString()), new byte[0]));
+        for (String node : namesIn(data.resolve(SERVED))) {
+          if (Files.notExists(mark(node))) {
+            PlainFiles.write(mark(node + UNLISTED), new byte[0]);
+          }
+        }
         PlainFiles.write(mark(UNUSED), new byte[0]);
         tieMarksToFiles();
       }
@@ -62,6 +73,14 @@ record Mending(Path data) {
   /** A node that has no mark needs no catching up, so the files may confirm its saves at once. */
   void beforeServing(Collection<Fingerprint> nodes) {
     try {
+      for (Fingerprint node : nodes) {
+        if (Files.exists(mark(node + UNLISTED))) {
+          PlainFiles.write(mark(node.toString()), new byte[0]);
+          tieMarksToFiles();
+          unmark(node + UNLISTED);
+        }
+        remember(node);
+      }
       if (nodes.stream().anyMatch(node -> !Files.exists(mark(node.toString())))) {
         unmark(UNUSED);
       }
@@ -82,8 +101,16 @@ record Mending(Path data) {
     }
   }
 
+  private void remember(Fingerprint node) {
+    Path name = data.resolve(SERVED).resolve(node.toString());
+    if (Files.notExists(name)) {
+      PlainFiles.write(name, new byte[0]);
+    }
+  }
+
   /** Tells a replica, before it is used, if it has yet to catch up. */
   void tell(Fingerprint node, Replica replica) {
+    remember(node);
     if (!Files.notExists(mark(node.toString()))) {
       replica.mend(() -> onMended(node));
     }
@@ -165,14 +192,17 @@ record Mending(Path data) {
   }
 
   private static List<String> markedNodes(Path folder) throws IOException {
-    if (Files.notExists(folder.resolve(MARKS))) {
+    return namesIn(folder.resolve(MARKS)).stream()
+        .filter(name -> !name.equals(UNUSED) && !name.equals(TIE) && !name.endsWith(UNLISTED))
+        .toList();
+  }
+
+  private static List<String> namesIn(Path folder) throws IOException {
+    if (Files.notExists(folder)) {
       return List.of();
     }
-    try (Stream<Path> marks = Files.list(folder.resolve(MARKS))) {
-      return marks
-          .map(mark -> mark.toFile().getName())
-          .filter(name -> !name.equals(UNUSED) && !name.equals(TIE))
-          .toList();
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.map(file -> file.toFile().getName()).toList();
     }
   }
 

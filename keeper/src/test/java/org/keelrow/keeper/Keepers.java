@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.keelrow.keeper.disk.Limits;
@@ -31,8 +29,12 @@ public final class Keepers implements AutoCloseable {
   /** A short log, so that tests also reach reused files and full copies. */
   static final Limits SMALL = new Limits(64 << 10, 4, 1 << 20);
 
-  private static final AtomicInteger PORTS =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(5000, 9000));
+  private static final int PORTS_A_BLOCK = 100;
+
+  /** Listening on a block's first port keeps tests in other JVMs out of it. */
+  private static final List<ServerSocket> GUARDS = new ArrayList<>();
+
+  private static int nextPort = 5000;
 
   final Identity node = Identity.generate();
   final Identity otherNode = Identity.generate();
@@ -69,12 +71,20 @@ public final class Keepers implements AutoCloseable {
   }
 
   /** Below the ports that outgoing connections take, since a keeper leaves its own for a while. */
-  static Address freeAddress() {
-    try (var free =
-        new ServerSocket(PORTS.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-      return Address.loopback(free.getLocalPort());
-    } catch (IOException taken) {
-      return freeAddress();
+  static synchronized Address freeAddress() {
+    while (true) {
+      int port = nextPort++;
+      boolean first = port % PORTS_A_BLOCK == 0;
+      try {
+        var free = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+        if (!first) {
+          free.close();
+          return Address.loopback(port);
+        }
+        GUARDS.add(free);
+      } catch (IOException taken) {
+        nextPort = first ? port + PORTS_A_BLOCK : nextPort;
+      }
     }
   }
 

@@ -14,7 +14,6 @@ import org.keelrow.keeper.damage.Damage;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which sets of files a keeper keeps, when it sets files aside again and again. */
 class MendingTest {
@@ -82,12 +81,14 @@ class MendingTest {
   }
 
   @Test
-  @ExpectedToFail("late-3: only the nodes that are listed at that start get a mark")
   void aNodeThatWasOffTheListWhenItsRecordsWereSetAsideMustCatchUpToo() throws IOException {
     PlainFiles.write(data.resolve("records/both.sst"), new byte[0]);
     new Mending(data).prepare(nodes);
     new Damage(data).note(new Damage.Found("a flipped bit"));
     new Mending(data).prepare(nodes.subList(0, 1));
+    Files.createDirectory(data.resolve("records"));
+    catchUpFor(nodes.subList(0, 1));
+    assertThat(data.resolve("mending/incomplete")).doesNotExist();
 
     new Mending(data).prepare(nodes);
 
