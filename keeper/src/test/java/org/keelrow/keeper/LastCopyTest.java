@@ -397,7 +397,6 @@ class LastCopyTest {
     keepers.start(0, 1, 2);
   }
 
-  /** What a keeper's process does to its files when it dies of this failure. */
   private List<Path> setsOf(int keeper) throws IOException {
     try (Stream<Path> sets = Files.list(keepers.data(keeper).resolve("damaged"))) {
       return sets.sorted().toList();
@@ -411,6 +410,7 @@ class LastCopyTest {
     }
   }
 
+  /** What a keeper's process does to its files when it dies of this failure. */
   private void crash(int keeper, Throwable failure) {
     new Damage(keepers.data(keeper)).note(failure);
   }

@@ -97,12 +97,11 @@ final class LeaseRecord {
                 declinedFor,
                 renewAt),
             new Ending(exit, closingSince, handOffUntil, sawPot, requests),
-            new Proxies(position, left, right, removals),
+            new Proxies(position, left, right, removals, firstOffered),
             status,
             since,
             reason,
             reference);
-    lease.proxies.restoreFirstOffered(firstOffered);
     lease.restoreFirstVisit(firstVisit);
     lease.inFlight.counted = Exposure.of(lease, params);
     return lease;

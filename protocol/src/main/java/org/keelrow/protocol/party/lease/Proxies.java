@@ -24,7 +24,17 @@ final class Proxies extends Stored.Part {
   private transient OptionalInt unwrittenRight = OptionalInt.empty();
 
   Proxies(int position, @Nullable Placed left, @Nullable Placed right, List<Signature> removals) {
+    this(position, left, right, removals, 0);
+  }
+
+  Proxies(
+      int position,
+      @Nullable Placed left,
+      @Nullable Placed right,
+      List<Signature> removals,
+      long firstOffered) {
     this.position = position;
+    this.firstOffered = firstOffered;
     this.left = left;
     this.right = right;
     this.removals = List.copyOf(removals);
@@ -42,11 +52,6 @@ final class Proxies extends Stored.Part {
   /** The first version that this party signed to add its right proxy, if overtaken; or else 0. */
   long firstOffered() {
     return firstOffered;
-  }
-
-  void restoreFirstOffered(long version) {
-    firstOffered = version;
-    saveWithTheNextChange();
   }
 
   void offeredIn(long version) {
