@@ -414,3 +414,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [late-3](late-3.md): Keepers count on empty files for a node that was off their list when they set files aside (open).
 - [late-3](late-3.md): Keepers counted on empty files for a node that was off their list when they set files aside.
 - [ci-2](ci-2.md): Keepers' tests in two JVMs could take the same ports.
+- [ci-3](ci-3.md): A test of identities ran ahead of `keeper forget`.

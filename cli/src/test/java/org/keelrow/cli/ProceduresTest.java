@@ -6,6 +6,7 @@ import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -189,11 +190,23 @@ class ProceduresTest extends OnAMachineTestBase {
 
     byte[] latest = Files.readAllBytes(alice.identityFile());
     Files.write(alice.identityFile(), backup);
+    awaitShutOut(alice);
     Outcome refused = keelrow("keys new-identity alice");
     assertThat(refused.exit()).isNotZero();
     assertThat(refused.err()).contains("of an earlier change");
     Files.write(alice.identityFile(), latest);
     assertThat(changeIdentityWithNoRestart().getFirst()).doesNotStartWith("keeper serve " + leaked);
+  }
+
+  /** Keepers take a moment to see that their configs have changed. */
+  private static void awaitShutOut(Home node) throws InterruptedException {
+    long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    try (var transport = new Transport(Identity.read(node.identityFile()), null, 1)) {
+      while (Succession.askWhetherBegun(transport, node.config().keepers()).isPresent()) {
+        assertThat(System.nanoTime() - deadline).as("the keepers still serve it").isNegative();
+        Thread.sleep(100);
+      }
+    }
   }
 
   /** Returns the identity's file as it was when the command said to back it up. */
