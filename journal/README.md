@@ -411,7 +411,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [late-1](late-1.md): Keepers took old files back over the saves of a node that had just been added.
 - [late-2](late-2.md): Files that were put back during an outage were set aside as unused, and deleted.
 - [late-4](late-4.md): A node whose records were restored under it still ended at once.
-- [late-3](late-3.md): Keepers count on empty files for a node that was off their list when they set files aside (open).
 - [late-3](late-3.md): Keepers counted on empty files for a node that was off their list when they set files aside.
+- [card-1](card-1.md): `keelrow cards` gave an address that nobody can dial.
 - [ci-2](ci-2.md): Keepers' tests in two JVMs could take the same ports.
 - [ci-3](ci-3.md): A test of identities ran ahead of `keeper forget`.

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,8 +19,10 @@ import org.keelrow.cli.text.Output;
 import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.Address;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Version;
 
@@ -175,6 +178,31 @@ class WithoutANetworkTest {
         .filteredOn(home -> !home.name().equals("fresh"))
         .flatMap(home -> home.config().serves())
         .allMatch(served -> served.quotaMb() == null);
+  }
+
+  @Test
+  void theCardsOfNodesAndReplicasThatListenOnEveryAddressNameTheAddressToDial() throws IOException {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "a\nb\nc\nd\n");
+    Outcome.of("plan " + hosts + " --hubs 2 --traders 4 --out " + folder.resolve("net")).done();
+    for (String host : List.of("a", "b", "c", "d")) {
+      Site site = new Site(folder.resolve("net/" + host));
+      String cards = "cards --dir " + site.folder();
+      String before = Outcome.of(cards).done();
+      for (Home home : site.homes()) {
+        if (home.config().role() == Role.KEEPER) {
+          continue;
+        }
+        Address listen = home.config().listen();
+        String config =
+            Files.readString(home.configFile())
+                .replace("listen = '" + listen, "listen = '0.0.0.0:" + listen.port());
+        Files.writeString(
+            home.configFile(),
+            config.replace("node.api =", "node.address = '%s'\nnode.api =".formatted(listen)));
+        assertThat(home.config().listen().host()).isEqualTo("0.0.0.0");
+      }
+      assertThat(Outcome.of(cards).done()).isEqualTo(before);
+    }
   }
 
   @Test

@@ -12,6 +12,8 @@ import org.keelrow.net.TomlFiles;
 
 /** The folder of one process. Only {@link #data} holds state; the rest is keys and settings. */
 public record Home(Path folder) {
+  private static final List<String> EVERY_ADDRESS = List.of("0.0.0.0", "::", "[::]");
+
   public String name() {
     return folder.getFileName().toString();
   }
@@ -98,6 +100,22 @@ public record Home(Path folder) {
   public Endpoint endpoint() {
     ProcessConfig config = config();
     return new Endpoint(config.listen(), Identity.read(config.identity()).fingerprint());
+  }
+
+  /** Where others dial it, as far as its own config tells. */
+  public Endpoint card() {
+    ProcessConfig config = config();
+    Endpoint own = endpoint();
+    if (config.node() != null && config.node().address() != null) {
+      return new Endpoint(config.node().address(), own.fingerprint());
+    }
+    if (!EVERY_ADDRESS.contains(config.listen().host())) {
+      return own;
+    }
+    return config.ledger().stream()
+        .filter(listed -> listed.fingerprint().equals(own.fingerprint()))
+        .findFirst()
+        .orElse(own);
   }
 
   /** The token that acts for every party that it hosts. */

@@ -162,7 +162,7 @@ public final class LocalCommands {
         pid,
         replica.map(ReplicaState::height).orElse(0L),
         edition.map(String::valueOf).orElse(""),
-        ifReadable(home::endpoint).map(Cards::of).orElse(""),
+        ifReadable(home::card).map(Cards::of).orElse(""),
         config.map(ProcessConfig::node).map(node -> new LocalApi(node).uri().toString()).orElse(""),
         home.parties(),
         condition.version(),

@@ -97,7 +97,7 @@ public final class RunCommands {
   static void cards(@Mixin SiteOption folder, @Mixin Screen screen) {
     Map<Endpoint, String> known = new LinkedHashMap<>();
     List<Home> homes = folder.existing().homes();
-    homes.forEach(home -> known.put(home.endpoint(), home.name()));
+    homes.forEach(home -> known.put(home.card(), home.name()));
     for (Home home : homes) {
       home.config().ledger().forEach(replica -> known.putIfAbsent(replica, "(a replica)"));
       home.config().keepers().forEach(keeper -> known.putIfAbsent(keeper, "(a keeper)"));
