@@ -50,6 +50,7 @@ public final class Directory implements Keyring {
   private final BlockTimes times = new BlockTimes();
   private volatile Status.Rules rules = new Status.Rules(Edition.FIRST, 0);
   private volatile int channelsMade;
+  private volatile long newestChannelAt;
   private volatile int handOffPlaces;
 
   /** By channel, for those that have any. */
@@ -90,7 +91,7 @@ public final class Directory implements Keyring {
     }
     for (Status status : block.statuses()) {
       if (status instanceof Status.Channel channel) {
-        note(channel);
+        note(channel, block.height());
       } else if (status instanceof Status.Contract contract) {
         noteClaim(contract.address());
       } else if (status instanceof Status.Fixing fixing) {
@@ -148,6 +149,11 @@ public final class Directory implements Keyring {
 
   public Status.@Nullable Channel channel(int id) {
     return channels.get(id);
+  }
+
+  /** Whether a channel that has been read here may be unknown to a party at this height. */
+  public boolean hasAChannelNewerThan(long height) {
+    return newestChannelAt > height;
   }
 
   /** An account's neighbours, each with the id of the newest usable channel to it. */
@@ -215,8 +221,11 @@ public final class Directory implements Keyring {
     }
   }
 
-  private void note(Status.Channel channel) {
-    channelsMade = Math.max(channelsMade, channel.id() + 1);
+  private void note(Status.Channel channel, long height) {
+    if (channel.id() >= channelsMade) {
+      newestChannelAt = height;
+      channelsMade = channel.id() + 1;
+    }
     Integer before =
         channel.unjudged() == 0
             ? unjudged.remove(channel.id())

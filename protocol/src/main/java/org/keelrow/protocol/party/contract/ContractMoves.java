@@ -100,7 +100,7 @@ final class ContractMoves {
           watchQueued(c, contract, move.step(), candidate);
         }
       } else if (candidate == null || candidate.isSpent()) {
-        attempt(c, contract, move, candidate);
+        attemptOrWait(c, contract, move, candidate);
       } else if (candidate.mayBack()) {
         c.pathFailures.armed(candidate);
         if (move.step().by() == contract.side) {
@@ -227,6 +227,19 @@ final class ContractMoves {
       }
     } else if (c.waitUntil(contract, armBy - c.margins.window() + c.margins.stakeWait())) {
       ContractClaims.claim(c, contract, "the other end never answered a change of path");
+    }
+  }
+
+  /** The directory takes each block first, and a path that mixes two blocks may fail wrongly. */
+  private static void attemptOrWait(
+      ContractContext c, ContractState contract, Ask move, @Nullable LeaseFacts failed) {
+    try {
+      attempt(c, contract, move, failed);
+    } catch (Refused refused) {
+      if (!c.directory.hasAChannelNewerThan(c.height())) {
+        throw refused;
+      }
+      contract.wakeBy(c.height() + 1);
     }
   }
 

@@ -39,6 +39,9 @@ final class LeaseDrafts {
       }
       channels.add(channel);
     }
+    // This party would not know such a channel, nor would a hub wait for its block.
+    Refusal.NOT_READY.unless(
+        !c.directory.hasAChannelNewerThan(c.height()), "a channel has just been opened");
     LeaseTerms terms =
         new LeaseTerms(
             wanted.contract(),
