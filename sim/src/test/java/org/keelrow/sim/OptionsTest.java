@@ -128,6 +128,54 @@ class OptionsTest {
     scene.audit();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aLeaseThatArmedLateGetsNoTopUpSignedForAnEndThatHasGone(int blocksLate) {
+    Hash contract = scene.openForward(LIFE);
+    List<Wires.Letter> held = new ArrayList<>();
+    world.wires.gates.add(
+        letter ->
+            !(letter.to() == ALICE
+                && letter.message() instanceof LeaseMessage.Signatures
+                && held.add(letter)));
+    Clients.Request topUp =
+        scene.clients.ask(
+            ALICE, update(contract, new ForwardOperation.Collateral(2 * STAKE, STAKE)));
+    assertThat(world.runUntil(2, () -> !held.isEmpty())).isTrue();
+    world.host(BOB).kill();
+    world.run(blocksLate);
+    world.wires.gates.clear();
+    world.wires.deliver(held.getFirst());
+    world.run(1);
+    assertThat(world.host(ALICE).leases()).hasSize(2).allMatch(lease -> lease.term() != null);
+
+    world.run(OPTION + 2 * WINDOW);
+    world.host(BOB).start();
+    world.run(SPARE_STAKE + OPTION);
+
+    assertThat(phase(contract)).isEqualTo(ContractView.Phase.LIVE);
+    assertThat(topUp.outcome).isInstanceOf(Reply.Failed.class);
+    assertThat(scene.view(ALICE, contract).leases()).hasSize(1);
+    scene.audit();
+  }
+
+  @Test
+  void aTopUpWhoseLeaseArmedLateIsSignedOnceTheOtherEndAnswers() {
+    Hash contract = scene.openForward(LIFE);
+    long from = world.height() + 3;
+    world.wires.gates.add(
+        letter ->
+            letter.to() != ALICE
+                || !(letter.message() instanceof LeaseMessage.Signatures)
+                || world.height() >= from);
+    scene.done(
+        scene.clients.ask(
+            ALICE, update(contract, new ForwardOperation.Collateral(2 * STAKE, STAKE))));
+    assertThat(world.height()).isLessThanOrEqualTo(from + WINDOW);
+    assertThat(scene.transactions()).isZero();
+    scene.audit();
+  }
+
   @Test
   void theVersionThatReplacesARefusedMarkCarriesNoStepOnOldMail() {
     Hash contract = scene.openForward(LIFE);

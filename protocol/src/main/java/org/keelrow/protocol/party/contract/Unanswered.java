@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.contract;
 import java.util.OptionalLong;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.party.seam.LeaseFacts;
 
 /**
  * Ends the option that the other end has on a version which only this end has signed. A signature
@@ -102,10 +103,15 @@ final class Unanswered {
         && !Contracts.isAtMaturity(step);
   }
 
-  /**
-   * A move is signed as its new lease arms, which the other end must have helped with just then.
-   */
   private static boolean waitsToHear(ContractContext c, ContractState contract, Step step) {
-    return step.kind() != Step.Kind.MOVE && isAnOption(c, contract, step);
+    return isAnOption(c, contract, step)
+        && (step.kind() != Step.Kind.MOVE || (contract.isOpened() && hasAnOldLease(c, step)));
+  }
+
+  /** The other end's signature on a move's lease shows that it is there, but only for a while. */
+  private static boolean hasAnOldLease(ContractContext c, Step move) {
+    LeaseFacts lease = c.port.lease(move.lease());
+    int window = c.margins.window();
+    return lease != null && c.height() > lease.terms().armBy() - window + window / 3;
   }
 }
