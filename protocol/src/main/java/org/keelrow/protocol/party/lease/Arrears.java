@@ -57,7 +57,7 @@ final class Arrears {
       c.port.send(new LeaseToChannel.PingWanted(channel.id()));
     }
     return c.port.hasStayed(channel.peer(), stay)
-        || c.height() >= c.outOfTime(lease.since(), c.params.lease());
+        || c.height() >= endOfWait(c, lease, grounds, c.params.lease());
   }
 
   /** Whether only a rationed claim can bring the verdict: on a torn open, or on a pot. */
@@ -78,18 +78,24 @@ final class Arrears {
   }
 
   private static long overdueFrom(LeaseContext c, LeaseState lease, Verdict grounds) {
+    return lease.verdict() == null
+        ? c.outOfPatience(Math.max(lease.since(), owedSince(lease, grounds)))
+        : endOfWait(c, lease, grounds, c.margins.patience());
+  }
+
+  /**
+   * A wait runs from when the verdict could first have come. One that comes later does not start it
+   * again, but leaves the neighbour a few windows.
+   */
+  private static long endOfWait(LeaseContext c, LeaseState lease, Verdict grounds, long wait) {
+    long from = Math.min(lease.since(), owedSince(lease, grounds) + c.margins.window() + 1);
+    return Math.max(from + wait, c.outOfTime(lease.since(), c.margins.leastPatience()));
+  }
+
+  private static long owedSince(LeaseState lease, Verdict grounds) {
     Status.Pot pot = lease.pot();
-    long owedSince =
-        grounds instanceof Verdict.Voided
-            ? lease.terms.armBy()
-            : pot != null ? pot.height() : lease.since();
-    if (lease.verdict() == null) {
-      return c.outOfPatience(Math.max(lease.since(), owedSince));
-    }
-    // A verdict that comes after a whole wait does not start another.
-    boolean waited = lease.since() >= owedSince + c.margins.patience();
-    return waited
-        ? c.outOfTime(lease.since(), c.margins.leastPatience())
-        : c.outOfPatience(lease.since());
+    return grounds instanceof Verdict.Voided
+        ? lease.terms.armBy()
+        : pot != null ? pot.height() : lease.since();
   }
 }
