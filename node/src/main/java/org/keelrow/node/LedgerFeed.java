@@ -171,6 +171,10 @@ final class LedgerFeed implements Follower {
 
   @Override
   public void onCurrent(long asOfNanos) {
+    // The start must not end here, or those parts would be lost. This is said again soon.
+    if (first.isMidBlock()) {
+      return;
+    }
     currentAsOfNanos = asOfNanos;
     shards.forEach(shard -> shard.onCurrent(asOfNanos));
     if (loaded.complete(null) && !unhosted.isEmpty()) {

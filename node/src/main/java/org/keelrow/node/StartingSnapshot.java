@@ -45,6 +45,11 @@ final class StartingSnapshot {
     }
   }
 
+  /** Whether it holds statuses of a block whose last part has not come. */
+  boolean isMidBlock() {
+    return !kept.isEmpty();
+  }
+
   /** The whole block, given its last part. */
   Block endingWith(Block last) {
     add(last.height(), last.statuses());

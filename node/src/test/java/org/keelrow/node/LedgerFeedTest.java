@@ -1,0 +1,100 @@
+package org.keelrow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelrow.ledger.client.LedgerClient;
+import org.keelrow.ledger.client.ViewClock;
+import org.keelrow.net.Address;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Identity;
+import org.keelrow.net.Transport;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Directory;
+import org.keelrow.protocol.chain.Network;
+import org.keelrow.protocol.chain.Params;
+import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.crypto.Ed25519;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.engine.Sentry;
+import org.keelrow.protocol.store.Store;
+
+class LedgerFeedTest {
+  private static final Store EMPTY =
+      new Store() {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+          return null;
+        }
+
+        @Override
+        public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {}
+      };
+
+  private final Directory directory = new Directory(Ed25519.SCHEME);
+  private final Identity identity = Identity.generate();
+
+  @Test
+  void aLargeBlockIsWholeThoughTheNodeFirstHearsThatItIsCurrentBetweenItsParts(@TempDir Path data)
+      throws Exception {
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var transport = new Transport(identity, null, 1);
+        var ledger =
+            new LedgerClient(
+                transport,
+                List.of(
+                    new Endpoint(Address.loopback(silent.getLocalPort()), identity.fingerprint())),
+                new Network(Hash.ZERO, Params.DEFAULT))) {
+      LedgerFeed feed = feed(data, ledger);
+      feed.onBlock(new Block(7, true, List.of(), List.of()));
+
+      List<Status> left = new ArrayList<>();
+      for (int part = 0; part < 2; part++) {
+        if (!feed.takeEarly(8, List.of(channel(part)))) {
+          left.add(channel(part));
+        }
+        feed.onCurrent(ViewClock.now());
+      }
+      left.add(channel(2));
+      feed.onBlock(new Block(8, false, List.of(), left));
+
+      assertThat(List.of(0, 1, 2)).allMatch(id -> directory.channel(id) != null);
+      feed.onCurrent(ViewClock.now());
+      assertThat(feed.takeEarly(9, List.of())).as("that it is still starting").isFalse();
+    }
+  }
+
+  private LedgerFeed feed(Path data, LedgerClient ledger) {
+    return new LedgerFeed(
+        identity.fingerprint(),
+        directory,
+        List.of(),
+        new HashMap<>(),
+        new HashSet<>(),
+        EMPTY,
+        new Sentry(EMPTY, _ -> {}),
+        new Bookmarks(data, _ -> {}),
+        new MissedPostings(ledger),
+        Map.of(),
+        (_, _) -> {
+          throw new AssertionError("it has no keys");
+        });
+  }
+
+  private static Status channel(int id) {
+    Amounts none = Amounts.NONE;
+    return new Status.Channel(id, 0, 1 + id, 0, none, none, 0, 0, null, false, 0, none);
+  }
+}
