@@ -415,3 +415,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [card-1](card-1.md): `keelrow cards` gave an address that nobody can dial.
 - [ci-2](ci-2.md): Keepers' tests in two JVMs could take the same ports.
 - [ci-3](ci-3.md): A test of identities ran ahead of `keeper forget`.
+- [step-1](step-1.md): An open failed as invalid just as a channel was opened.
+- [step-2](step-2.md): A change of collateral was signed for an end that had gone.
+- [step-3](step-3.md): A pot that was judged late started a hub's wait again.
+- [step-4](step-4.md): A starting node could drop the first parts of a large block.
