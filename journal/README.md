@@ -172,6 +172,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
 - [audit-8](audit-8.md): A summary counted a block's payouts twice.
 - [audit-8-stale](audit-8-stale.md): A summary counted twice a stake that a stale close gave back.
+- [sum-1](sum-1.md): A stake that a stale close lost was booked as returned.
 - [check-1](check-1.md): The drill's audit let a FAILED request take effect.
 - [check-2](check-2.md): A seed that ran out of heap counted as passed.
 - [check-3](check-3.md): The simulator was blind to a late hand-off.

@@ -9,16 +9,27 @@
 did `ListMoney`. A proxy that the ledger paid out of such a channel was also counted twice, for as long as the channel owed anything.
 
 **Fix.** `WriteOffs.hasComeBack` says whether a proxy's money has come back. `StaleProxies` takes that off the totals, and `LeaseViews` off what is
-locked. A party used to doubt every later proxy if any of its proposals had been crossed since the stale version. Now each lease notes its own.
+locked.
 
-**Tests.** `StaleCloseSummaryTest`.
+The ledger tells only the number of the version that stood, and that may be a refused or crossed proposal of the party's own. So each lease notes every
+such proposal that had its proxy. A neighbour could refuse without end, so a lease stops offering once it has noted 128. A version that overtakes a
+proposal also has its channel written when it counts. Otherwise a restart took it for one of 0.5.0, whose leases were told nothing.
 
-**Cost.** A stale close reads all of its channel's leases at once, and each then takes about 100 bytes of heap until its proxy ends. A crossed proposal
-writes its leases once more.
+**Tests.** `StaleCloseSummaryTest`. These failed while a lease noted only its first offer:
 
-**What a party cannot know.** The ledger tells only the number of the version that stood. If that may be the very proposal in which a proxy was first
-offered, or a later one before the proxy counted, the stake is counted as locked until the channel is empty. The same holds for crossings under 0.5.0.
-In the later case the summary counts the stake twice, and that is still open. To tell the cases apart, a party would have to store which of its
-proposals had each proxy. `StaleCloseSummaryTest.aStakeIsCountedOnceThoughItsProxyWasRefusedJustBeforeTheStaleVersion` shows it, and is expected to fail.
+- `aStakeIsCountedOnceThoughItsProxyWasRefusedJustBeforeTheStaleVersion`
+- `aStakeIsCountedOnceWhicheverOfItsRefusedProposalsStands`, for the two versions that lack the proxy
+- `aStakeIsCountedOnceThoughTheLastVersionBeforeARestartFollowedARefusal`
+- `aProxyThatIsAlwaysRefusedIsOfferedOnlyAsOftenAsItsLeaseCanNote`
+
+**Cost.** A stale close reads all of its channel's leases at once, and each then takes about 100 bytes of heap until its proxy ends. Each refused or
+crossed proposal writes its new leases and its channel once more, and adds a few bytes to those leases. A lease whose proxy is turned down 128 times
+within its one window does not arm, and is refunded like any other.
+
+**Still open.** Releases up to 0.5.0 noted only the number of a channel's last overtaken proposal. If one of the party's own versions up to that number
+stands, each later proxy that it added is counted as locked until the channel is empty, and is then booked as returned. For a lease that such a release
+armed, no record says which proposals had it. A newer lease could be told apart by a mark in every lease's record, and that was not tried.
+`StaleCloseSummaryTest.aStakeIsCountedOnceThoughAnEarlierReleaseSignedTheStaleVersion` shows it, and is expected to fail.
 
 **Wrong guesses.** Teaching `Exposure` about channels would not do. It is worked out again at each load, so a close would have unbalanced the totals.
+To go on offering past the bound, and doubt the rest, would let the same cheat who closes the channel bring the wrong sum back.

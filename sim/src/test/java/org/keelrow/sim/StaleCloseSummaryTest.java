@@ -11,6 +11,8 @@ import static org.keelrow.sim.Scene.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,13 @@ import org.keelrow.protocol.doc.Cosigned;
 import org.keelrow.protocol.doc.MerkleTree;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.message.Change;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.party.channel.ChannelCodec;
+import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.store.Write;
 
 /** An end's channel closes at a version from before its proxy, because nobody answered. */
 class StaleCloseSummaryTest {
@@ -116,7 +123,6 @@ class StaleCloseSummaryTest {
 
   /** The hub refuses a proxy whose offer is late. The version that replaces it then stands. */
   @Test
-  @ExpectedToFail("audit-8-stale: a party does not keep which of its proposals had a proxy")
   void aStakeIsCountedOnceThoughItsProxyWasRefusedJustBeforeTheStaleVersion() {
     int hub = PATH.getFirst();
     scene.open(2 * LEASE);
@@ -127,13 +133,7 @@ class StaleCloseSummaryTest {
           if (letter.from() == ALICE
               && letter.message() instanceof ChannelMessage.Propose propose
               && propose.proposal().changes().isEmpty()) {
-            ChannelVersion version = propose.proposal().version();
-            without.add(
-                Cosigned.of(
-                    version,
-                    Side.proposerOf(version.number()),
-                    propose.proposal().signature(),
-                    Stamps.keyOf(hub).sign(version.digest(scene.world.network.id()))));
+            without.add(cosigned(propose.proposal()));
           }
           return !(letter.message() instanceof LeaseMessage.Offer) || !without.isEmpty();
         });
@@ -143,6 +143,82 @@ class StaleCloseSummaryTest {
     closeUnanswered(ALICE, hub, without.getFirst());
 
     assertThat(wealth(scene.summary(ALICE)) - before).isLessThan(STAKE / 2);
+  }
+
+  /** Two with the proxy are refused, then one without it counts, and so again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void aStakeIsCountedOnceWhicheverOfItsRefusedProposalsStands(int stands) {
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    NavigableMap<Long, Proposal<ChannelVersion, Change>> proposals = refuseProxies(4);
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    assertThat(proposals.values())
+        .map(proposal -> proposal.changes().size())
+        .containsExactly(1, 1, 0, 1, 1, 0, 1);
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    long before = wealth(scene.summary(ALICE));
+    closeUnanswered(ALICE, PATH.getFirst(), cosigned(List.copyOf(proposals.values()).get(stands)));
+
+    assertThat(Math.abs(wealth(scene.summary(ALICE)) - before)).isLessThan(STAKE / 20);
+  }
+
+  /** A start must not take the last version for one whose leases an old release never told. */
+  @Test
+  void aStakeIsCountedOnceThoughTheLastVersionBeforeARestartFollowedARefusal() {
+    int hub = PATH.getFirst();
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    Cosigned<ChannelVersion> stale = channel(ALICE, hub).signed();
+    refuseProxies(1);
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    long before = wealth(scene.summary(ALICE));
+    closeUnanswered(ALICE, hub, stale);
+
+    assertThat(Math.abs(wealth(scene.summary(ALICE)) - before)).isLessThan(STAKE / 20);
+  }
+
+  @Test
+  @ExpectedToFail("audit-8-stale: 0.5.0 did not note which of its proposals had a proxy")
+  void aStakeIsCountedOnceThoughAnEarlierReleaseSignedTheStaleVersion() {
+    int hub = PATH.getFirst();
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    Cosigned<ChannelVersion> stale = channel(ALICE, hub).signed();
+    NavigableMap<Long, Proposal<ChannelVersion, Change>> proposals = refuseProxies(1);
+    scene.open(2 * LEASE);
+    scene.world.run(1);
+    long before = wealth(scene.summary(ALICE));
+    scene.world.host(ALICE).kill();
+    Disk disk = scene.world.host(ALICE).keepers.disk;
+    byte[] key = Records.key(ALICE, Records.Kind.CHANNEL, scene.channel(ALICE, hub).id());
+    byte[] old =
+        ChannelCodec.withOvertaken(
+            ALICE, requireNonNull(disk.get(key)), proposals.firstEntry().getValue());
+    disk.apply(List.of(new Write(key, old)));
+    closeUnanswered(ALICE, hub, stale);
+
+    assertThat(wealth(scene.summary(ALICE)) - before).isLessThan(STAKE / 2);
+  }
+
+  @Test
+  void aProxyThatIsAlwaysRefusedIsOfferedOnlyAsOftenAsItsLeaseCanNote() {
+    NavigableMap<Long, Proposal<ChannelVersion, Change>> proposals = refuseProxies(1000);
+    scene.askToOpen(2 * LEASE);
+    scene.world.run(WINDOW - 1);
+    scene.restart(ALICE);
+    scene.world.run(WINDOW);
+    Hash first = proposals.firstEntry().getValue().changes().getFirst().lease();
+
+    assertThat(proposals.values().stream().flatMap(proposal -> proposal.changes().stream()))
+        .filteredOn(change -> change.lease().equals(first))
+        .hasSize(128);
+    scene.world.wires.gates.clear();
+    scene.open(2 * LEASE);
+    scene.audit();
   }
 
   /** A pot has left the channel short, so the proxy does not end when the ledger pays it. */
@@ -183,6 +259,39 @@ class StaleCloseSummaryTest {
     Summary after = scene.summary(ALICE);
     assertThat(after.owed()).isGreaterThan(before.owed());
     assertThat(Math.abs(wealth(after) - wealth(before))).isLessThan(STAKE / 20);
+  }
+
+  /** Alice's hub at once refuses so many proposals with changes. Gives all that she makes. */
+  private NavigableMap<Long, Proposal<ChannelVersion, Change>> refuseProxies(int times) {
+    NavigableMap<Long, Proposal<ChannelVersion, Change>> proposals = new TreeMap<>();
+    Wires wires = scene.world.wires;
+    wires.gates.add(
+        letter -> {
+          if (letter.from() != ALICE || !(letter.message() instanceof ChannelMessage.Propose m)) {
+            return true;
+          }
+          ChannelVersion version = m.proposal().version();
+          proposals.put(version.number(), m.proposal());
+          if (m.proposal().changes().isEmpty()
+              || proposals.values().stream().filter(p -> !p.changes().isEmpty()).count() > times) {
+            return true;
+          }
+          var refusal = new ChannelMessage.Refuse(version.channel(), version.number(), List.of());
+          scene.world.clock.after(
+              1, () -> wires.deliver(new Wires.Letter(letter.to(), ALICE, refusal)));
+          return false;
+        });
+    return proposals;
+  }
+
+  /** Alice's proposal, as her hub could show it. */
+  private Cosigned<ChannelVersion> cosigned(Proposal<ChannelVersion, Change> proposal) {
+    ChannelVersion version = proposal.version();
+    return Cosigned.of(
+        version,
+        Side.proposerOf(version.number()),
+        proposal.signature(),
+        Stamps.keyOf(PATH.getFirst()).sign(version.digest(scene.world.network.id())));
   }
 
   private ChannelView channel(int party, int peer) {

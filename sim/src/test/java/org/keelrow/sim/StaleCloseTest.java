@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.LEASE;
@@ -218,26 +219,32 @@ class StaleCloseTest {
   /** The proxy is then in a version below the one that added it, and its stake is not back. */
   @Test
   void aCrossedProposalThatStandsIsNotTakenToLackTheProxy() {
-    List<Proposal<ChannelVersion, Change>> crossed = new ArrayList<>();
-    scene.world.wires.gates.add(
-        letter ->
-            !(letter.from() == ALICE
-                && letter.message() instanceof ChannelMessage.Propose propose
-                && propose.proposal().version().number() == 1
-                && crossed.add(propose.proposal())));
-    Clients.Request open = openFrom(ALICE);
-    scene.done(openFrom(BOB));
-    Hash contract = scene.done(open).contract();
-    ChannelVersion version = crossed.getFirst().version();
-    Signature hubs = Stamps.keyOf(PATH.getFirst()).sign(version.digest(scene.world.network.id()));
-    settleAndCloseAt(
-        ALICE, contract, Cosigned.of(version, Side.FIRST, crossed.getFirst().signature(), hubs));
+    Crossed crossed = openAcrossBobsOpen();
+    Hash contract = crossed.contract();
+    settleAndCloseAt(ALICE, contract, crossed.version());
 
     assertThat(channel(ALICE).status().shown()).isEqualTo(1);
     assertThat(scene.view(ALICE, contract).phase()).isEqualTo(ContractView.Phase.SETTLED);
     Hash lease = scene.view(ALICE, contract).version().lease();
     assertThat(requireNonNull(scene.world.host(ALICE).views().lease(lease)).status())
         .matches(status -> requireNonNull(status).verdict() != null);
+  }
+
+  /** A later lease's pot empties the channel, and takes the stake of that proposal with it. */
+  @Test
+  void theStakeInACrossedProposalThatStandsIsNotBookedAsReturned() {
+    Crossed crossed = openAcrossBobsOpen();
+    Hash lease = scene.view(ALICE, crossed.contract()).version().lease();
+    Amounts larger = new Amounts(2 * STAKE, 2 * STAKE);
+    scene.done(scene.askToOpen(ALICE, new Route(PATH, 0, 0, true), larger, 4 * LEASE));
+    settleAndCloseAt(ALICE, crossed.contract(), crossed.version());
+
+    assertThat(channel(ALICE).status().holds()).isZero();
+    assertThat(requireNonNull(scene.world.chain.ledger.lease(lease)).hasPaid(0)).isFalse();
+    assertThat(events(ALICE, Event.Kind.PROXY_PAID))
+        .filteredOn(event -> event.subject().equals(lease))
+        .map(Event::amount, Event::text)
+        .containsExactly(tuple(0L, Event.UNPAID));
   }
 
   /**
@@ -302,6 +309,26 @@ class StaleCloseTest {
 
     assertThat(channel(BOB).reason())
         .contains("claimed it, and the ledger then showed the stale version " + answered);
+  }
+
+  /** Alice's contract, and her crossed proposal of its proxy as her hub could show it. */
+  private record Crossed(Hash contract, Cosigned<ChannelVersion> version) {}
+
+  private Crossed openAcrossBobsOpen() {
+    List<Proposal<ChannelVersion, Change>> crossed = new ArrayList<>();
+    scene.world.wires.gates.add(
+        letter ->
+            !(letter.from() == ALICE
+                && letter.message() instanceof ChannelMessage.Propose propose
+                && propose.proposal().version().number() == 1
+                && crossed.add(propose.proposal())));
+    Clients.Request open = openFrom(ALICE);
+    scene.done(openFrom(BOB));
+    Hash contract = scene.done(open).contract();
+    ChannelVersion version = crossed.getFirst().version();
+    Signature hubs = Stamps.keyOf(PATH.getFirst()).sign(version.digest(scene.world.network.id()));
+    return new Crossed(
+        contract, Cosigned.of(version, Side.FIRST, crossed.getFirst().signature(), hubs));
   }
 
   /** Returns the lease. Bob's hub is dead afterwards. */

@@ -46,12 +46,14 @@ final class ChannelProxies {
     ProxySlots slots = channel.inFlight.slots;
     ChannelVersion held = channel.versions.held();
     List<Change> changes = channel.counted.unapplied();
-    boolean leasesShowIt = channel.mayCountUnwritten();
+    // A start that found overtaken proposals could not tell whether the leases were told of them.
+    boolean leasesShowIt = channel.mayCountUnwritten() && channel.counted.overtaken().isEmpty();
     for (Proposal<ChannelVersion, Change> own : channel.counted.overtaken()) {
       long number = own.version().number();
       for (Change change : own.changes()) {
         if (number < held.number() && change.pays() == null) {
           c.port.send(new ChannelToLease.ProxyOvertaken(change.lease(), number));
+          c.batches.count(1);
         }
       }
     }

@@ -119,7 +119,7 @@ final class LeaseProxies {
     Proxy proxy = lease.proxy(hop);
     if (lease.ending.hasSeenAPot()
         || lease.hasSignedClose()
-        || (proxy == null && (!mayAdd(c, lease) || c.totals.unarmed.isHeldBack(lease)))) {
+        || (proxy == null && !mayOffer(c, lease))) {
       return null;
     }
     long funded = proxy == null ? 0 : proxy.funded();
@@ -142,6 +142,10 @@ final class LeaseProxies {
     }
     Proxy wanted = new Proxy(lease.address, funded, paid);
     return wanted.equals(proxy) ? null : wanted;
+  }
+
+  private static boolean mayOffer(LeaseContext c, LeaseState lease) {
+    return mayAdd(c, lease) && !c.totals.unarmed.isHeldBack(lease) && lease.proxies.mayOfferAgain();
   }
 
   /** Rule 5. */

@@ -76,7 +76,7 @@ final class LeaseRecord {
       right = dated(right, in);
     }
     String reference = in.isDone() ? null : in.text(Command.Open.MAX_REFERENCE);
-    long firstOffered = in.isDone() ? 0 : in.count();
+    List<Long> offers = in.isDone() ? List.of() : in.list(Integer.MAX_VALUE, In::count);
 
     OptionalInt declinedBy = decliner == 0 ? OptionalInt.empty() : OptionalInt.of(decliner - 1);
     LeaseState lease =
@@ -97,7 +97,7 @@ final class LeaseRecord {
                 declinedFor,
                 renewAt),
             new Ending(exit, closingSince, handOffUntil, sawPot, requests),
-            new Proxies(position, left, right, removals, firstOffered),
+            new Proxies(position, left, right, removals, offers),
             status,
             since,
             reason,
@@ -149,8 +149,10 @@ final class LeaseRecord {
     }
     if (reference != null) {
       out.text(reference);
-      if (lease.proxies.firstOffered() > 0) {
-        out.count(lease.proxies.firstOffered());
+      List<Long> offers = lease.proxies.offers();
+      if (!offers.isEmpty()) {
+        out.count(offers.size());
+        offers.forEach(out::count);
       }
     }
     return out.toBytes();

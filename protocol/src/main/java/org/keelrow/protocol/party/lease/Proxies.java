@@ -12,11 +12,14 @@ import org.keelrow.protocol.party.core.Stored;
 
 /** A party's one or two proxies of a lease, by hop. */
 final class Proxies extends Stored.Part {
+  /** A lease must note each overtaken offer of its proxy, so it makes no more after this many. */
+  private static final int MOST_OFFERS = 128;
+
   private final int position;
   private @Nullable Placed left;
   private @Nullable Placed right;
   private List<Signature> removals;
-  private long firstOffered;
+  private List<Long> offers;
 
   /** The slots of the removed proxies that the lease's saved record still shows. */
   private transient OptionalInt unwrittenLeft = OptionalInt.empty();
@@ -24,7 +27,7 @@ final class Proxies extends Stored.Part {
   private transient OptionalInt unwrittenRight = OptionalInt.empty();
 
   Proxies(int position, @Nullable Placed left, @Nullable Placed right, List<Signature> removals) {
-    this(position, left, right, removals, 0);
+    this(position, left, right, removals, List.of());
   }
 
   Proxies(
@@ -32,9 +35,9 @@ final class Proxies extends Stored.Part {
       @Nullable Placed left,
       @Nullable Placed right,
       List<Signature> removals,
-      long firstOffered) {
+      List<Long> offers) {
     this.position = position;
-    this.firstOffered = firstOffered;
+    this.offers = List.copyOf(offers);
     this.left = left;
     this.right = right;
     this.removals = List.copyOf(removals);
@@ -49,13 +52,17 @@ final class Proxies extends Stored.Part {
     return removals;
   }
 
-  /** The first version that this party signed to add its right proxy, if overtaken; or else 0. */
-  long firstOffered() {
-    return firstOffered;
+  /** The overtaken versions that this party signed to add its right proxy. */
+  List<Long> offers() {
+    return offers;
+  }
+
+  boolean mayOfferAgain() {
+    return offers.size() < MOST_OFFERS;
   }
 
   void offeredIn(long version) {
-    firstOffered = version;
+    offers = Stream.concat(offers.stream(), Stream.of(version)).toList();
     save();
   }
 

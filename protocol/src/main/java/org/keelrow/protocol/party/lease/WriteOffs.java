@@ -31,7 +31,7 @@ final class WriteOffs {
 
         ProxyMoney.paid(c, lease, hop, verdict, missed);
       }
-    } else if (mayLack(channel, placed)) {
+    } else if (mayLack(channel, lease, hop)) {
       if (over || !mayHaveStood(channel, lease, hop)) {
         // The stake came back in the free balance, and the interest never moved.
         long moved = placed.proxy().paid();
@@ -74,34 +74,30 @@ final class WriteOffs {
     Status.Lease status = lease.status();
     return channel.closedStale()
         && ((status != null && status.hasPaid(hop))
-            || (mayLack(channel, requireNonNull(lease.proxies.on(hop)))
+            || (mayLack(channel, lease, hop)
                 && (channel.isEmpty() || !mayHaveStood(channel, lease, hop))));
   }
 
-  /** Notes the first version in which a neighbour could show the proxy, before any counted. */
+  /** Notes a version in which a neighbour could show the proxy, before any counted. */
   static void onOvertaken(LeaseContext c, LeaseState lease, long version) {
-    if (lease.proxies.on(lease.position) == null && lease.proxies.firstOffered() == 0) {
+    if (lease.proxies.on(lease.position) == null) {
       Bookings.referenceOf(c, lease); // The record has that first.
       lease.proxies.offeredIn(version);
     }
   }
 
-  private static boolean mayLack(ChannelFacts channel, Placed placed) {
-    return placed.addedIn() == Placed.UNKNOWN || placed.addedIn() > channel.status().shown();
+  /** The left party may have added it in an earlier proposal, which was refused or crossed. */
+  private static boolean mayLack(ChannelFacts channel, LeaseState lease, int hop) {
+    long stood = channel.status().shown();
+    long addedIn = requireNonNull(lease.proxies.on(hop)).addedIn();
+    return (addedIn == Placed.UNKNOWN || addedIn > stood)
+        && !(hop == lease.position && lease.proxies.offers().contains(stood));
   }
 
-  /**
-   * Whether the version that stood could have a proxy that was not seen to be added by then. The
-   * left party may have added it in an earlier proposal, which was refused or crossed.
-   */
+  /** Whether the version that stood could have the proxy with no earlier release noting that. */
   private static boolean mayHaveStood(ChannelFacts channel, LeaseState lease, int hop) {
-    long stood = channel.status().shown();
-    long offered = lease.proxies.firstOffered();
-    boolean wasOffered =
-        (offered > 0 && offered <= stood && Side.proposerOf(stood) == channel.side())
-            || channel.mayHaveClosedAtOwnProposal();
-    return stood > 0
+    return channel.status().shown() > 0
         && (requireNonNull(lease.proxies.on(hop)).addedIn() == Placed.UNKNOWN
-            || (lease.sideOn(hop) == Side.FIRST && wasOffered));
+            || (lease.sideOn(hop) == Side.FIRST && channel.mayHaveClosedAtOwnProposal()));
   }
 }
