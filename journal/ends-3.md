@@ -31,9 +31,22 @@ of leases in closed channels, which date the ends of their proxies. Nothing is d
 proxy while the node is off, that block books it, where a running node might have written it off first. The test is
 `StaleCloseTest.aStaleCloseIsBookedInBlocksThatTheLedgerDecides`.
 
-**Still open.** Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known. No fix can date them: two
-histories that differ only in the block of a transfer leave the same state, and a replica that kept every block could be filled by anyone.
+**Still open.** Postings that a replica had no room for, or from before 0.6.0, are merged into the next block that is known.
 `ReportsTest.moneyIsDatedByItsOwnBlockThoughTheReplicasHaveDroppedItsPosting` is marked as expected to fail.
+
+No fix with bounded storage can date them. An account can be paid in every block of an absence of any length, and each set of such blocks needs a
+different answer, so what must be kept grows without end. Nobody else has the dates:
+
+| source | why it does not help |
+|---|---|
+| The ledger's state | Two histories that differ only in the block of a transfer leave the same state. |
+| The replicas' log | A snapshot replaces it. |
+| Another replica | It drops postings by the same rule, so it has more only if its heap is larger or it was upgraded sooner. |
+| The node's keepers | They would need a bound too, and may be off with the node. |
+| The payer | It can be anyone, and need not answer or tell the truth. |
+
+More room, in the heap or on disk, only moves the limit. An archive of every block would remove it for blocks from then on. It was not built, because it
+grows for good, and whoever pays the fees could fill its disk.
 
 Such a row no longer claims its block as exact. A replica now says where its postings have a gap, and the events that may sum up earlier blocks have
 `or_earlier`. After a gap, the wait for a write-off starts again. The test is `ReportsTest.onlyMoneyWhoseBlockIsNotKnownSaysThatItMayBeEarlier`.
