@@ -9,7 +9,8 @@ the grant from memory and signed. The contract froze. No money was lost.
 
 **Fix.** Only a ping, a grant and an acceptance count, and an idle party writes before it repeats any of those (`Unanswered.showItSaves`).
 
-**Test.** `UnsavedWaitsTest.anEndThatCannotSaveDoesNotRepeatItsApproval`, which failed without the fix. A repeated acceptance has no test.
+**Tests.** `UnsavedWaitsTest.anEndThatCannotSaveDoesNotRepeatItsApproval` and `anEndThatCannotSaveDoesNotRepeatItsAcceptance`, which each failed without
+the fix.
 
 **Cost.** One write for such a repeat.
 

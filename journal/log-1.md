@@ -11,7 +11,8 @@ It still showed block 361, and had the money at 364. No money was lost.
 **Fix.** A lease is woken when its payout is overdue. `back_by` has a window more for a hub, unless it waits for a refund, and two more for each step
 that an end takes alone.
 
-**Test.** `BackByTest`, two of whose three cases failed without the fix. The ends' figures were changed by reading, and have no test of their own.
+**Test.** `BackByTest`, two of whose three cases failed without the fix. `EndsBackByTest` holds an end to its figure. With the old one, the second
+end had its pot three blocks late in two of eight cases. `ReleaseTest` checks that the API gives that figure.
 
 **Cost.** `back_by` is a minute later for a hub, and up to four for an end. A silent neighbour's channel can be claimed up to a window sooner than
 before, though never before the wait that the manual gives.

@@ -11,7 +11,7 @@ were given up after eight blocks. It cost time and no money.
 the connection, since by the time that a party reads the mail the listing may have changed.
 
 **Test.** `CreditsTest.anAccountThatListsAnotherNodesIdentityHoldsUpNoEndOfThatNode`, in `protocol`, failed before. `endsThatWereHeardFromOneNodeShareItsCredit`
-holds the other side.
+holds the other side. `InboundTest`, in `node`, sends the mail over real connections, and one of its two cases failed when the node noted nothing.
 
 **Cost.** After a start, each end that has not been heard yet may have 64 rounds under way, within the limits of the node's own line and the hubs'. So
 a first burst to many ends of one node can be larger than before. The node keeps one entry for each account that has written to it.

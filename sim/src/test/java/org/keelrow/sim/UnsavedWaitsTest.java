@@ -5,6 +5,7 @@ import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 import static org.keelrow.sim.Scene.STAKE;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.core.Margins;
 
 /** A party that cannot save sends nothing, and so blames nobody for not answering. */
@@ -119,6 +121,31 @@ class UnsavedWaitsTest {
     world.run(stall - 2 * WINDOW - 1);
     assertThat(scene.view(ALICE, contract).phase()).isEqualTo(Phase.LIVE);
     assertThat(scene.view(ALICE, contract).pending()).isFalse();
+  }
+
+  /** The payer would take the repeat as a sign of life, and sign its next payment. */
+  @Test
+  void anEndThatCannotSaveDoesNotRepeatItsAcceptance() {
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Accept));
+    Clients.Request first = scene.pay(ALICE, contract, 100);
+    assertThat(world.runUntil(WINDOW, () -> scene.gain(BOB, contract) != 0)).isTrue();
+    world.wires.gates.add(letter -> letter.to() != BOB);
+    world.run(3);
+    long stall = stall(BOB, 2 * WINDOW);
+    Clients.Request second = scene.pay(ALICE, contract, 10);
+    world.wires.gates.removeLast();
+    world.wires.gates.removeLast();
+    List<Message> fromBob = new ArrayList<>();
+    world.wires.readers.add(
+        letter -> {
+          if (letter.from() == BOB) {
+            fromBob.add(letter.message());
+          }
+        });
+    world.run(stall - 1);
+    assertThat(fromBob).noneMatch(ContractMessage.Accept.class::isInstance);
+    scene.done(first);
+    scene.done(second);
   }
 
   @Test

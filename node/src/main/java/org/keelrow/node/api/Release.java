@@ -45,7 +45,7 @@ record Release(String waitingFor, long backBy) {
         lease.stage() == LeaseView.Stage.INSTALLING ? lease.waitingFor() : MATURITY,
         Math.max(
             lease.backBy(),
-            aloneFrom(aloneFrom(closeOverdue, params) + margins.patience(), params)));
+            margins.aloneFrom(margins.aloneFrom(closeOverdue) + margins.patience())));
   }
 
   /** For an end's stake in a lease that has been handed off. */
@@ -91,7 +91,7 @@ record Release(String waitingFor, long backBy) {
     if (contract != null && (backs || mayComeToBack)) {
       claimBy = Math.max(claimBy, settledBy(contract, margins) + margins.patience());
     }
-    long due = aloneFrom(claimBy, params);
+    long due = margins.aloneFrom(claimBy);
     return new Release(
         backs
             ? MATURITY
@@ -99,7 +99,7 @@ record Release(String waitingFor, long backBy) {
                 + "both ends' release of the pot, or else a claim"
                 + (mayComeToBack ? "; or maturity, if the contract moves to this lease" : ""),
         // It is overdue only if this node was away, or the ledger had no room.
-        height <= due ? due : aloneFrom(height + params.window(), params));
+        height <= due ? due : margins.aloneFrom(height + params.window()));
   }
 
   static boolean isHub(LeaseView lease) {
@@ -124,13 +124,5 @@ record Release(String waitingFor, long backBy) {
     ContractTerms terms = contract.terms();
     return StandardRules.BOOK.named(terms.rules()).latestMaturity(terms.params())
         + margins.patience();
-  }
-
-  /**
-   * Alone, an end needs a hand-off's window and then a claim's. A restart just before can add one,
-   * and so can the pause between two tries.
-   */
-  private static long aloneFrom(long height, Params params) {
-    return height + (Params.LONGEST_WINDOWS + 3L) * params.window();
   }
 }

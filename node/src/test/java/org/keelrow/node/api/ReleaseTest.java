@@ -14,6 +14,7 @@ import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.LeaseTerms;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
@@ -35,6 +36,15 @@ class ReleaseTest {
   @Test
   void thePotOfALeaseThatTheContractHasLeftDoesNotWaitForMaturity() {
     assertThat(promised(older, newer)).isLessThan(MATURITY);
+  }
+
+  /** The simulator's {@code EndsBackByTest} holds a party to this height. */
+  @Test
+  void thePotOfASettledContractIsPromisedForWhenAnEndHasItAlone() {
+    Margins margins = new Margins(Params.DEFAULT);
+
+    assertThat(Release.ofPot(older, null, null, height -> height, Params.DEFAULT, 300).backBy())
+        .isEqualTo(margins.aloneFrom(older.waitsFrom() + margins.patience()));
   }
 
   private static long promised(LeaseView pot, LeaseView backing) {

@@ -113,6 +113,15 @@ public record Margins(Params params) {
     return 3L * window();
   }
 
+  /**
+   * When an end that goes to the ledger alone at a height has its money. It needs a hand-off's
+   * window and then a claim's. A restart just before can add one, and so can the pause between two
+   * tries.
+   */
+  public long aloneFrom(long height) {
+    return height + (Params.LONGEST_WINDOWS + 3L) * window();
+  }
+
   /** How long a neighbour is pinged before it counts as silent. */
   public long pingWait() {
     return Math.max(2, window() / 6);
