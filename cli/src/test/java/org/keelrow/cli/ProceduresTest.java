@@ -1,5 +1,6 @@
 package org.keelrow.cli;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
@@ -39,6 +40,7 @@ import org.keelrow.keeper.client.Succession;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.PlainFiles;
+import org.keelrow.net.PrivateFiles;
 import org.keelrow.net.Transport;
 import org.keelrow.node.IdentityFiles;
 import org.keelrow.node.store.RocksCache;
@@ -51,6 +53,9 @@ import org.keelrow.protocol.doc.Amounts;
 /** The manual's steps for added rules, a lost identity and a leaked key, on one network. */
 class ProceduresTest extends OnAMachineTestBase {
   private static final List<String> KEEPERS = List.of("keeper-0", "keeper-1", "keeper-2");
+  private static final List<String> FILES_OF_A_CHANGE =
+      List.of(
+          "next-identity.pem", "previous-identity.pem", "listed-identities", "earlier-identities");
   private static final long FUNDS = 1_000_000;
 
   @Test
@@ -196,6 +201,46 @@ class ProceduresTest extends OnAMachineTestBase {
     assertThat(refused.err()).contains("of an earlier change");
     Files.write(alice.identityFile(), latest);
     assertThat(changeIdentityWithNoRestart().getFirst()).doesNotStartWith("keeper serve " + leaked);
+  }
+
+  @Test
+  void theFilesOfAnEarlierChangeDoNotHideThatOfARestoredIdentity() throws Exception {
+    Home alice = Layout.write(blueprint(), folder).home("alice");
+    keelrow("up").done();
+    changeIdentityWithNoRestart();
+    Path backup = Files.createDirectory(folder.resolve("backup"));
+    for (String name : FILES_OF_A_CHANGE) {
+      Files.copy(alice.identityFile().resolveSibling(name), backup.resolve(name));
+    }
+    keelrow("restart alice").done();
+    keelrow("policy --trust bob --as alice").done();
+    String confirmed = keelrow("policy --as alice").done();
+
+    changeIdentityWithNoRestart();
+    for (String name : FILES_OF_A_CHANGE) {
+      Files.move(backup.resolve(name), alice.identityFile().resolveSibling(name), REPLACE_EXISTING);
+    }
+    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(0, "ready");
+    assertThat(keelrow("policy --as alice").done()).isEqualTo(confirmed);
+  }
+
+  @Test
+  void aBackupOfTheNewIdentityAloneKnowsWhichOneItReplaces() throws Exception {
+    Home alice = Layout.write(blueprint(), folder).home("alice");
+    keelrow("up").done();
+    byte[] first = Files.readAllBytes(alice.identityFile());
+    changeIdentity(alice);
+    keelrow("policy --trust bob --as alice").done();
+
+    Files.delete(alice.identityFile());
+    changeIdentityWithNoRestart();
+    for (String name : FILES_OF_A_CHANGE) {
+      Files.deleteIfExists(alice.identityFile().resolveSibling(name));
+    }
+    PrivateFiles.write(new IdentityFiles(alice.identityFile()).previous(), first);
+    swapDisk(alice, Files.createDirectory(folder.resolve("empty")));
+    awaitStatus(4, "is not the node's last identity");
   }
 
   /** Keepers take a moment to see that their configs have changed. */

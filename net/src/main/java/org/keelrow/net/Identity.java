@@ -1,6 +1,7 @@
 package org.keelrow.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,7 +20,9 @@ import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
@@ -29,6 +32,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.io.pem.PemHeader;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +49,9 @@ public final class Identity {
    * first, so that a release which knows no change of identity refuses the file.
    */
   private static final String PREDECESSOR = "KEELROW PREVIOUS IDENTITY";
+
+  /** A header of that block, for each identity under which the ledger had listed the node. */
+  private static final String LISTED = "Listed";
 
   private final PrivateKey privateKey;
   private final X509Certificate certificate;
@@ -109,11 +116,21 @@ public final class Identity {
    * if the file is of no change.
    */
   public static @Nullable String predecessorIn(Path file) {
+    PemObject block = predecessorBlock(file);
+    return block == null ? null : new String(block.getContent(), US_ASCII);
+  }
+
+  /** What {@link #writeSucceeding} was told that the ledger listed. */
+  public static List<Fingerprint> listedIn(Path file) {
+    PemObject block = predecessorBlock(file);
+    List<?> headers = block == null ? List.of() : block.getHeaders();
+    return headers.stream().map(each -> Fingerprint.parse(((PemHeader) each).getValue())).toList();
+  }
+
+  private static @Nullable PemObject predecessorBlock(Path file) {
     try (PemReader reader = new PemReader(new StringReader(PrivateFiles.read(file)))) {
       PemObject first = reader.readPemObject();
-      return first != null && first.getType().equals(PREDECESSOR)
-          ? new String(first.getContent(), US_ASCII)
-          : null;
+      return first != null && first.getType().equals(PREDECESSOR) ? first : null;
     } catch (IOException | IllegalStateException e) {
       throw new ConfigException(file, "is not an identity file: " + e.getMessage());
     }
@@ -124,18 +141,20 @@ public final class Identity {
   }
 
   /** Writes it as the successor of another, which is null if it is lost. */
-  public void writeSucceeding(@Nullable Identity before, Path file) {
+  public void writeSucceeding(
+      @Nullable Identity before, Collection<Fingerprint> listed, Path file) {
     String earlier = before == null ? "\n" : before.text();
-    PrivateFiles.write(file, pem(PREDECESSOR, earlier.getBytes(US_ASCII)) + text());
+    String headers = listed.stream().map(each -> LISTED + ": " + each + "\n").collect(joining());
+    PrivateFiles.write(file, pem(PREDECESSOR, headers, earlier.getBytes(US_ASCII)) + text());
   }
 
   private String text() {
-    return pem("PRIVATE KEY", privateKey.getEncoded()) + certificatePem();
+    return pem("PRIVATE KEY", "", privateKey.getEncoded()) + certificatePem();
   }
 
   public String certificatePem() {
     try {
-      return pem("CERTIFICATE", certificate.getEncoded());
+      return pem("CERTIFICATE", "", certificate.getEncoded());
     } catch (CertificateException e) {
       throw new IllegalStateException("cannot encode the certificate", e);
     }
@@ -165,8 +184,8 @@ public final class Identity {
             .toArray(GeneralName[]::new));
   }
 
-  private static String pem(String type, byte[] content) {
+  private static String pem(String type, String headers, byte[] content) {
     String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
-    return "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n";
+    return "-----BEGIN " + type + "-----\n" + headers + body + "\n-----END " + type + "-----\n";
   }
 }

@@ -48,7 +48,9 @@ public record IdentityFiles(Path current) {
 
   /** Notes under which identities the ledger lists the node's parties as a change begins. */
   public void noteListed(Collection<Fingerprint> listed) {
-    write(listedFile(), listed);
+    if (!read(listedFile()).equals(Set.copyOf(listed))) {
+      write(listedFile(), listed);
+    }
   }
 
   /** Whether the ledger had only other identities for the node when this change began. */
@@ -73,21 +75,46 @@ public record IdentityFiles(Path current) {
       return; // A repeat must not make the old identity pass as lost.
     }
     Identity before = Files.exists(previous()) ? Identity.read(previous()) : null;
-    Identity.read(next()).writeSucceeding(before, current);
+    Identity.read(next()).writeSucceeding(before, read(listedFile()), current);
   }
 
   /** Makes the other files of a change again, if only the identity's was restored. */
   public void recoverChange() {
-    String before =
-        Files.exists(current) && !Files.exists(next()) ? Identity.predecessorIn(current) : null;
+    String before = Files.exists(current) ? Identity.predecessorIn(current) : null;
     if (before == null) {
+      return;
+    }
+    Identity identity = Identity.read(current);
+    if (Files.exists(next()) && !isChangingTo(identity)) {
+      if (earlier().contains(identity.fingerprint())) {
+        return; // They are the files of a later change.
+      }
+      dropEarlierChange();
+    }
+    List<Fingerprint> listed = Identity.listedIn(current);
+    noteListed(listed);
+    noteEarlier(listed);
+    if (Files.exists(next())) {
       return;
     }
     if (!before.isBlank()) {
       PrivateFiles.write(previous(), before);
       noteEarlier(List.of(Identity.read(previous()).fingerprint()));
     }
-    Identity.read(current).write(next());
+    identity.write(next());
+  }
+
+  /** What an older backup has left must not speak for the change that is under way. */
+  private void dropEarlierChange() {
+    if (Files.exists(previous())) {
+      retire(previous());
+    }
+    try {
+      Files.deleteIfExists(acceptLoss());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete " + acceptLoss(), e);
+    }
+    retire(next());
   }
 
   /** Whether the old identity was there when the change began, and has been moved away since. */
