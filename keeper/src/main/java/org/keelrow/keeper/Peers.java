@@ -79,7 +79,9 @@ final class Peers implements AutoCloseable {
             (node, peers) -> {
               wanted.addAll(peers);
               nodes.putIfAbsent(node, new Node());
-              if (!peers.equals(roster.peers(node))) {
+              if (!roster.serves(node)) {
+                vault.rejoin(node);
+              } else if (!peers.equals(roster.peers(node))) {
                 vault
                     .replica(node)
                     .onPeersChanged(

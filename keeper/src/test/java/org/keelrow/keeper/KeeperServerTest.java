@@ -166,6 +166,23 @@ class KeeperServerTest {
   }
 
   @Test
+  void aKeeperThatServesANodeAgainCountsOnlyOnceItHasCaughtUp() throws Exception {
+    MapCache latest = new MapCache();
+    keepers.get(0).serve(List.of());
+    try (TestNode node = node(latest)) {
+      node.save(5);
+    }
+    keepers.stop(1, 2);
+
+    keepers.get(0).serve(keepers.served());
+
+    assertThat(keepers.counts(0)).isFalse();
+    keepers.start(1, 2);
+    keepers.awaitCounting(0, 1, 2);
+    assertRestores(latest);
+  }
+
+  @Test
   void aKeeperThatStoppedInGoodOrderCountsAgainThoughItsNodeAndTheThirdAreDown() throws Exception {
     MapCache latest = new MapCache();
     try (TestNode node = node(latest)) {

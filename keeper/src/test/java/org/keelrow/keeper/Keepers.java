@@ -221,7 +221,7 @@ public final class Keepers implements AutoCloseable {
     return get(keeper).endpoint();
   }
 
-  private List<Served> served() {
+  List<Served> served() {
     return Stream.of(node, otherNode)
         .map(each -> new Served(each.fingerprint(), endpoints(), quotaMb))
         .toList();

@@ -8,8 +8,11 @@ import org.keelrow.keeper.quorum.Holdup.Reason;
 
 /** What a {@link Replica}'s two peers have told it since its start, taken together. */
 final class OtherKeepers {
-  private List<Peer> peers = List.of(new Peer(), new Peer());
+  private List<Peer> peers = List.of(new Peer(false), new Peer(false));
   private int lastSource;
+
+  /** Whether one that was replaced may have kept our pledge. It could be put back. */
+  private boolean pledgeIsAstray;
 
   Peer get(int peer) {
     return peers.get(peer);
@@ -21,7 +24,10 @@ final class OtherKeepers {
 
   /** As {@link Replica#onPeersChanged}. */
   void change(List<Integer> formerly) {
-    peers = formerly.stream().map(peer -> peer < 0 ? new Peer() : peers.get(peer)).toList();
+    for (int peer = 0; peer < Replica.PEERS; peer++) {
+      pledgeIsAstray |= !formerly.contains(peer) && get(peer).mayHoldOurPledge();
+    }
+    peers = formerly.stream().map(peer -> peer < 0 ? new Peer(pledgeIsAstray) : get(peer)).toList();
     // What one said before the change does not add up to a merge with what another says after it.
     peers.forEach(Peer::forgetAnswers);
   }

@@ -80,14 +80,23 @@ final class Peer {
 
   private int unanswered;
 
+  /** Until its first answer, whether it may be a former peer that still has a pledge of ours. */
+  private boolean mayBeFormerHolder;
+
+  Peer(boolean mayBeFormerHolder) {
+    this.mayBeFormerHolder = mayBeFormerHolder;
+  }
+
   void onSummary(Summary summary) {
     unanswered = 0;
     promised = summary.promise().epoch();
     head = summary.head();
     lastHead = head;
     vouches = summary.holdsPledge();
-    holdsOurPledge = vouches && mayHoldOurPledge();
+    holdsOurPledge = vouches && (mayHoldOurPledge() || mayBeFormerHolder);
     covers = summary.covers();
+    keepsUsIdle |= covers && mayBeFormerHolder;
+    mayBeFormerHolder = false;
     waitsForThird = summary.waitsForThird();
     if (summary.view() != 0 && summary.view() != view) {
       view = summary.view();

@@ -95,8 +95,8 @@ public final class Replica {
   private @Nullable Runnable whenMended;
   private boolean refusing;
   private boolean inStep;
-  private final long incarnation;
-  private final OtherKeepers peers = new OtherKeepers();
+  private long incarnation;
+  private OtherKeepers peers = new OtherKeepers();
 
   /** Starts a replica; {@code incarnation} is a random number that is new at each start. */
   public Replica(long incarnation, Stored stored, Storage storage) {
@@ -106,6 +106,20 @@ public final class Replica {
     this.promise = stored.promise();
     this.fencedAt = stored.fencedAt();
     this.tail = new Tail(stored.committed(), stored.tail());
+  }
+
+  /**
+   * Begins a new life, as a restart on the same disk would. That is for a keeper that is given its
+   * node again, since another may have saved in its place meanwhile.
+   */
+  public void rejoin(long newIncarnation) {
+    incarnation = newIncarnation;
+    view = newIncarnation;
+    peers = new OtherKeepers();
+    sent = Position.START;
+    counts = false;
+    inStep = false;
+    silentTicks = 0;
   }
 
   public Stored stored() {

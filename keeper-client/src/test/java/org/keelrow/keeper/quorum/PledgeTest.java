@@ -108,6 +108,22 @@ class PledgeTest {
   }
 
   @Test
+  void aPledgeIsTakenBackFromAPeerThatWasReplacedForAWhile() {
+    missC();
+    idle();
+    keepers[0].onPeersChanged(List.of(-1, 1));
+    probe(0, 1);
+    keepers[0].onPeersChanged(List.of(-1, 1));
+    probe(0, 0, 1);
+    probe(0, 0, 1);
+
+    keepers[0] = started(400);
+    missC();
+    keepers[0].onEntries(new Message.Entries(FIRST.position(), 1, List.of(FIRST)));
+    assertThat(keepers[0].counts()).isFalse();
+  }
+
+  @Test
   void theHeadThatAPeerGaveWhileItsFilesWereAsideIsNotMergedWith() {
     Replica.Stored filesOfB = keepers[1].stored();
     for (int keeper = 0; keeper < 3; keeper++) {

@@ -91,6 +91,11 @@ public final class Vault implements AutoCloseable {
     return shelf(node).replica;
   }
 
+  /** As {@link Replica#rejoin}. */
+  public void rejoin(Fingerprint node) {
+    replica(node).rejoin(random.nextLong());
+  }
+
   /**
    * Plans a reply, and keeps the log that follows it until the reader asks again or {@link
    * #forgetReader ends}. Otherwise a copy that outlasts the log would have to be made again.
