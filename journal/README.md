@@ -420,3 +420,9 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [step-2](step-2.md): A change of collateral was signed for an end that had gone.
 - [step-3](step-3.md): A pot that was judged late started a hub's wait again.
 - [step-4](step-4.md): A starting node could drop the first parts of a large block.
+- [mend-1](mend-1.md): Files that were put back counted for nodes whose last saves they lacked.
+- [mend-2](mend-2.md): The bound on files that are set aside deleted a process's last copy of some saves.
+- [mend-3](mend-3.md): The files of an earlier change of identity made a restored node begin an empty log.
+- [mend-4](mend-4.md): A node that was restored in the middle of a change went on from a replaced identity.
+- [vault-1](vault-1.md): A keeper that served a node again forgot its own pledge.
+- [vault-2](vault-2.md): A keeper that a node came back to counted at once, on its old log.

@@ -128,7 +128,7 @@ record CatchUp(Vault vault, SyncLoop loop, Fingerprint node, Source peer) {
             "The copy of node {} lacks records that this keeper had copied, and that are not known"
                 + " to be saved. They are kept in {}",
             node.brief(),
-            vault.keepRecordsAside());
+            vault.keepRecordsAside(node));
       }
       return loop.call(
           () -> {

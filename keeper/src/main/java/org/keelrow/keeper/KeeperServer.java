@@ -77,7 +77,6 @@ public final class KeeperServer implements AutoCloseable {
     Roster roster = Roster.of(nodes, transport.identity().fingerprint());
     loop.execute(
         () -> {
-          mending.beforeServing(roster.peersByNode().keySet());
           roster.peersByNode().keySet().forEach(node -> mending.tell(node, vault.replica(node)));
           peers.use(roster);
         });

@@ -133,7 +133,8 @@ class LastCopyTest {
 
     keepers.start(0, 1, 2);
     keepers.awaitCounting(0);
-    try (Stream<Path> sets = Files.list(keepers.data(0).resolve("replaced"));
+    Path replaced = keepers.data(0).resolve("replaced/" + keepers.node.fingerprint().brief());
+    try (Stream<Path> sets = Files.list(replaced);
         Vault kept = new Vault(sets.findAny().orElseThrow(), Keepers.SMALL)) {
       assertThat(kept.replica(keepers.node.fingerprint()).committed()).isEqualTo(endOf(good));
     }

@@ -77,7 +77,7 @@ class MendingTest {
     new Mending(data).prepare(nodes);
 
     assertThat(data.resolve("records/whole.sst")).exists();
-    assertThat(data.resolve("mending")).isEmptyDirectory();
+    assertThat(data.resolve("mending").toFile().list()).containsExactly("in-use");
   }
 
   @Test
@@ -88,7 +88,7 @@ class MendingTest {
     new Mending(data).prepare(nodes.subList(0, 1));
     Files.createDirectory(data.resolve("records"));
     catchUpFor(nodes.subList(0, 1));
-    assertThat(data.resolve("mending/incomplete")).doesNotExist();
+    assertThat(data.resolve("mending/" + nodes.getFirst())).doesNotExist();
 
     new Mending(data).prepare(nodes);
 

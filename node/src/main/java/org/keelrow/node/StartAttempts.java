@@ -65,6 +65,7 @@ final class StartAttempts {
       cache.requireOwnFiles();
     }
     cache.guardFiles(false);
+    cache.noteAdopted();
   }
 
   private void repeat(Attempt attempt) throws InterruptedException {

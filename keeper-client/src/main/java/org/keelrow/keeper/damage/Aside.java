@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.keelrow.net.PlainFiles;
 
@@ -43,7 +42,7 @@ public record Aside(Path data, String name) {
   /** Deletes what is left of a set whose files are in use again, and the folder with the last. */
   public void drop(Path set) throws IOException {
     PlainFiles.deleteTree(set);
-    if (latest().isEmpty()) {
+    if (sets().isEmpty()) {
       Files.delete(folder());
     }
   }
@@ -60,10 +59,6 @@ public record Aside(Path data, String name) {
     try (Stream<Path> sets = Files.list(folder())) {
       return sets.sorted(Comparator.reverseOrder()).toList();
     }
-  }
-
-  Optional<Path> latest() throws IOException {
-    return sets().stream().findFirst();
   }
 
   private void deleteAllButLargestBefore(Path latest, List<Path> needed) throws IOException {

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -103,12 +102,11 @@ public record Damage(Path data) {
     Files.deleteIfExists(data.resolve(NOTE));
   }
 
-  /** If the note holds true, moves these parts of the folder away. After a crash it goes on. */
-  public void setAside(String... parts) {
-    setAside(List.of(), parts);
-  }
-
-  /** The same, and keeps these earlier sets whatever their size. */
+  /**
+   * If the note holds true, moves these parts of the folder away. After a crash it goes on.
+   *
+   * @param needed earlier sets that are kept whatever their size
+   */
   public void setAside(List<Path> needed, String... parts) {
     if (!isNoted()) {
       return;
@@ -130,9 +128,9 @@ public record Damage(Path data) {
     }
   }
 
-  /** The latest set of files, if it was set aside for a failed read and can all be read now. */
-  public Optional<Path> readableAgain() throws IOException {
-    return aside().latest().filter(set -> isReadable(set, 1) && isOfFailedRead(set));
+  /** Whether a set of files was set aside for a failed read, and can all be read now. */
+  public static boolean isReadableAgain(Path set) {
+    return isReadable(set, 1) && isOfFailedRead(set);
   }
 
   /** Null unless there is damage, or files that were set aside are still there. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class DamageTest {
       Files.write(Files.createDirectory(data.resolve("log")).resolve("file"), new byte[bytes]);
       damage.note(new Damage.Found("a flipped bit"));
       Files.setLastModifiedTime(data.resolve("damage.txt"), FileTime.fromMillis(now += 1000));
-      damage.setAside("log");
+      damage.setAside(List.of(), "log");
     }
     try (Stream<Path> files = Files.walk(data)) {
       assertThat(files.filter(file -> file.endsWith("file")).map(file -> file.toFile().length()))
@@ -54,16 +55,16 @@ class DamageTest {
     Path file =
         Files.write(Files.createDirectory(data.resolve("log")).resolve("file"), new byte[9]);
     damage.note(ioError("While pread offset 0 len 99: 000009.sst"));
-    damage.setAside("log");
+    damage.setAside(List.of(), "log");
     assertThat(file).exists();
     assertThat(damage.problem()).isNull();
 
     damage.note(ioError("While pread offset 0 len 99: 000009.sst"));
     damage.note(new Damage.Found("a flipped bit"));
     damage.note(ioError("While pread offset 0 len 99: 000009.sst"));
-    damage.setAside("log");
+    damage.setAside(List.of(), "log");
     assertThat(file).doesNotExist();
-    assertThat(damage.readableAgain()).isEmpty();
+    assertThat(damage.aside().sets()).hasSize(1).noneMatch(Damage::isReadableAgain);
   }
 
   @Test

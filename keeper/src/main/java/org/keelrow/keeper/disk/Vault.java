@@ -234,10 +234,10 @@ public final class Vault implements AutoCloseable {
 
   /**
    * Links the stored records of all nodes into a folder of their own, on which a keeper can start.
-   * Any thread may call it.
+   * Only later sets for the same node displace it. Any thread may call it.
    */
-  public synchronized Path keepRecordsAside() throws IOException {
-    Path set = new Aside(folder, "replaced").take(Instant.now(), List.of());
+  public synchronized Path keepRecordsAside(Fingerprint node) throws IOException {
+    Path set = new Aside(folder.resolve("replaced"), node.brief()).take(Instant.now(), List.of());
     database.linkInto(set.resolve("records"));
     return set;
   }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -26,6 +27,7 @@ import org.keelrow.keeper.quorum.Replica;
 import org.keelrow.keeper.seal.Proofs;
 import org.keelrow.keeper.wire.Writes;
 import org.keelrow.net.Fingerprint;
+import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
@@ -39,6 +41,17 @@ class VaultTest {
   private static final byte[] KEY = Records.key(8, Records.Kind.NOTE, 1);
 
   @TempDir Path folder;
+
+  @Test
+  void recordsThatAreKeptAsideForOneNodeAreNotDisplacedByThoseOfOthers() throws IOException {
+    List<Path> kept = new ArrayList<>();
+    try (Vault vault = new Vault(folder, TINY)) {
+      for (int node = 0; node < 4; node++) {
+        kept.add(vault.keepRecordsAside(Identity.generate().fingerprint()));
+      }
+    }
+    assertThat(kept).allMatch(set -> Files.exists(set.resolve("records")));
+  }
 
   @Test
   void aTornWriteLosesOnlyItself() throws IOException {

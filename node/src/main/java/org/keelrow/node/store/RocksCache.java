@@ -54,6 +54,9 @@ public final class RocksCache implements Cache, AutoCloseable {
   private static final byte[] FORMAT_KEY = {(byte) 0x80, 'f'};
   private static final byte[] FORMAT = {1};
 
+  /** An empty file among records that took the place of damaged ones, until a node runs on them. */
+  private static final String UNUSED = "unused";
+
   static {
     RocksDB.loadLibrary();
   }
@@ -123,6 +126,17 @@ public final class RocksCache implements Cache, AutoCloseable {
    */
   public void guardFiles(boolean on) {
     guarded = on ? new OpenFiles(folder) : null;
+  }
+
+  /** The node goes on from these records, and may confirm saves that no others hold. */
+  public void noteAdopted() {
+    try {
+      if (Files.deleteIfExists(folder.resolve(UNUSED))) {
+        PlainFiles.syncFolder(folder);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write in " + folder, e);
+    }
   }
 
   /** Whether the guarded files have been moved away, deleted or written over. */
@@ -347,16 +361,36 @@ public final class RocksCache implements Cache, AutoCloseable {
 
   /** A damaged cache is set aside, and the keepers then fill an empty one. */
   private RocksDB openUndamaged() {
-    String name = folder.getFileName().toString();
-    damage.setAside(name);
+    setAsideIfDamaged();
     try {
       return open();
     } catch (UncheckedIOException e) {
       if (!damage.note(e)) {
         throw e;
       }
-      damage.setAside(name);
+      setAsideIfDamaged();
       return open();
+    }
+  }
+
+  /** The records that the node last ran on are kept, however often their successors fail too. */
+  private void setAsideIfDamaged() {
+    String name = folder.getFileName().toString();
+    if (damage.isNoted()) {
+      try {
+        damage.setAside(
+            damage.aside().sets().stream()
+                .filter(set -> Files.exists(set.resolve(name)))
+                .filter(set -> !Files.exists(set.resolve(name).resolve(UNUSED)))
+                .limit(1)
+                .toList(),
+            name);
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot read " + damage.aside().folder(), e);
+      }
+    }
+    if (Files.notExists(folder) && Files.exists(damage.aside().folder())) {
+      PlainFiles.write(folder.resolve(UNUSED), new byte[0]);
     }
   }
 

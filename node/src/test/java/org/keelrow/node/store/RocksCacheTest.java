@@ -47,6 +47,23 @@ class RocksCacheTest {
   }
 
   @Test
+  void theRecordsThatANodeLastRanOnOutlastALargerSetAndAnyThatItNeverRanOn() throws Exception {
+    try (RocksCache cache = new RocksCache(running.resolve("records"))) {
+      for (String run : List.of("stale", "last", "none", "none", "none")) {
+        if (!run.equals("none")) {
+          cache.noteAdopted();
+        }
+        Files.write(running.resolve("records/" + run), new byte[run.equals("stale") ? 1 << 20 : 0]);
+        Thread.sleep(20); // A set is named after the time of its damage.
+        cache.setAside("a flipped bit");
+      }
+      assertThat(cache.damage().aside().sets())
+          .hasSize(3)
+          .anyMatch(set -> Files.exists(set.resolve("records/last")));
+    }
+  }
+
+  @Test
   void theLastSaveOutlastsTheRecordsAndIsNotBelievedOnceItIsDamaged() throws Exception {
     Path records = running.resolve("records");
     try (RocksCache cache = new RocksCache(records)) {
