@@ -426,3 +426,4 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [mend-4](mend-4.md): A node that was restored in the middle of a change went on from a replaced identity.
 - [vault-1](vault-1.md): A keeper that served a node again forgot its own pledge.
 - [vault-2](vault-2.md): A keeper that a node came back to counted at once, on its old log.
+- [trace-1](trace-1.md): A lease that closed after its deadline showed too early an end for its interest.

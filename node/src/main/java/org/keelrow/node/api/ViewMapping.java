@@ -5,7 +5,9 @@ import static org.keelrow.node.api.TermsMapping.hex;
 import static org.keelrow.node.api.TermsMapping.split;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Channel;
 import org.keelrow.api.v1.Contract;
@@ -265,8 +267,8 @@ record ViewMapping(Host host, Names names) {
     if (term != null) {
       shown.setTerm(term.number()).setFrom(term.from()).setDeadline(term.deadline());
       term.loans().forEach(loan -> shown.addRatesPpm(loan.ratePpm()).addAccrued(loan.accrued()));
-      shown.setInterestThrough(
-          Math.clamp(endOfInterest(view, height), term.from(), term.deadline()));
+      long latest = paysBeyond(view, term) ? Long.MAX_VALUE : term.deadline();
+      shown.setInterestThrough(Math.clamp(endOfInterest(view, height), term.from(), latest));
     }
     if (view.verdict() != null) {
       shown.addAllInterest(view.verdict().interest());
@@ -274,6 +276,15 @@ record ViewMapping(Host host, Names names) {
       int blockMs = host.network().params().blockMs();
       shown.addAllInterest(term.earnedBy(height, view.terms().total(), blockMs));
     }
+  }
+
+  /** Whether its close pays more than the whole term could, as under an unfinished renewal. */
+  private boolean paysBeyond(LeaseView view, LeaseVersion.Active term) {
+    List<Long> whole =
+        term.earnedBy(term.deadline(), view.terms().total(), host.network().params().blockMs());
+    return view.verdict() instanceof Verdict.Closed closed
+        && IntStream.range(0, whole.size())
+            .anyMatch(hub -> closed.interest().get(hub) > whole.get(hub));
   }
 
   private static long endOfInterest(LeaseView view, long height) {
