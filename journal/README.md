@@ -427,3 +427,15 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [vault-1](vault-1.md): A keeper that served a node again forgot its own pledge.
 - [vault-2](vault-2.md): A keeper that a node came back to counted at once, on its old log.
 - [trace-1](trace-1.md): A lease that closed after its deadline showed too early an end for its interest.
+- [file-1](file-1.md): A title that listed the columns was taken for a file's header.
+- [file-2](file-2.md): A sale said that it was waiting after its offer had been rejected by hand.
+- [file-3](file-3.md): A token's re-route counted for nothing, though it cost interest.
+- [file-4](file-4.md): A mark was done, and not made, under an id that 0.5.0 had filed (partly open).
+- [file-5](file-5.md): A new mark that named no party stayed pending.
+- [file-6](file-6.md): The audit trail gave the whole of an import that was cut short.
+- [file-7](file-7.md): A blotter overrode a withdrawal or rejection that came before its next pass.
+- [front-2](front-2.md): A row still differed after the other side's had been amended and then cancelled.
+- [front-1](front-1.md): A withdrawn open cost interest that its token did not count.
+- [front-3](front-3.md): A done mark of 0.5.0 was failed if `accept_rate` had taken its id.
+- [file-8](file-8.md): A test of a token's share waited for a state that could pass.
+- [front-4](front-4.md): A file that cancelled many differing rows was never saved (partly open).

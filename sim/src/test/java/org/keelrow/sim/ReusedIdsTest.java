@@ -15,8 +15,10 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Command.Update.AgeBy;
@@ -246,6 +248,70 @@ class ReusedIdsTest {
     scene.restart(ALICE);
     assertDone(run("old", mark(PRICE + 1)), number);
     assertThat(run("old", transfer)).isEqualTo(transferred);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfACommandOnItsContractThatIsNoStepHasTakenIt(boolean freeze) {
+    long number = ((Reply.Done) run("old", mark(PRICE + 1))).number();
+    world.run(1);
+    world.host(ALICE).kill();
+    Command.Once other =
+        freeze ? new Command.Freeze(contract) : new Command.AcceptRate(contract, 900_000);
+    // As 0.5.0 saved it, which did not refuse the id.
+    Out record = Records.begin(null).i64(Requests.digestOf(other)).count(world.height()).u8(1);
+    record.put(contract).count(freeze ? number : world.height()).flag(false).flag(false);
+    byte[] key = Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf(ALICE, "old"));
+    world.host(ALICE).keepers.disk.apply(List.of(new Write(key, record.toBytes())));
+    world.host(ALICE).start();
+    upgrade();
+    assertDone(run("old", mark(PRICE + 1)), number);
+    fillTheContractsRecord();
+    assertDone(run("old", mark(PRICE + 1)), number);
+    assertThat(run("old", other)).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void aMarkThatAnEarlierReleaseFiledDoesNotStandForOneOnAContractWithFewSteps() {
+    Hash first = contract;
+    Hash second = scene.openForward(3 * LEASE);
+    long number = filedByAnEarlierRelease("old");
+    contract = second;
+    run("one", mark(PRICE + 1));
+    long next = scene.view(ALICE, contract).version().number();
+    long made = ((Reply.Done) run("old", mark(PRICE + 7))).number();
+    assertThat(made).isGreaterThan(next);
+    scene.restart(ALICE);
+    assertDone(run("old", mark(PRICE + 7)), made);
+    contract = first;
+    assertDone(run("old", mark(PRICE + 1)), number);
+  }
+
+  @Test
+  @ExpectedToFail("file-4: the record that 0.5.0 filed does not say which contract it was for")
+  void norForOneOnAContractWithMany() {
+    Hash second = scene.openForward(3 * LEASE);
+    filedByAnEarlierRelease("old");
+    contract = second;
+    fillTheContractsRecord();
+    long before = scene.view(ALICE, contract).version().number();
+    if (run("old", mark(PRICE + 7)) instanceof Reply.Done done) {
+      assertThat(done.number()).isGreaterThan(before);
+    }
+  }
+
+  /** Makes a mark, and leaves of it only a record with no digest. Returns its version's number. */
+  private long filedByAnEarlierRelease(String id) {
+    long number = ((Reply.Done) run(id, mark(PRICE + 1))).number();
+    fillTheContractsRecord();
+    world.run(1);
+    world.host(ALICE).kill();
+    byte[] key = Records.key(ALICE, Records.Kind.REQUEST, Requests.idOf(ALICE, id));
+    byte[] filed =
+        Records.begin(null).i64(0).count(world.height()).u8(3).count(number).flag(false).toBytes();
+    world.host(ALICE).keepers.disk.apply(List.of(new Write(key, filed)));
+    world.host(ALICE).start();
+    return number;
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
@@ -80,6 +81,21 @@ class TokenUsesTest {
     Clients.Request request = scene.clients.ask(ALICE, limited);
     assertThat(world.runUntil(4 * LEASE, () -> request.outcome instanceof Reply.Failed)).isTrue();
     scene.restart(ALICE);
+    assertThat(used("desk", world.height())).isBetween(1L, STAKE / 100);
+  }
+
+  @Test
+  void soDoesOneThatIsWithdrawnBeforeItsLeaseHasArmed() {
+    Hash contract = scene.open(8 * LEASE);
+    var reroute = new Command.Reroute(contract, Route.via(PATH));
+    Command limited = new Command.Limited(reroute, new TokenLimit("desk", STAKE, _ -> STAKE));
+    world.wires.gates.add(letter -> !(letter.message() instanceof LeaseMessage.Offer));
+    Clients.Request request = scene.clients.ask(ALICE, limited);
+    assertThat(world.runUntil(LEASE, () -> scene.view(ALICE, contract).leases().size() == 2))
+        .isTrue();
+    long ask = scene.view(ALICE, contract).asks().getFirst().step().id();
+    scene.done(scene.clients.ask(ALICE, new Command.WithdrawAsk(contract, ask)));
+    assertThat(scene.ended(request).outcome).isInstanceOf(Reply.Failed.class);
     assertThat(used("desk", world.height())).isBetween(1L, STAKE / 100);
   }
 

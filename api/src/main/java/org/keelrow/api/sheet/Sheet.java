@@ -137,16 +137,24 @@ public final class Sheet {
 
   /**
    * The place of the first of the top lines that names most of the columns. A title may mention
-   * them, so a name counts only as a whole cell, by any separator.
+   * them, so a name counts only as a whole cell, by any separator. It may even list them all, so a
+   * later line that names as many is preferred if nothing between the two could be a row.
    */
   private static int headerAmong(Stream<String> lines, List<String> required) {
+    List<String> top = lines.limit(MOST_TITLE_LINES).toList();
+    List<List<String>> names = top.stream().map(Sheet::namesIn).toList();
     List<Long> named =
-        lines
-            .limit(MOST_TITLE_LINES)
-            .map(Sheet::namesIn)
-            .map(names -> required.stream().filter(names::contains).count())
-            .toList();
-    return named.indexOf(Collections.max(named));
+        names.stream().map(line -> required.stream().filter(line::contains).count()).toList();
+    long most = Collections.max(named);
+    int header = named.indexOf(most);
+    for (int next = header + 1; next < top.size(); next++) {
+      if (named.get(next) == most && (next == header + 1 || !top.get(next).equals(top.get(header)))) {
+        header = next;
+      } else if (names.get(next).stream().filter(name -> !name.isEmpty()).count() > 1) {
+        break;
+      }
+    }
+    return header;
   }
 
   private static List<String> namesIn(String line) {

@@ -28,11 +28,28 @@ class SheetTest {
         "Contract prices\ncontract,price\nT1,5\n",
         "Contract prices, March\nContract;Price\nT1;5\n",
         "Contract price,,\n\"contract\"\t\"price\"\nT1\t5\n",
-        "contract;price\nT1;5\ncontract;price\n"
+        "contract;price\nT1;5\ncontract;price\n",
+        "Contract, price, as of March\ncontract,price\nT1,5\n",
+        "Contract, price\ncontract,price\nT1,5\n",
+        "Contract, price\nContract;Price\nT1;5\n",
+        "Marks, contract, price\nDesk: dry\n\ncontract\tprice\nT1\t5\n",
+        "\"Contract, price\",\nDesk: dry,\ncontract,price\nT1,5\n",
+        "\"Contract, price\";\nDesk: dry;\ncontract;price\nT1;5\n"
       })
   void aTitleThatMentionsTheColumnsIsNotTheHeader(String text) {
     List<Row> rows = Sheet.read(text.getBytes(UTF_8), List.of("contract", "price"), List.of());
     assertThat(rows.getFirst().cents("price", 1)).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "contract,price\nT1,\ncontract,price\nT2,5\n",
+        "contract,price\nT1,1,250\nprice,contract\n5,T2\n"
+      })
+  void aBadRowAboveASecondHeaderIsNotSkipped(String text) {
+    List<Row> rows = Sheet.read(text.getBytes(UTF_8), List.of("contract", "price"), List.of());
+    assertThat(rows.getFirst().optional("contract")).isEqualTo("T1");
   }
 
   @ParameterizedTest

@@ -18,6 +18,9 @@ import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Contract.Phase;
 import org.keelrow.api.v1.ContractQuery;
+import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.Result.Outcome;
+import org.keelrow.api.v1.Terms;
 
 /** A row opens only as its owner last left it, whichever node is away. */
 class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
@@ -277,6 +280,85 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     await("the open", () -> state(other, id) == State.OPENED);
   }
 
+  /** A pass may approve the offer first, and then nothing was rejected. */
+  @Test
+  void aRejectionJustAfterTheRowsEntryHoldsUntilTheRowIsRenewed() throws Exception {
+    for (String id : List.of("QUICK-1", "QUICK-2", "QUICK-3")) {
+      enter("alice", id, "buy", 2000, 0);
+      await("the offer", () -> contracts("bob", id, Phase.INVITED).size() == 1);
+      Contract offer = contracts("bob", id, Phase.INVITED).getFirst();
+      String no = "decide { contract: '%s' ask: %s }";
+      Request rejection = request("bob", no.formatted(offer.getId(), offer.getAsks(0).getId()));
+      enter("bob", id, "sell", 2000, 0);
+      if (calls("bob").execute(rejection).getOutcome() == Outcome.DONE) {
+        await("the row", () -> List.of(State.RETRYING, State.OPENED).contains(state("bob", id)));
+        assertNotOfferedAgain(id);
+        assertThat(row("bob", id).getDetail()).contains("rejected by hand");
+        enter("bob", id, "sell", 2000, 3_600_000);
+      }
+      await("the open", () -> state("bob", id) == State.OPENED);
+    }
+  }
+
+  @Test
+  void anOfferMadeByHandAndWithdrawnJustAfterItsRowsEntryCancelsTheRow() throws Exception {
+    Terms terms = rejectedTerms("MODEL");
+    for (String id : List.of("OWN-1", "OWN-2", "OWN-3")) {
+      Contract offer = offerByHand(id, terms);
+      enter("alice", id, "buy", 2000, 0);
+      withdraw("alice", offer);
+      await(
+          "the row's end or another offer",
+          () -> hasEnded("alice", id) || !contracts("alice", id, Phase.OPENING).isEmpty());
+      assertThat(state("alice", id)).isEqualTo(State.CANCELLED);
+    }
+  }
+
+  @Test
+  void oneThatWasWithdrawnBeforeTheEntryDoesNot() throws Exception {
+    Terms terms = rejectedTerms("PATTERN");
+    for (String id : List.of("FORMER-1", "FORMER-2", "FORMER-3")) {
+      withdraw("alice", offerByHand(id, terms));
+      enter("alice", id, "buy", 2000, 0);
+      enter("bob", id, "sell", 2000, 0);
+      await("the row's end", () -> hasEnded("alice", id));
+      assertThat(state("alice", id)).isEqualTo(State.OPENED);
+    }
+  }
+
+  @Test
+  void itsTermsStayStoppedThoughTheRowIsAmendedAtOnce() throws Exception {
+    for (String id : List.of("RASH-1", "RASH-2", "RASH-3")) {
+      withdraw("alice", offerByHand(id, rejectedTerms(id)));
+      enter("alice", id, "buy", 1900, 0);
+      cancel("alice", id);
+      enter("alice", id, "buy", 2000, 0);
+      assertThat(state("alice", id)).isEqualTo(State.CANCELLED);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alice,buy,bob,sell,call", "bob,sell,alice,buy,file", "alice,sell,bob,sell,call"})
+  void aRowNoLongerDiffersOnceTheOtherSidesWasAmendedAndHasEnded(
+      String desk, String side, String other, String othersSide, String how) throws Exception {
+    String id = "GONE-" + side + how;
+    enter(desk, id, side, 2000, 0);
+    enter(other, id, othersSide, 2100, 0);
+    await("both rows", () -> state(desk, id) == State.DIFFERS && state(other, id) == State.DIFFERS);
+    enter(desk, id, side, 2050, 0);
+    switch (how) {
+      case "call" -> cancel(desk, id);
+      default -> upload(desk, id);
+    }
+    await("the other row", () -> state(other, id) == State.WAITING);
+  }
+
+  /** Leaves a purchase whose offer was rejected, and gives that offer's terms. */
+  private static Terms rejectedTerms(String id) throws Exception {
+    reject(id);
+    return contracts("alice", id, Phase.FAILED).getFirst().getTerms();
+  }
+
   private static boolean hasEnded(String desk, String id) {
     return List.of(State.CANCELLED, State.OPENED).contains(state(desk, id));
   }
@@ -304,10 +386,14 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   private static Contract offerByHand(String id) throws Exception {
-    String open =
-        "open { peer: 'bob' reference: '%s' confirm: true %s }"
-            .formatted(id, FORWARD.formatted("TC"));
-    calls("alice").execute(request("alice", open).toBuilder().setWaitMs(1).build());
+    String open = "open { %s }".formatted(FORWARD.formatted("TC"));
+    return offerByHand(id, request("alice", open).getOpen().getTerms());
+  }
+
+  private static Contract offerByHand(String id, Terms terms) throws Exception {
+    Request.Builder open = request("alice", "wait_ms: 1").toBuilder();
+    open.getOpenBuilder().setPeer("bob").setReference(id).setConfirm(true).setTerms(terms);
+    calls("alice").execute(open.build());
     await("the offer", () -> contracts("bob", id, Phase.INVITED).size() == 1);
     return contracts("bob", id, Phase.INVITED).getFirst();
   }

@@ -16,6 +16,21 @@ import org.keelrow.api.v1.Result;
 /** How a request ends, and what its repeat hears. */
 class RequestsOnNetworkTest extends ApiOnNetworkTestBase {
   @Test
+  void aNewMarkThatNamesNoPartyIsNotTakenForAnotherPartysForgottenOne() throws Exception {
+    String open = "open { peer: 'far' confirm: true %s }";
+    String id = done("alice", open, FORWARD.formatted("UNNAMED")).getId();
+    String mark = "update { contract: '%s' operation { mark: 1500000 } }".formatted(id);
+    for (int i = 0; i < 12; i++) {
+      done("far", mark);
+    }
+    Request.Builder unnamed = request("", mark).toBuilder();
+    assertThat(calls("far").execute(unnamed.setAgeMs(0).build()).getOutcome())
+        .isEqualTo(Result.Outcome.FAILED);
+    assertThat(calls("far").execute(unnamed.setAgeMs(3_600_000).build()).getOutcome())
+        .isEqualTo(Result.Outcome.PENDING);
+  }
+
+  @Test
   void anOpenWaitsForApprovalUnderItsId() throws Exception {
     done("bob", "set_policy { trust_anyone: false }");
     Request open = request("alice", "open { peer: 'bob' " + FORWARD.formatted("ASK") + "}");

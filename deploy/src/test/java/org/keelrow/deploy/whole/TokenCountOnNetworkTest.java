@@ -29,6 +29,7 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
   private static final String OPEN = "open { peer: 'bob' confirm: true reference: '%s' %s }";
   private static final String UNWIND =
       "update { contract: '%s' operation { unwind { lots: %d price: %d } } }";
+  private static final String REROUTE = "reroute { contract: '%s' route { via: 'near' via: 'far' } }";
 
   private AccessToken token;
 
@@ -125,6 +126,32 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
     for (String command : List.of("freeze { contract: '%s' }", "hand_off { id: '%s' }")) {
       assertThat(run(request("alice", command.formatted(id))).getCode())
           .isEqualTo(ErrorCode.FORBIDDEN);
+    }
+  }
+
+  @Test
+  void aMoveCountsForItsSecondLeaseThoughItNamesNoPrice() throws Exception {
+    String id = opened("");
+    limit(1_00);
+    assertThat(run(request("alice", REROUTE.formatted(id))).getCode())
+        .isEqualTo(ErrorCode.FORBIDDEN);
+    String topUp =
+        "update { contract: '%s' operation { collateral { buyer: 10000001 seller: 20000000 } } }";
+    assertThat(run(request("alice", topUp.formatted(id))).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    limit(10_00);
+    assertThat(run(request("alice", REROUTE.formatted(id))).getOutcome()).isEqualTo(Outcome.DONE);
+    // $300,000 at 16% a year for 24 minutes.
+    assertThat(atRisk()).isEqualTo(2_19);
+  }
+
+  @Test
+  void whatTakesAHandedOffContractBackToHubsCountsUntilMaturity() throws Exception {
+    String id = opened("");
+    done("alice", "hand_off { id: '%s' }", id);
+    // $300,000 at 16% a year for 500,000 blocks is $76.
+    limit(50_00);
+    for (String command : List.of(REROUTE.formatted(id), UNWIND.formatted(id, 1, 1_500_000))) {
+      assertThat(run(request("alice", command)).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
     }
   }
 

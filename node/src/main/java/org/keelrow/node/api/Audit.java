@@ -161,6 +161,11 @@ final class Audit implements AutoCloseable {
     add(caller, entry.setOutcome(Outcome.DONE));
   }
 
+  /** The same before it has happened, in case it is cut short. */
+  void begun(Caller caller, AuditEntry.Builder entry) {
+    add(caller, entry);
+  }
+
   /** Blocks. With no party, it gives everyone's entries. */
   AuditPage page(@Nullable String party, AuditQuery query) {
     if (query.getPageToken().isEmpty()) {

@@ -2,10 +2,12 @@ package org.keelrow.node.api;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,8 +15,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
@@ -106,27 +108,73 @@ final class Blotter {
   synchronized BlotterReceipt upload(
       BlotterUpload upload,
       Consumer<TradeImport> check,
-      BiConsumer<Map<Blob, Blob>, LongUnaryOperator> saver) {
+      BiConsumer<List<TradeNote>, LongUnaryOperator> saver) {
     if (!upload.getDryRun()) {
       awaitEarlierCommands();
     }
     TradeFile file = new TradeFile(account, names, upload);
-    TradeImport change = new TradeImport(file, matching(), this::saved, Set.of());
-    Set<String> running = runningAmong(change.cancellations());
-    if (!running.isEmpty()) {
-      change = new TradeImport(file, matching(), this::saved, running);
-    }
+    TradeImport change = read(file);
     if (change.mayBeSaved()) {
       check.accept(change);
       change.tradeIds().forEach(pace::forget);
       dueAt = 0;
-      takeBack(change.narrowed());
-      change.narrowed().forEach(this::tellFormerCounterparty);
-      for (List<TradeNote> part : Lists.partition(change.changes(), NOTES_PER_SAVE)) {
-        saver.accept(encoded(part), change.riskAtRate(part));
+      SaleNotices notices = noNotices();
+      takeBack(change.narrowed(), notices);
+      Map<String, TradeNote> former = Maps.uniqueIndex(change.narrowed().keySet(), TradeNote::id);
+      for (List<TradeNote> part : Lists.partition(amidOffers(change), NOTES_PER_SAVE)) {
+        // A whole file's notices at once would keep the party too busy to save its rows.
+        for (TradeNote next : part) {
+          tellFormerCounterparty(former.getOrDefault(next.id(), next), next, notices);
+        }
+        saver.accept(part, change.riskAtRate(part));
       }
     }
     return change.receipt();
+  }
+
+  /** Reads it again if a person has opened or withdrawn a row's trade since the last pass. */
+  private TradeImport read(TradeFile file) {
+    TradeMatching matching = matching();
+    TradeImport change = new TradeImport(file, matching, this::saved, Set.of());
+    if (change.touched().isEmpty()) {
+      return change;
+    }
+    var contracts = new RowContracts(host.views(account), change.touched(), _ -> {});
+    Set<String> running = new HashSet<>();
+    Map<TradeNote, TradeNote> withdrawn = new HashMap<>();
+    for (TradeNote note : change.touched()) {
+      if (contracts.isRunning(note)) {
+        running.add(note.id());
+      } else if (!note.isClosed()) {
+        contracts.of(note).stream()
+            .filter(offer -> matching.wasWithdrawnByHand(note, offer))
+            .forEach(offer -> withdrawn.put(note, matching.next(note, List.of(offer)).note()));
+      }
+    }
+    Function<String, @Nullable TradeNote> current =
+        id -> {
+          TradeNote note = saved(id);
+          return note == null ? null : withdrawn.getOrDefault(note, note);
+        };
+    return running.isEmpty() && withdrawn.isEmpty()
+        ? change
+        : new TradeImport(file, matching, current, running);
+  }
+
+  private List<TradeNote> amidOffers(TradeImport change) {
+    List<TradeNote> started = change.changes().stream().filter(change::starts).toList();
+    if (started.isEmpty()) {
+      return change.changes();
+    }
+    var contracts = new RowContracts(host.views(account), started, _ -> {});
+    TradeMatching matching = matching();
+    return change.changes().stream()
+        .map(note -> change.starts(note) ? matching.amid(note, contracts.of(note)) : note)
+        .toList();
+  }
+
+  private SaleNotices noNotices() {
+    return new SaleNotices(account, host.network().params().lease());
   }
 
   /**
@@ -134,9 +182,9 @@ final class Blotter {
    *
    * @return whether a notice was sent
    */
-  private boolean tellFormerCounterparty(TradeNote known, TradeNote next) {
+  private boolean tellFormerCounterparty(TradeNote known, TradeNote next, SaleNotices notices) {
     boolean left = next.isClosed() || known.trade().peer() != next.trade().peer();
-    if (known.state() == State.DIFFERS && left) {
+    if (left && !known.isClosed() && notices.mayDifferThere(known)) {
       TradeMatching matching = matching();
       long height = matching.clock().height();
       var notice =
@@ -146,17 +194,6 @@ final class Blotter {
       return true;
     }
     return false;
-  }
-
-  private Set<String> runningAmong(List<TradeNote> notes) {
-    if (notes.isEmpty()) {
-      return Set.of();
-    }
-    var contracts = new RowContracts(host.views(account), notes, _ -> {});
-    return notes.stream()
-        .filter(contracts::isRunning)
-        .map(TradeNote::id)
-        .collect(Collectors.toSet());
   }
 
   /** The check runs once the call has had its wait, and may refuse it. */
@@ -171,14 +208,15 @@ final class Blotter {
     if (!note.isOpened()) {
       dueAt = 0;
       TradeNote cancelled = note.cancelled();
+      SaleNotices notices = noNotices();
       List<ContractView> left =
-          takeBack(Map.of(note, cancelled)).stream()
+          takeBack(Map.of(note, cancelled), notices).stream()
               .map(contract -> host.views(account).contract(contract))
               .filter(Objects::nonNull)
               .toList();
       cancelled = matching().next(cancelled, left).note();
       if (!cancelled.isOpened()) {
-        tellFormerCounterparty(note, cancelled);
+        tellFormerCounterparty(note, cancelled, notices);
         save(List.of(cancelled));
         return cancelled.show(names);
       }
@@ -190,13 +228,14 @@ final class Blotter {
    * Withdraws what the rows' changes no longer allow. This comes before the changes are saved,
    * since after a crash the party could sign before the next pass.
    *
+   * @param notices is shown the party's contracts
    * @return the contracts that the rows had
    */
-  private List<Hash> takeBack(Map<TradeNote, TradeNote> changes) {
+  private List<Hash> takeBack(Map<TradeNote, TradeNote> changes, SaleNotices notices) {
     if (changes.isEmpty()) {
       return List.of();
     }
-    var contracts = new RowContracts(host.views(account), List.copyOf(changes.keySet()), _ -> {});
+    var contracts = new RowContracts(host.views(account), changes.keySet(), notices::add);
     TradeMatching matching = matching();
     Map<String, Command> withdrawals = new HashMap<>();
     List<Hash> found = new ArrayList<>();
@@ -266,7 +305,7 @@ final class Blotter {
         return Long.MAX_VALUE;
       }
     }
-    SaleNotices notices = new SaleNotices(account, host.network().params().lease());
+    SaleNotices notices = noNotices();
     RowContracts contracts =
         new RowContracts(host.views(account), Iterables.concat(unfinished, closed), notices::add);
     restUntilNanos = System.nanoTime() + REST * (System.nanoTime() - began);
@@ -335,7 +374,7 @@ final class Blotter {
           next = Math.min(next, at > height ? at : height + FIRST_PAUSE_BLOCKS);
         }
       }
-      if (tellFormerCounterparty(note, after)) {
+      if (tellFormerCounterparty(note, after, notices)) {
         commands++;
         next = Math.min(next, height + FIRST_PAUSE_BLOCKS);
       }
@@ -489,7 +528,7 @@ final class Blotter {
     new Notes(host, account).put(encoded(notes));
   }
 
-  private static Map<Blob, Blob> encoded(List<TradeNote> notes) {
+  static Map<Blob, Blob> encoded(List<TradeNote> notes) {
     Map<Blob, Blob> encoded = new HashMap<>();
     notes.forEach(note -> encoded.put(TradeNote.keyOf(note.id()), new Blob(note.encode())));
     return encoded;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +20,6 @@ import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.node.Host;
-import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -89,34 +89,42 @@ final class Blotters implements AutoCloseable {
   private void admit(Caller caller, int account, TradeImport change) {
     // The import may have waited for others, and this is its last moment to be refused.
     caller.requireValid();
-    long atRisk = 0;
     if (TradingLimits.applyTo(caller)) {
-      atRisk = count(caller, account, Map.of(), change.riskAtRate(change.changes()));
+      count(caller, account, List.of(), change.riskAtRate(change.changes()));
     }
-    String ids =
-        change.changes().stream().map(TradeNote::id).limit(IDS_AUDITED).collect(joining(" "));
-    String detail = change.changes().size() + " rows changed: " + ids;
-    audit.done(caller, entry(account, "import_blotter").setDetail(detail).setAtRisk(atRisk));
+    if (change.changes().isEmpty()) {
+      audit.done(caller, importEntry(account, List.of(), "changed"));
+    } else {
+      audit.begun(caller, importEntry(account, change.changes(), "to change"));
+    }
+  }
+
+  private AuditEntry.Builder importEntry(int account, List<TradeNote> rows, String what) {
+    String ids = rows.stream().map(TradeNote::id).limit(IDS_AUDITED).collect(joining(" "));
+    return entry(account, "import_blotter").setDetail(rows.size() + " rows " + what + ": " + ids);
   }
 
   /** Each part is saved with its own count, so an import that is cut short counts no more. */
-  private void save(Caller caller, int account, Map<Blob, Blob> rows, LongUnaryOperator risk) {
-    if (!TradingLimits.applyTo(caller)) {
-      new Notes(host, account).put(rows);
-      return;
-    }
+  private void save(Caller caller, int account, List<TradeNote> rows, LongUnaryOperator risk) {
+    long atRisk = 0;
     try {
-      count(caller, account, rows, risk);
+      if (TradingLimits.applyTo(caller)) {
+        atRisk = count(caller, account, rows, risk);
+      } else {
+        new Notes(host, account).put(Blotter.encoded(rows));
+      }
     } catch (Refused refused) {
       // Another deal may have taken the room since, and earlier parts stand.
       throw refused.code() == Refusal.FORBIDDEN
           ? Refusal.OVERLOADED.because(refused.detail())
           : refused;
     }
+    audit.done(caller, importEntry(account, rows, "changed").setAtRisk(atRisk));
   }
 
-  private long count(Caller caller, int account, Map<Blob, Blob> rows, LongUnaryOperator risk) {
-    var count = new Command.CountOpens(TradingLimits.of(host, caller), risk, rows);
+  private long count(Caller caller, int account, List<TradeNote> rows, LongUnaryOperator risk) {
+    var count =
+        new Command.CountOpens(TradingLimits.of(host, caller), risk, Blotter.encoded(rows));
     return new Notes(host, account).save("blotter-import/" + UUID.randomUUID(), count).number();
   }
 

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.Request;
 import org.keelrow.node.Host;
-import org.keelrow.protocol.command.MarkTrace;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
@@ -63,6 +62,10 @@ final class OtherParties {
         || (MarkAges.mayBeMark(request)
             && request.hasAgeMs()
             && ContractNames.isId(contract)
-            && views.traceOf(id, Hash.parse(contract)) != MarkTrace.NONE);
+            && switch (views.traceOf(id, Hash.parse(contract))) {
+              case FOUND -> true;
+              case MAYBE_DROPPED -> MarkAges.mayBeForgotten(request, views);
+              case NONE -> false;
+            });
   }
 }

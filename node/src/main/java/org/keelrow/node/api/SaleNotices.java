@@ -3,9 +3,11 @@ package org.keelrow.node.api;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -37,9 +39,6 @@ final class SaleNotices {
       Pattern.compile(
           "notice at (\\d{1,18}) of the (sale|moved trade|ended trade) (.*)", Pattern.DOTALL);
 
-  /** How the party words an offer that its owner, or its blotter, said no to. */
-  private static final String REJECTED_HERE = "rejected by this end";
-
   private record Key(int peer, String tradeId) {
     Key {
       tradeId = Labels.key(tradeId);
@@ -54,6 +53,9 @@ final class SaleNotices {
 
   /** When this node last heard that the counterparty has moved or ended its row. */
   private final Map<Key, Long> moved = new HashMap<>();
+
+  /** The trades of which an offer was rejected, perhaps for a difference. */
+  private final Set<Key> disagreed = new HashSet<>();
 
   private final List<Notice> onTheWay = new ArrayList<>();
 
@@ -88,8 +90,12 @@ final class SaleNotices {
         true);
   }
 
-  /** Takes note of any of the party's contracts that is a notice. */
+  /** Takes note of any of the party's contracts that is a notice, or may call for one. */
   void add(ContractView contract) {
+    int peer = contract.terms().account(contract.side().other());
+    if (TradeMatching.mayHaveDiffered(contract)) {
+      disagreed.add(new Key(peer, contract.reference()));
+    }
     Matcher reference = REFERENCE.matcher(contract.reference());
     StripTerms terms =
         reference.matches() && !contract.isOpened()
@@ -98,7 +104,6 @@ final class SaleNotices {
     if (terms == null) {
       return;
     }
-    int peer = contract.terms().account(contract.side().other());
     var notice =
         new Notice(
             Long.parseLong(reference.group(1)), contract, Trade.of(terms, contract.side(), peer));
@@ -149,6 +154,13 @@ final class SaleNotices {
             <= movedAt(note);
   }
 
+  /** An amended row no longer differs, though its counterparty may not have heard the new terms. */
+  boolean mayDifferThere(TradeNote note) {
+    return note.state() == State.DIFFERS
+        || disagreed.contains(new Key(note.trade().peer(), note.id()))
+        || (!note.trade().buying() && !latest(note).isZero());
+  }
+
   private long movedAt(TradeNote note) {
     return moved.getOrDefault(new Key(note.trade().peer(), note.id()), -1L);
   }
@@ -185,12 +197,8 @@ final class SaleNotices {
    * Whether this end said no to the last offer while the row stood. A notice would bring it back.
    */
   private static boolean hasRejected(TradeNote note, List<ContractView> contracts) {
-    return contracts.stream()
-        .filter(contract -> contract.side() == Side.SECOND)
-        .max(Comparator.comparingLong(ContractView::progressedAt))
-        .filter(
-            last -> last.reason().equals(REJECTED_HERE) && last.progressedAt() > note.pricedAt())
-        .isPresent();
+    return TradeMatching.wasRejectedHere(note)
+        || TradeMatching.rejectedOffer(note, contracts).isPresent();
   }
 
   /** For this party's notices that have arrived. */

@@ -24,7 +24,7 @@ final class TradeImport {
   private final Function<String, @Nullable TradeNote> saved;
   private final Set<String> running;
   private final long lifetimeMs;
-  private final List<TradeNote> cancellations = new ArrayList<>();
+  private final List<TradeNote> touched = new ArrayList<>();
   private final List<String> tradeIds = new ArrayList<>();
   private final Map<TradeNote, TradeNote> narrowed = new HashMap<>();
   private final List<TradeNote> changes = new ArrayList<>();
@@ -80,9 +80,14 @@ final class TradeImport {
     return narrowed;
   }
 
-  /** The rows that the file cancels, also those that were cancelled already. */
-  List<TradeNote> cancellations() {
-    return cancellations;
+  /** The rows that the file cancels, amends or renews, as they were if they were known. */
+  List<TradeNote> touched() {
+    return touched;
+  }
+
+  /** Whether one of the changes is a row that is new, has new terms or is renewed. */
+  boolean starts(TradeNote change) {
+    return commitments.containsKey(change.id());
   }
 
   Iterable<String> tradeIds() {
@@ -99,7 +104,7 @@ final class TradeImport {
     TradeNote next = merge(row, known, entered);
     tradeIds.add(next.id());
     if (entered.state() == State.CANCELLED) {
-      cancellations.add(next);
+      touched.add(known == null ? next : known);
       // An offer may have been made by hand, whatever the row says.
       narrowed.put(known == null ? next : known, next);
     } else if (known != null && narrows(known, next)) {
@@ -107,6 +112,9 @@ final class TradeImport {
     }
     if (commits(known, next)) {
       commitments.put(next.id(), next.trade());
+      if (known != null) {
+        touched.add(known);
+      }
     }
     if (next.equals(known)) {
       receipt.setUnchanged(receipt.getUnchanged() + 1);
@@ -157,8 +165,9 @@ final class TradeImport {
     if (known != null && isUnchanged(known, entered.trade())) {
       // Nor does a daily file prolong a row, unless the import says for how long.
       boolean renews = lifetimeMs > 0 && !known.isOpened() && known.state() != State.CANCELLED;
+      boolean stopped = known.state() == State.EXPIRED || TradeMatching.wasRejectedHere(known);
       TradeNote same =
-          renews && known.state() == State.EXPIRED && !matching.isOver(known.trade())
+          renews && stopped && !matching.isOver(known.trade())
               ? entered
               : entered.with(known.state(), known.contract(), known.detail());
       TradeNote kept = same.standingAs(known).on(known.trade());

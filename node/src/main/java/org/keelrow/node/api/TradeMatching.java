@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
@@ -43,6 +45,13 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
       ContractView.WITHDRAWN + ", since its blotter's row has changed or ended";
 
   private static final String FAILED = "the last try failed: ";
+
+  /** How the party words an offer that its owner, or its blotter, said no to. */
+  private static final String REJECTED_HERE = "rejected by this end";
+
+  private static final String REJECTED_BY_HAND =
+      "its offer was rejected by hand; to ask for it again, import it with a lifetime"
+          + " (--expires-in)";
 
   /** For an offer that left no contract. */
   static final String REFUSED_HERE = FAILED + "this node did not send it";
@@ -117,6 +126,46 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
     return note.contract().isZero()
         && (note.state() == State.DIFFERS
             || note.detail().startsWith(FAILED + ContractView.REJECTED));
+  }
+
+  /** Whether a person said no to this sale's own trade, and has not renewed the row since. */
+  static boolean wasRejectedHere(TradeNote note) {
+    return note.detail().equals(REJECTED_BY_HAND);
+  }
+
+  /** The counterparty's last offer, if it came while the row stood and this end said no to it. */
+  static Optional<ContractView> rejectedOffer(TradeNote note, List<ContractView> contracts) {
+    return contracts.stream()
+        .filter(contract -> contract.side() == Side.SECOND)
+        .max(Comparator.comparingLong(ContractView::progressedAt))
+        .filter(last -> last.reason().equals(REJECTED_HERE) && isOfItsTime(note, last));
+  }
+
+  /** Whether either end said no to this offer, and may have found that the rows differ. */
+  static boolean mayHaveDiffered(ContractView offer) {
+    return offer.reason().equals(REJECTED_HERE) || offer.reason().contains(DIFFERS);
+  }
+
+  /**
+   * A row as an import saves it. A failed offer does not say when it was withdrawn or rejected. So
+   * the row names one that still stands, and counts from after any that this end has stopped.
+   */
+  TradeNote amid(TradeNote note, List<ContractView> contracts) {
+    long from = note.pricedAt();
+    Hash standing = note.contract();
+    for (ContractView offer : contracts) {
+      if (offer.reason().equals(REJECTED_HERE)
+          ? !note.trade().buying()
+          : wasWithdrawnByHand(note, offer)) {
+        from = Math.max(from, offer.progressedAt() + 1);
+      } else if ((offer.phase() == Phase.OPENING
+              || (offer.phase() == Phase.INVITED && standing.isZero()))
+          && differences(note.trade(), offer).isEmpty()) {
+        standing = offer.address();
+      }
+    }
+    return note.with(note.state(), standing, note.detail())
+        .standing(from, Math.max(note.until(), from + 1));
   }
 
   /** Whether nothing more can come of a row. One that expired by a wrong clock is not finished. */
@@ -210,8 +259,12 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   /** The row may not have named the contract yet, if that was offered or approved by hand. */
   boolean wasWithdrawnByHand(TradeNote note, ContractView contract) {
     return contract.reason().equals(ContractView.WITHDRAWN)
-        && (contract.address().equals(note.contract()) || contract.progressedAt() > note.pricedAt())
+        && isOfItsTime(note, contract)
         && differences(note.trade(), contract).isEmpty();
+  }
+
+  private static boolean isOfItsTime(TradeNote note, ContractView offer) {
+    return offer.address().equals(note.contract()) || offer.progressedAt() >= note.pricedAt();
   }
 
   /** The party enforces only the ask's own expiry, and does so before it signs. */
@@ -233,6 +286,16 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
 
   /** The row when it has no contract under way, with the reason if one has just failed. */
   private TradeNote idle(TradeNote note, List<ContractView> contracts) {
+    ContractView rejected =
+        note.trade().buying() ? null : rejectedOffer(note, contracts).orElse(null);
+    if (rejected != null) {
+      List<String> differences = differences(note.trade(), rejected);
+      if (differences.isEmpty()) {
+        return note.with(State.RETRYING, Hash.ZERO, REJECTED_BY_HAND);
+      } else if (!hasNews(note) && note.contract().isZero()) {
+        return differs(note, Hash.ZERO, String.join("; ", differences));
+      }
+    }
     for (ContractView last : contracts) {
       if (last.address().equals(note.contract()) && differences(note.trade(), last).isEmpty()) {
         if (last.reason().equals(TAKEN_BACK)) {

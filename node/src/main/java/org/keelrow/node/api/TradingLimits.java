@@ -94,7 +94,10 @@ record TradingLimits(long blockMs, boolean anyPrice) {
     Step step = deal.step();
     Blob params = deal.terms().params();
     long life = deal.rules().latestMaturity(params) - deal.height();
-    long dearer = interest(deal.principal(), deal.risePpm(), life, blockMs);
+    long dearer =
+        LongMath.saturatedAdd(
+            interest(deal.principal(), deal.risePpm(), life, blockMs),
+            interest(deal.principal(), deal.ratePpm(), deal.spareBlocks(), blockMs));
     boolean opens = deal.version().lease().isZero();
     if (step == null || (step.isPathOnly() && !opens)) {
       return dearer;

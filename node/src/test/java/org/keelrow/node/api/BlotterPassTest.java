@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.node.api.ScriptedHost.ALICE;
 import static org.keelrow.node.api.ScriptedHost.BOB;
 
+import com.google.protobuf.ByteString;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -20,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
+import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.node.Host;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
@@ -67,6 +71,38 @@ class BlotterPassTest {
     assertThat(offered).hasSize(5000);
     pass();
     assertThat(offered.size()).isEqualTo(5500);
+  }
+
+  @Test
+  void anImportSendsNoMoreNoticesThanItIsAboutToSaveRows() {
+    StringBuilder csv =
+        new StringBuilder(
+            "status,trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,"
+                + "their_collateral\n");
+    for (int i = 0; i < 4500; i++) {
+      save("T" + i, 1, State.DIFFERS);
+      csv.append("cancelled,T%d,bob,buy,C5,2099-03,5,day,1,0.30,0.40\n".formatted(i));
+    }
+    var upload =
+        BlotterUpload.newBuilder()
+            .setPublisher("carol")
+            .setCsv(ByteString.copyFromUtf8(csv.toString()));
+    List<Integer> sentBySave = new ArrayList<>();
+    blotter.upload(upload.build(), _ -> {}, (_, _) -> sentBySave.add(offers));
+    assertThat(sentBySave).containsExactly(2000, 4000, 4500);
+  }
+
+  @Test
+  @ExpectedToFail("front-4: a row that has ended does not remember that it owes a notice")
+  void aLastNoticeThatCameToNothingIsSentAgain() throws Exception {
+    save("T1", 1, State.DIFFERS);
+    blotter.cancel("T1", () -> {});
+    for (int tries = 0; tries < 100 && offers < 2; tries++) {
+      scripted.height += 10;
+      blotter.matchIfDue();
+      Thread.sleep(10);
+    }
+    assertThat(offers).isGreaterThan(1);
   }
 
   @Test

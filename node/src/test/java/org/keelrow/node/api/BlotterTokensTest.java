@@ -10,9 +10,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.keelrow.api.v1.AccessToken;
+import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.BlotterRowId;
 import org.keelrow.api.v1.BlotterUpload;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.api.v1.TokenId;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -48,6 +50,10 @@ class BlotterTokensTest extends ScriptedApiTestBase {
     assertThatThrownBy(() -> trader.importBlotter(upload.build()))
         .hasMessageContaining("another deal took the rest; it may have taken effect");
     assertThat(counted).hasValue(2000 * 10_00);
+    assertThat(operator.calls().listAudit(AuditQuery.getDefaultInstance()).getEntriesList())
+        .filteredOn(entry -> entry.getAction().equals("import_blotter"))
+        .map(entry -> entry.getOutcomeValue() + " " + entry.getDetail().replaceAll(":.*", ""))
+        .containsExactly("0 2500 rows to change", Outcome.DONE_VALUE + " 2000 rows changed");
   }
 
   @Test

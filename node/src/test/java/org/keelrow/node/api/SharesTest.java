@@ -59,7 +59,11 @@ class SharesTest extends ScriptedApiTestBase {
       for (int i = 0; i < 141; i++) {
         watchers.watchEvents(all, new NeverReads(ends));
       }
-      awaitCode(ErrorCode.OVERLOADED, greedy);
+      // Each that is refused frees a little, so the last of them may leave some room.
+      while (statusFor(greedy) != 429) {
+        watchers.watchEvents(all, new NeverReads(ends));
+        Thread.sleep(50);
+      }
       assertThat(client(token("alice", Role.READ_ONLY).getSecret()).calls().listEvents(all))
           .extracting(EventPage::getEventsCount)
           .isEqualTo(1000);
@@ -171,9 +175,13 @@ class SharesTest extends ScriptedApiTestBase {
 
   private void awaitCode(ErrorCode code, String token) throws Exception {
     int status = code == ErrorCode.NO_ERROR ? 200 : 429;
-    while (http("/keelrow.v1.Keelrow/GetNode", token, "{}").statusCode() != status) {
+    while (statusFor(token) != status) {
       Thread.sleep(50);
     }
+  }
+
+  private int statusFor(String token) throws Exception {
+    return http("/keelrow.v1.Keelrow/GetNode", token, "{}").statusCode();
   }
 
   private static Event event(long number) {

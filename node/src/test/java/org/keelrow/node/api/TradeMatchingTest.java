@@ -7,6 +7,8 @@ import java.time.Instant;
 import java.time.YearMonth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.protocol.chain.Params;
@@ -222,27 +224,7 @@ class TradeMatchingTest {
 
   @Test
   void aSaleDoesNotCallBackAnOfferThatWasRejectedWhileItStood() {
-    ContractView offer = invitation(agreed);
-    List<ContractView> rejected =
-        List.of(
-            new ContractView(
-                offer.address(),
-                offer.terms(),
-                Side.SECOND,
-                "T1",
-                Phase.FAILED,
-                offer.version(),
-                null,
-                Amounts.NONE,
-                List.of(),
-                List.of(),
-                false,
-                null,
-                0,
-                "rejected by this end",
-                40,
-                null,
-                false));
+    List<ContractView> rejected = failed(invitation(agreed), "rejected by this end", 40);
     TradeNote earlier = matching.next(sell.standing(30, 900_000), rejected).note();
     TradeNote later = matching.next(sell.standing(45, 900_000), rejected).note();
     SaleNotices notices = new SaleNotices(SELLER, 86_400);
@@ -250,6 +232,62 @@ class TradeMatchingTest {
     assertThat(notices.isOwed(later, rejected, 50)).isTrue();
     // The lower account would otherwise speak first once the offer is old.
     assertThat(new SaleNotices(-1, 86_400).isOwed(earlier, rejected, 100_000)).isFalse();
+  }
+
+  @Test
+  void aSaleSaysThatItsOfferWasRejectedByHand() {
+    TradeNote row = sell.standing(30, 900_000);
+    TradeNote after =
+        matching.next(row, failed(invitation(agreed), "rejected by this end", 40)).note();
+    assertThat(after.state()).isEqualTo(State.RETRYING);
+    assertThat(after.detail()).contains("rejected by hand");
+    ContractView dearer = invitation(usual(row(true, 101).trade(), cutOff));
+    assertThat(matching.next(row, failed(dearer, "rejected by this end", 40)).note().state())
+        .isEqualTo(State.DIFFERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40,standing,true", "50,standing,true", "50,none,true", "40,ended,false", "50,ended,false"})
+  void aPersonStopsARowOnlyAfterItsImport(long offeredAt, String atImport, boolean stopped) {
+    for (TradeNote row : List.of(buy, sell)) {
+      boolean buying = row.trade().buying();
+      ContractView offer =
+          buying ? contract(Side.FIRST, Phase.OPENING, agreed) : invitation(agreed);
+      List<ContractView> ended =
+          failed(offer, buying ? ContractView.WITHDRAWN : "rejected by this end", offeredAt);
+      List<ContractView> then =
+          switch (atImport) {
+            case "standing" -> List.of(offer);
+            case "ended" -> ended;
+            default -> List.of();
+          };
+      TradeMatching.Move move = matching.next(matching.amid(matching.start(row, 0), then), ended);
+      TradeNote later = matching.next(move.note(), ended).note();
+      assertThat(buying ? move.offer() : new SaleNotices(SELLER, 86_400).isOwed(later, ended, 60))
+          .isEqualTo(!stopped);
+    }
+  }
+
+  private static List<ContractView> failed(ContractView offer, String reason, long offeredAt) {
+    return List.of(
+        new ContractView(
+            offer.address(),
+            offer.terms(),
+            offer.side(),
+            "T1",
+            Phase.FAILED,
+            offer.version(),
+            null,
+            Amounts.NONE,
+            List.of(),
+            List.of(),
+            false,
+            null,
+            0,
+            reason,
+            offeredAt,
+            null,
+            false));
   }
 
   private void assertRejected(ContractView offer, String difference) {

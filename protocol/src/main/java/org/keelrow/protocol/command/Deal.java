@@ -13,7 +13,8 @@ import org.keelrow.protocol.rules.Fixings;
  * @param side the party's end
  * @param step null if only the hubs' price changes
  * @param ratePpm the most that the hubs may charge afterwards, or 0 if the other end pays them
- * @param risePpm how much of that is newly accepted
+ * @param risePpm how much of that is newly accepted, or is to be paid again after a hand-off
+ * @param spareBlocks how long a second lease may earn interest beside the contract's own
  * @param principal the most that the hubs may come to lend without this deal
  */
 public record Deal(
@@ -24,6 +25,7 @@ public record Deal(
     @Nullable Step step,
     long ratePpm,
     long risePpm,
+    long spareBlocks,
     long principal,
     long height,
     Fixings fixings) {}

@@ -57,12 +57,17 @@ final class ContractRepeats {
       return known;
     }
     long digest = Requests.digestOf(mark);
+    StepId id = StepId.of(step);
+    RecentSteps.Done recent = contract.recent.get(id);
+    if (known.command == RequestState.SOME_MARK
+        && (recent == null ? !contract.recent.hasOverflowed() : recent.mark() == digest)) {
+      // An earlier release filed it with no digest, and for another contract than this.
+      return null;
+    }
     RequestState own = c.requests.findMark(step.id(), digest);
     if (own == null) {
       own = c.requests.findMark(step.id(), Requests.someMarkOn(contract.address));
     }
-    StepId id = StepId.of(step);
-    RecentSteps.Done recent = contract.recent.get(id);
     if (own != null
         || (recent != null && (recent.mark() == digest || isDisplaced(c, contract, recent)))
         || step.equals(contract.inFlight.queue.getOrDefault(id, contract.overtaken(id)))) {
@@ -76,7 +81,7 @@ final class ContractRepeats {
   /**
    * Whether this is an earlier release's mark, which has no digest, and its id's record is not
    * known to be its own. The first step is the open, and any other that is no mark has a record
-   * that names the contract. Once a contract files its marks, their records have their numbers.
+   * with its version. Once a contract files its marks, their records have their numbers.
    */
   private static boolean isDisplaced(
       ContractContext c, ContractState contract, RecentSteps.Done recent) {
@@ -91,7 +96,7 @@ final class ContractRepeats {
     }
     Reply.Done done = known.done();
     return done == null
-        || !(done.subject().equals(contract.address)
+        || !((done.version() != null && done.subject().equals(contract.address))
             || (contract.recent.hasOverflowed() && done.number() == recent.number()));
   }
 

@@ -6,7 +6,10 @@ import org.keelrow.protocol.command.Deal;
 import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.command.TokenLimit;
+import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.party.seam.LeaseFacts;
+import org.keelrow.protocol.rules.ContractRules;
 import org.keelrow.protocol.rules.Refused;
 
 /**
@@ -29,9 +32,21 @@ record TokenDeals(ContractContext c, long request, @Nullable TokenLimit limit) {
     }
   }
 
+  /** A lease that is under way may arm and earn interest, however its request ends. */
+  static void onLeaseBegun(ContractContext c, long request, long lent, long ratePpm) {
+    c.requests.uses.sink(
+        request, Interest.cents(lent, ratePpm, spareBlocks(c), c.params.blockMs()));
+  }
+
+  /** All the waits for a lease that backs nothing. */
+  private static long spareBlocks(ContractContext c) {
+    return 2 * c.margins.stakeWait();
+  }
+
   private Deal describe(ContractState contract, @Nullable Step step, @Nullable Long namedPpm) {
     long ratePpm = 0;
     long risePpm = 0;
+    long spareBlocks = 0;
     long principal = contract.funding.stakes().total();
     if (contract.side == Side.FIRST) {
       long slackPpm = c.policy().trading().rateRisePpm();
@@ -40,6 +55,12 @@ record TokenDeals(ContractContext c, long request, @Nullable TokenLimit limit) {
       if (contract.isOpened()) {
         ratePpm = Math.max(ratePpm, HubPrices.limit(c, contract));
         risePpm = namedPpm == null ? 0 : namedPpm - (price == null ? 0 : price.acceptedPpm());
+        if (step != null && step.kind() == Step.Kind.MOVE) {
+          spareBlocks = spareBlocks(c);
+        }
+        if (step != null && returnsToHubs(contract, step)) {
+          risePpm = ratePpm;
+        }
       } else if (namedPpm == null) {
         ratePpm = c.policy().trading().dearestPathPpm();
       }
@@ -58,9 +79,23 @@ record TokenDeals(ContractContext c, long request, @Nullable TokenLimit limit) {
         step,
         ratePpm,
         Math.max(0, risePpm),
+        spareBlocks,
         principal,
         c.height(),
         c.directory.datedFixings(c.params.blockMs()));
+  }
+
+  /** Whether the step starts the interest again, which a hand-off has ended. */
+  private boolean returnsToHubs(ContractState contract, Step step) {
+    LeaseFacts backing = c.backing(contract);
+    return backing != null
+        && backing.isHandedOff()
+        && switch (step.kind()) {
+          case MOVE -> true;
+          case APPLY ->
+              c.rulesOf(contract).manner(step.operation()) == ContractRules.Manner.NEGOTIATED;
+          case SETTLE -> false;
+        };
   }
 
   /** 0 unless it is a move that is agreed to at this end, and that the rules still allow. */
