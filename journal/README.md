@@ -426,6 +426,10 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [mend-4](mend-4.md): A node that was restored in the middle of a change went on from a replaced identity.
 - [vault-1](vault-1.md): A keeper that served a node again forgot its own pledge.
 - [vault-2](vault-2.md): A keeper that a node came back to counted at once, on its old log.
+- [vault-3](vault-3.md): A node with a slow disk starts without saves that all three keepers lost (open).
+- [vault-4](vault-4.md): Files that were put back counted for a node that was off the list.
+- [vault-5](vault-5.md): A put-back was not noticed when only unlisted nodes had marks.
+- [roll-2](roll-2.md): A deal that fails after the upgrade goes on counting against its token (open).
 - [trace-1](trace-1.md): A lease that closed after its deadline showed too early an end for its interest.
 - [file-1](file-1.md): A title that listed the columns was taken for a file's header.
 - [file-2](file-2.md): A sale said that it was waiting after its offer had been rejected by hand.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
@@ -29,6 +30,7 @@ final class MapCache implements Cache {
   private final Path spareFile =
       Path.of(System.getProperty("java.io.tmpdir"), "copy-" + UUID.randomUUID());
   int fullCopies;
+  volatile CompletableFuture<Boolean> noteSynced = CompletableFuture.completedFuture(true);
   volatile boolean acceptsUnsealed;
   final AtomicInteger askedAboutUnsealed = new AtomicInteger();
   private boolean damaged;
@@ -121,6 +123,7 @@ final class MapCache implements Cache {
 
   @Override
   public void noteLastSave(byte[] mark) {
+    noteSynced.join();
     lastSave = mark;
   }
 

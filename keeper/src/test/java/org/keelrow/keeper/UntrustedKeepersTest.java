@@ -251,6 +251,26 @@ class UntrustedKeepersTest {
     assertThat(catchThrowable(() -> node(disk).close())).hasMessageContaining("data/last-save");
   }
 
+  @Test
+  @ExpectedToFail("vault-3: a save that all three keepers have is confirmed before it is noted")
+  void aNodeWithASlowDiskDoesNotStartWithoutASaveThatAllThreeKeepersLost() throws Exception {
+    MapCache crashed;
+    try (TestNode node = node(disk)) {
+      crashed = disk.copy();
+      disk.noteSynced =
+          new CompletableFuture<Boolean>().completeOnTimeout(true, 45, TimeUnit.SECONDS);
+      node.save(1);
+      Optional.ofNullable(disk.lastSave()).ifPresent(crashed::noteLastSave);
+      disk.noteSynced.complete(true);
+    }
+    keepers.stop(0, 1, 2);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      keepers.wipe(keeper);
+    }
+    keepers.start(0, 1, 2);
+    assertThat(catchThrowable(() -> node(crashed).close())).hasMessageContaining("data/last-save");
+  }
+
   /** The keepers then run on disks from before that save. Returns keeper 1's disk that has it. */
   private Path leaveTheLastSaveOnlyAtKeeperOne() throws Exception {
     List<Path> without;

@@ -148,7 +148,8 @@ public final class Sheet {
     long most = Collections.max(named);
     int header = named.indexOf(most);
     for (int next = header + 1; next < top.size(); next++) {
-      if (named.get(next) == most && (next == header + 1 || !top.get(next).equals(top.get(header)))) {
+      if (named.get(next) == most
+          && (next == header + 1 || !top.get(next).equals(top.get(header)))) {
         header = next;
       } else if (names.get(next).stream().filter(name -> !name.isEmpty()).count() > 1) {
         break;

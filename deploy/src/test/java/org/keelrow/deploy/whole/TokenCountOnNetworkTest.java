@@ -29,7 +29,8 @@ class TokenCountOnNetworkTest extends ApiOnNetworkTestBase {
   private static final String OPEN = "open { peer: 'bob' confirm: true reference: '%s' %s }";
   private static final String UNWIND =
       "update { contract: '%s' operation { unwind { lots: %d price: %d } } }";
-  private static final String REROUTE = "reroute { contract: '%s' route { via: 'near' via: 'far' } }";
+  private static final String REROUTE =
+      "reroute { contract: '%s' route { via: 'near' via: 'far' } }";
 
   private AccessToken token;
 

@@ -123,8 +123,7 @@ final class Blotters implements AutoCloseable {
   }
 
   private long count(Caller caller, int account, List<TradeNote> rows, LongUnaryOperator risk) {
-    var count =
-        new Command.CountOpens(TradingLimits.of(host, caller), risk, Blotter.encoded(rows));
+    var count = new Command.CountOpens(TradingLimits.of(host, caller), risk, Blotter.encoded(rows));
     return new Notes(host, account).save("blotter-import/" + UUID.randomUUID(), count).number();
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
@@ -51,6 +52,16 @@ class TokensTest {
     use.read(done.clone().setKey(4).setRequestId("c").setAtRisk(1000).build());
     assertThat(use.total(86_399_999)).isEqualTo(65);
     assertThat(use.total(86_400_000)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("roll-2: only an entry with a negative at_risk ends an older trail's count")
+  void aDealThatAnOlderTrailCountedStopsCountingOnceItHasFailed() {
+    EarlierUse use = new EarlierUse();
+    var deal = AuditEntry.newBuilder().setKey(1).setRequestId("a");
+    use.read(deal.clone().setAtRisk(60).build());
+    use.read(deal.clone().setOutcome(Result.Outcome.FAILED).setDetail("REJECTED: no").build());
+    assertThat(use.total(0)).isZero();
   }
 
   @Test

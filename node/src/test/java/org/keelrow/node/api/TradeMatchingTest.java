@@ -247,7 +247,13 @@ class TradeMatchingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40,standing,true", "50,standing,true", "50,none,true", "40,ended,false", "50,ended,false"})
+  @CsvSource({
+    "40,standing,true",
+    "50,standing,true",
+    "50,none,true",
+    "40,ended,false",
+    "50,ended,false"
+  })
   void aPersonStopsARowOnlyAfterItsImport(long offeredAt, String atImport, boolean stopped) {
     for (TradeNote row : List.of(buy, sell)) {
       boolean buying = row.trade().buying();
