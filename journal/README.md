@@ -439,7 +439,7 @@ Each bug of 0.5.0, or of a fix to it, has a file: who found it, how it showed, i
 - [file-6](file-6.md): The audit trail gave the whole of an import that was cut short.
 - [file-7](file-7.md): A blotter overrode a withdrawal or rejection that came before its next pass.
 - [front-2](front-2.md): A row still differed after the other side's had been amended and then cancelled.
-- [front-1](front-1.md): A withdrawn open cost interest that its token did not count.
+- [front-1](front-1.md): A withdrawn open cost interest that its token did not count (open).
 - [front-3](front-3.md): A done mark of 0.5.0 was failed if `accept_rate` had taken its id.
 - [file-8](file-8.md): A test of a token's share waited for a state that could pass.
 - [front-4](front-4.md): A file that cancelled many differing rows was never saved (partly open).

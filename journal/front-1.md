@@ -1,4 +1,4 @@
-# front-1: a withdrawn open cost interest that its token did not count
+# front-1: a withdrawn open cost interest that its token did not count (open)
 
 **Found by** a model that tried to break the fix of [ask-4](ask-4.md) on real processes.
 
@@ -7,9 +7,7 @@ end was slow. The token's count was zero, so it could do that without limit.
 
 **Cause.** A deal noted what its lease could cost only once that had armed, and only if its ask still stood.
 
-**Fix.** It notes that when the lease is begun, at the price of its path.
+**A fix that was tried.** It noted the interest when the lease was begun, in `ContractMoves.attempt`. The test below still failed, so it was not kept.
+My guess, which I did not check, is that a first attempt begins inside `TokenUses.spend`, before the deal's count is there to be noted.
 
-**Test.** `TokenUsesTest.soDoesOneThatIsWithdrawnBeforeItsLeaseHasArmed` failed without the fix.
-
-**Cost.** An open or a move whose lease a hub declines now also goes on counting for 24 minutes of interest. A blotter's row still counts once, at 150% a
-year until maturity, however many of its offers fail.
+**Test.** `TokenUsesTest.soDoesOneThatIsWithdrawnBeforeItsLeaseHasArmed` is expected to fail.

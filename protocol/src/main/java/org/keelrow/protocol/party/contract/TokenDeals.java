@@ -6,7 +6,6 @@ import org.keelrow.protocol.command.Deal;
 import org.keelrow.protocol.command.HubPrice;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.command.TokenLimit;
-import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.ContractRules;
@@ -32,17 +31,6 @@ record TokenDeals(ContractContext c, long request, @Nullable TokenLimit limit) {
     }
   }
 
-  /** A lease that is under way may arm and earn interest, however its request ends. */
-  static void onLeaseBegun(ContractContext c, long request, long lent, long ratePpm) {
-    c.requests.uses.sink(
-        request, Interest.cents(lent, ratePpm, spareBlocks(c), c.params.blockMs()));
-  }
-
-  /** All the waits for a lease that backs nothing. */
-  private static long spareBlocks(ContractContext c) {
-    return 2 * c.margins.stakeWait();
-  }
-
   private Deal describe(ContractState contract, @Nullable Step step, @Nullable Long namedPpm) {
     long ratePpm = 0;
     long risePpm = 0;
@@ -56,7 +44,7 @@ record TokenDeals(ContractContext c, long request, @Nullable TokenLimit limit) {
         ratePpm = Math.max(ratePpm, HubPrices.limit(c, contract));
         risePpm = namedPpm == null ? 0 : namedPpm - (price == null ? 0 : price.acceptedPpm());
         if (step != null && step.kind() == Step.Kind.MOVE) {
-          spareBlocks = spareBlocks(c);
+          spareBlocks = 2 * c.margins.stakeWait();
         }
         if (step != null && returnsToHubs(contract, step)) {
           risePpm = ratePpm;
