@@ -12,8 +12,8 @@ figures are medians, with 0.5.0's first. Every audit was clean.
 The latencies span the phases at the usual load. In the last comparison opens went from 83 to 138 ms at p50, and from 154 to 295 ms at p99. At five
 times the load the two builds' ranges overlap. CPU and wall time stay within 0.5.0's range, which is wide, since each build's first run is slow.
 
-Nobody traced the added latency to single fixes. The likeliest are the ping before a payment ([read-12](read-12-freeze.md)) and the save before a
-step's event ([core3-3](core3-3.md)). I expected the last build to be slower than the one before, and its updates were not, so rows from different days
+Nobody traced the added latency to single fixes. The likeliest are the ping before a payment ([read-12](bugs/read-12-freeze.md)) and the save before a
+step's event ([core3-3](bugs/core3-3.md)). I expected the last build to be slower than the one before, and its updates were not, so rows from different days
 should not be compared.
 
 The build 7181ec31 also ran five smaller drills on 14 busy cores, once each, and every audit was clean. With 200 ms between all processes, its updates

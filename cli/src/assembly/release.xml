@@ -24,6 +24,7 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>journal/*.md</include>
+        <include>journal/bugs/*.md</include>
         <include>api/src/main/proto/**</include>
         <include>examples/**</include>
         <include>scenarios/**</include>

@@ -17,13 +17,17 @@ import org.junit.jupiter.api.io.TempDir;
 class ManualTest {
   private static final Path ROOT = Path.of("..");
   private static final Path README = ROOT.resolve("README.md");
+  private static final List<Path> JOURNAL =
+      List.of(ROOT.resolve("journal"), ROOT.resolve("journal/bugs"));
   private static final Pattern MENTION =
-      Pattern.compile("\\b(docs|journal)/[\\w-]+\\.md(#[\\w-]+)?");
+      Pattern.compile("\\b(docs|journal|journal/bugs)/[\\w-]+\\.md(#[\\w-]+)?");
 
   @Test
   void everyLinkLeadsToAFileAndAHeading() throws IOException {
     assertThat(Links.deadInTheManual(ROOT)).isEmpty();
-    assertThat(Links.deadIn(ROOT.resolve("journal"))).isEmpty();
+    for (Path folder : JOURNAL) {
+      assertThat(Links.deadIn(folder)).isEmpty();
+    }
   }
 
   @Test
@@ -31,10 +35,12 @@ class ManualTest {
     for (Path page : Links.pages(ROOT.resolve("docs"))) {
       assertThat(README).content().contains("(docs/" + page.getFileName() + ")");
     }
-    Path index = ROOT.resolve("journal/README.md");
-    for (Path entry : Links.pages(ROOT.resolve("journal"))) {
-      if (!entry.equals(index)) {
-        assertThat(index).content().contains("(" + entry.getFileName() + ")");
+    for (Path folder : JOURNAL) {
+      Path index = folder.resolve("README.md");
+      for (Path entry : Links.pages(folder)) {
+        if (!entry.equals(index)) {
+          assertThat(index).content().contains("(" + entry.getFileName() + ")");
+        }
       }
     }
   }

@@ -29,6 +29,6 @@ version. `DealVerdictTest`'s case on what trust covers now adds its step to the 
   made to count whatever its records' condition.
 - `everyKeeperIsReplacedWhileTheNodeRuns` also saves with a second keeper stopped, which only the new keeper can make possible.
 - `RestoreTest` allows a scan only in the start's check of the disk. It failed when a copy was made to scan.
-- `UpgradeCheck` again [stops the replicas during an exit](upgrading.md) from 0.5.0, and `PlacementTest` is strict again too.
+- `UpgradeCheck` again [stops the replicas during an exit](../upgrading.md) from 0.5.0, and `PlacementTest` is strict again too.
 
 **Cost.** None in the product.

@@ -9,7 +9,7 @@
 
 **Fix.** Both do, so the repeat exits with 3.
 
-**Test.** `ExitCodesTest.aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer`. It failed with the fix undone, once [it named the ask](review-of-tests.md).
+**Test.** `ExitCodesTest.aRejectionsRepeatIsNoRefusalOnceItsNameMeansAnotherOffer`. It failed with the fix undone, once [it named the ask](../review-of-tests.md).
 
 **Cost.** None.
 

@@ -16,7 +16,7 @@ Never closing would leave an unattended hub without the interest that it is prom
 hours, which it did not before.
 
 **Test.** The three cases of `AbsentNeighbourTest` with `Interest` in their names. The one with a neighbour that refuses passed before too. Two more
-are from [a review](review-of-tests.md#the-wait-for-an-absent-neighbour), which also weighs the 48 hours.
+are from [a review](../review-of-tests.md#the-wait-for-an-absent-neighbour), which also weighs the 48 hours.
 
 **Cost.** From a neighbour that stays away, or ignores pings, the hub gets that interest after 48 hours in place of six. Its fee reserve for the lease
 and its free balance in that channel wait as long, unless its operator closes the channel. `back_by` allows for that.

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested keepers on real processes, before 0.6.0 was released.
 
-**How it showed.** Keeper A gave B an [idle pledge](idle-pledges.md). The node was taken out of A's `serves` and added again, and later saved $50,000 at A
+**How it showed.** Keeper A gave B an [idle pledge](../idle-pledges.md). The node was taken out of A's `serves` and added again, and later saved $50,000 at A
 and C. A and the node lost their disks while C was paused. A counted on B's word, and the node was ready without the payment.
 
 **Cause.** A node that came back to the list got new `Peer`s in the same life of its replica. A no longer knew of the pledge, and B had seen no restart to end it.

@@ -1,0 +1,295 @@
+# Bugs
+
+Each page says how a bug showed, its cause, its fix, its test and what that cost.
+
+## Bugs of 0.6.0, by kind
+
+## Bugs of 0.5.0, and of the fixes to it
+
+- [admin-1](admin-1.md): A restore brought back a revoked token.
+- [admin-3](admin-3.md): A change of listing was DONE though another took its revision.
+- [admin-4](admin-4.md): `hub drain --stop` said that it kept leases, and kept none.
+- [admin-5](admin-5.md): A second replacement of a replica stalled on an old invitation.
+- [admin-6](admin-6.md): A repeated `keeper replace` printed no `keeper serve` lines.
+- [again-1](again-1.md): Trust opened a forward whose cut-off left out most of its dates.
+- [again-2](again-2.md): An upgrade told of a strip's waiting month twice.
+- [ask-1](ask-1.md): A request that was refused for reusing a mark's id happened on a later repeat.
+- [ask-2](ask-2.md): A long request id was refused once a part was added to it.
+- [ask-3](ask-3.md): A file could mark a strip and one of its months in either order.
+- [ask-4](ask-4.md): A token's failed re-route stopped counting, though its lease had earned interest.
+- [ask-5](ask-5.md): Trust settled a `forward.1` at later values that had no unit.
+- [audit-1](audit-1.md): A stopping node gave a state that read as zero.
+- [audit-2](audit-2.md): A hand-off took a mark's id, and the mark's repeat then failed.
+- [audit-3](audit-3.md): A prefix of zeros matched events with no subject.
+- [audit-4](audit-4.md): A hub was promised its loan back too early while the lease was installed.
+- [audit-5](audit-5.md): The totals left out the reserve of a lease that was being recovered.
+- [audit-6](audit-6.md): An id that was reused with another price was not refused.
+- [audit-7](audit-7.md): A pot was promised back early although a move could still name its lease.
+- [audit-8](audit-8.md): A summary counted a block's payouts twice.
+- [audit-8-stale](audit-8-stale.md): A summary counted twice a stake that a stale close gave back.
+- [book-1](book-1.md): `ListMoney` left out a channel whose claim was in no block yet.
+- [books-1](books-1.md): An asker that could not save signed on an approval, and sent that minutes later.
+- [books-2](books-2.md): An end that could not save still repeated its approval.
+- [books-3](books-3.md): The version that replaced a refused mark carried an unwind, on old mail.
+- [books-4](books-4.md): Nobody collected the pot of a lease that had already closed.
+- [books-5](books-5.md): A save that was stuck counted as one that had just been made.
+- [card-1](card-1.md): `keelrow cards` gave an address that nobody can dial.
+- [check-1](check-1.md): The drill's audit let a FAILED request take effect.
+- [check-2](check-2.md): A seed that ran out of heap counted as passed.
+- [check-3](check-3.md): The simulator was blind to a late hand-off.
+- [check-4](check-4.md): The party's invariants were off in real processes.
+- [check-5](check-5.md): A fix that only a pinned seed held.
+- [check-6](check-6.md): Thirteen bounds had never been tried past their limit.
+- [check-7](check-7.md): Changes to tests that nobody else had reviewed.
+- [ci-1](ci-1.md): Merged files that were never deleted.
+- [ci-1-faults](ci-1-faults.md): `FaultsTest` once waited in vain for a first start.
+- [ci-2](ci-2.md): Keepers' tests in two JVMs could take the same ports.
+- [ci-3](ci-3.md): A test of identities ran ahead of `keeper forget`.
+- [client-1](client-1.md): A repeat by reference turned DONE or PENDING into FAILED.
+- [client-2](client-2.md): A token's FAILED was not final.
+- [client-3](client-3.md): A token that ended during the wait gave "refused".
+- [client-4](client-4.md): A trade number named another contract.
+- [client-5](client-5.md): A stream that was held back hung its connection.
+- [client-6](client-6.md): A command run again under its id was refused.
+- [client-7](client-7.md): One change of trust undid another.
+- [client-8](client-8.md): A refused file of fixings was posted in part.
+- [client-9](client-9.md): A repeat after OVERLOADED was never weighed.
+- [client-10](client-10.md): A request id depended on the locale.
+- [client-11](client-11.md): `statement` never ended.
+- [client-12](client-12.md): A busy client never noticed a dead connection.
+- [client-13](client-13.md): Unread events hung every other call.
+- [client-14](client-14.md): A blotter row escaped the count for interest.
+- [client-15](client-15.md): One `token create` made two tokens.
+- [console-1](console-1.md): Faults in the console.
+- [core3-1](core3-1.md): An approval that had waited through a pause got an unwind signed for an end that had gone.
+- [core3-2](core3-2.md): An idle payee whose keepers' disks had failed still answered a ping.
+- [core3-3](core3-3.md): An end had the event of a step that had failed.
+- [core3-4](core3-4.md): A blotter's trade did not open after one failed try.
+- [core3-5](core3-5.md): A hub counted on a neighbour that could not save.
+- [core3-6](core3-6.md): A row stayed unopened after the contract that held its id had ended.
+- [core-1](core-1.md): Failed syncs made a node and its keepers discard their records.
+- [core-2](core-2.md): A node that waited for its keepers answered no dispute.
+- [core-3](core-3.md): A read that failed once made a starting replica discard its open log file.
+- [deal-1](deal-1.md): An import cancelled a trade that was live or still on offer.
+- [deal-2](deal-2.md): Trust settled a month that the publisher had passed over at later values.
+- [deal-3](deal-3.md): A strip's matured month was still valued at today's index.
+- [deal-4](deal-4.md): Three ways of writing a cancellation were passed over.
+- [deal-5](deal-5.md): A bulk settlement's repeat failed once a strip's month had matured.
+- [deal-6](deal-6.md): A repeat under a script's own id failed once its reference was offered again.
+- [deal-7](deal-7.md): A row could open for three days after its month had ended.
+- [deal-8](deal-8.md): A mark's failure gave back the count of a deal under its id.
+- [deal-9](deal-9.md): A token could use up the blotter's own request ids.
+- [desk-1](desk-1.md): An unwind's collateral stayed locked.
+- [desk-2](desk-2.md): Posting an unchanged value again restarted its correction time.
+- [desk-3](desk-3.md): An expired blotter row opened if its node was off when it expired.
+- [desk-4](desk-4.md): Trust sold at $0 when the asker chose a coarse rounding step.
+- [desk-5](desk-5.md): A strip's matured month was priced again.
+- [desk-6](desk-6.md): A strip that was settled at $2,100 showed $2,400.
+- [desk-7](desk-7.md): A strip's month that waited for a fixing told neither end.
+- [desk-8](desk-8.md): A top-up that put a final gain at risk counted for nothing.
+- [desk-9](desk-9.md): Two blotters never matched after the seller corrected a slip.
+- [desk-10](desk-10.md): Cancelled blotter trades opened from ordinary files.
+- [desk-11](desk-11.md): A handed-off contract went back to hubs above its accepted price.
+- [disagreements](disagreements.md): Where the documents of 0.5.0 disagreed.
+- [disk-1](disk-1.md): Keepers whose files were put back by hand still did not count.
+- [disk-2](disk-2.md): Three keepers that set their files aside did not count again while their node ran.
+- [disk-3](disk-3.md): A keeper counted on the head that its peer gave while that one's files were aside.
+- [disk-4](disk-4.md): A node that refused to start answered no dispute.
+- [disk-5](disk-5.md): A copy of a disk passed as stopped in good order, though it lacked confirmed payments.
+- [ends-1](ends-1.md): With the archive lost, past days looked empty.
+- [ends-2](ends-2.md): A transfer was netted with a pot's payout in the same block.
+- [ends-3](ends-3.md): Money that arrived while a node was off was booked at its next start.
+- [ends-4](ends-4.md): A locale's digits hid a keeper's log.
+- [ends-5](ends-5.md): A frozen contract settled past its collateral, and was not shown as settled.
+- [ends-6](ends-6.md): One flipped bit in the archive stopped every statement.
+- [exit-1](exit-1.md): A hub handed off from the wrong hop while its left neighbour was away.
+- [exit-2](exit-2.md): A first deposit spent its own channel's fee reserve.
+- [exit-3](exit-3.md): A hub lent 14 times its cap when opens arrived together.
+- [exit-4](exit-4.md): A neighbour cost a hub $20 in fees against a bound of 64 cents.
+- [exit-5](exit-5.md): A hub never left a silent hub once either had withdrawn its offer.
+- [exit-6](exit-6.md): Rebalancing never funded a low channel.
+- [exit-7](exit-7.md): Many pots pay an end together, and its node never starts again.
+- [exit-8](exit-8.md): Posts of fixings that arrive together end the node.
+- [exit-9](exit-9.md): Many contracts mature with their other end away, and the node dies after each start.
+- [file-1](file-1.md): A title that listed the columns was taken for a file's header.
+- [file-2](file-2.md): A sale said that it was waiting after its offer had been rejected by hand.
+- [file-3](file-3.md): A token's re-route counted for nothing, though it cost interest.
+- [file-4](file-4.md): A mark was done, and not made, under an id that 0.5.0 had filed (partly open).
+- [file-5](file-5.md): A new mark that named no party stayed pending.
+- [file-6](file-6.md): The audit trail gave the whole of an import that was cut short.
+- [file-7](file-7.md): A blotter overrode a withdrawal or rejection that came before its next pass.
+- [file-8](file-8.md): A test of a token's share waited for a state that could pass.
+- [front-1](front-1.md): A withdrawn open cost interest that its token did not count (open).
+- [front-2](front-2.md): A row still differed after the other side's had been amended and then cancelled.
+- [front-3](front-3.md): A done mark of 0.5.0 was failed if `accept_rate` had taken its id.
+- [front-4](front-4.md): A file that cancelled many differing rows was never saved (partly open).
+- [hold-1](hold-1.md): A change of collateral tried only the old path, if its own node refused that.
+- [hold-2](hold-2.md): A node whose keepers were away blamed the other end for its own unsent mail.
+- [hold-3](hold-3.md): A hub closed an absent end's channel for cents of interest.
+- [hold-4](hold-4.md): A hub's rise in the middle of a draft was signed with no consent.
+- [hold-5](hold-5.md): A hub whose offer was withdrawn in the middle of a draft took any rate.
+- [keep-1](keep-1.md): A keeper threw out the files that its operator had put back.
+- [keep-2](keep-2.md): A backup that was restored under a refused start gave an empty log.
+- [keep-3](keep-3.md): An older set of files that was put back counted for a node that had saved since.
+- [keep-4](keep-4.md): A keeper deleted its only whole files for a larger, stale set.
+- [keep-5](keep-5.md): One outage of reads made keepers delete their whole files.
+- [keep-6](keep-6.md): A repeat of `keys new-identity` forgot that the old identity was shunned.
+- [known-1](known-1.md): An open paid the price of a quote that nobody saw.
+- [known-2](known-2.md): A confirmed save was not defended after a power cut.
+- [known-3](known-3.md): A token got its limit back after a crash or a restore.
+- [known-4](known-4.md): The limit counted one term of a rise in price.
+- [known-5](known-5.md): A request that reused a mark's id was DONE and never happened.
+- [known-6](known-6.md): One leader's wrong clock spoilt statements and maturities.
+- [known-7](known-7.md): A node whose clock went back stopped as fenced.
+- [known-8](known-8.md): A log that had forked erased a node's last good disk.
+- [known-9](known-9.md): A keeper that was stopped beside an absent one stranded its node.
+- [known-10](known-10.md): A trade id with a combining accent did not match its twin, or opened twice.
+- [known-11](known-11.md): Replicas with slow disks or links elected nobody.
+- [known-12](known-12.md): A stranger's free requests to open put a node over its quota.
+- [last-1](last-1.md): One failed read of a table made keepers set their files aside.
+- [last-2](last-2.md): Trust settled a forward at values that it could never count.
+- [last-3](last-3.md): An expired duplicate stood for a row that had been cancelled.
+- [last-4](last-4.md): A cancellation on amended terms did not stop a live line with those terms.
+- [late-1](late-1.md): Keepers took old files back over the saves of a node that had just been added.
+- [late-2](late-2.md): Files that were put back during an outage were set aside as unused, and deleted.
+- [late-3](late-3.md): Keepers counted on empty files for a node that was off their list when they set files aside.
+- [late-4](late-4.md): A node whose records were restored under it still ended at once.
+- [lead-replicas](lead-replicas.md): Lead-replicas: `plan` printed a stack trace for a wrong number of replicas.
+- [log-1](log-1.md): A hub that was late once had its money a few blocks after `back_by`.
+- [mend-1](mend-1.md): Files that were put back counted for nodes whose last saves they lacked.
+- [mend-2](mend-2.md): The bound on files that are set aside deleted a process's last copy of some saves.
+- [mend-3](mend-3.md): The files of an earlier change of identity made a restored node begin an empty log.
+- [mend-4](mend-4.md): A node that was restored in the middle of a change went on from a replaced identity.
+- [oper-1](oper-1.md): A backup from the middle of a change of identity began an empty log.
+- [oper-2](oper-2.md): A node of 0.5.0 began an empty log under a new identity.
+- [oper-3](oper-3.md): `keys new-identity` exited with 1 after it had listed some parties.
+- [oper-4](oper-4.md): A node that a thief had fenced stayed down under its new identity.
+- [oper-5](oper-5.md): The audit trail repeated entries after its disk was full.
+- [oper-6](oper-6.md): An election on a full disk made a replica set its whole log aside.
+- [oper-7](oper-7.md): A new identity dropped a node's quota at its keepers.
+- [oper-8](oper-8.md): `keeper replace` left a keeper running that listened on 0.0.0.0.
+- [ops-1](ops-1.md): A change of identity rolled a node back.
+- [ops-2](ops-2.md): A repeated change of identity left the leaked one admitted.
+- [ops-3](ops-3.md): A node whose parties were listed under another identity said that it was ready.
+- [ops-4](ops-4.md): A restored node could not be used with `--as`.
+- [ops-5](ops-5.md): After `keys encrypt`, the node could not start again and nothing said so.
+- [ops-6](ops-6.md): The start-up cache decided the exit code.
+- [ops-7](ops-7.md): A damaged start-up cache crashed every command.
+- [ops-8](ops-8.md): A second sponsor was told that it had paid.
+- [ops-9](ops-9.md): `keeper serve` commands overwrote each other.
+- [ops-10](ops-10.md): After a full disk, `status` called a serving node down.
+- [ops-11](ops-11.md): A waiting node ignored the replacement of its keepers.
+- [ops-12](ops-12.md): A restored node never published its address.
+- [ops-13](ops-13.md): A node that lacks a rules jar dies once such a contract freezes or matures.
+- [ops-14](ops-14.md): `keelrow restart` never restarted a frozen process.
+- [ops-15](ops-15.md): `keeper serve` rewrote a config's paths.
+- [ops-16](ops-16.md): `keys encrypt` left linked keys in clear.
+- [outcome-leads](outcome-leads.md): Leads on outcomes and exit codes.
+- [path-1](path-1.md): Mail that had waited through a pause got a payment signed for an end that had gone.
+- [path-2](path-2.md): Opens that were sent together failed, though a hub that had been busy had room.
+- [path-3](path-3.md): An end that could not save still answered a ping, and its contract froze.
+- [price-1](price-1.md): An end that resumed from a pause joined a lease under an approval that had lapsed.
+- [price-2](price-2.md): A re-route's price overrode a lower rate that was accepted later.
+- [promise-1](promise-1.md): A mark acted twice if only its first try gave an age.
+- [promise-2](promise-2.md): A renewed blotter row was not counted.
+- [promise-3](promise-3.md): A blotter cell that held only a symbol was read as empty.
+- [promise-4](promise-4.md): A row could not be cancelled while its open was under way.
+- [promise-5](promise-5.md): One party had three live contracts under one reference.
+- [promise-6a](promise-6a.md): Events came from before a `from_height` that was still ahead.
+- [read-1](read-1.md): A flood of bonded stale claims might outrun the answers (not shown).
+- [read-2](read-2.md): A richer party's claims hold up everyone else's (open, and no ceiling is possible against many accounts).
+- [read-3](read-3.md): A node that never ran 0.4 took made-up records.
+- [read-4](read-4.md): One lying keeper hides a save while its honest holder is away (partly open).
+- [read-5](read-5.md): The names of the ledger's log files were not synced.
+- [read-6](read-6.md): Leases that never armed kept newcomers out, and a restart forgot what a neighbour had cost.
+- [read-7](read-7.md): The ledger was upgraded under an old node.
+- [read-8](read-8.md): `plan`'s heaps were below what the manual asks for.
+- [read-9](read-9.md): A proxy written off twice, and a settled contract that showed a stale version.
+- [read-9-torn-rate](read-9-torn-rate.md): The rate of a torn renewal was not in the API.
+- [read-10](read-10.md): A large strip opened, and then refused an unwind.
+- [read-11](read-11.md): An account that listed another node's identity held up that node's ends.
+- [read-12](read-12.md): One dead replica and one restart stop a ledger of three.
+- [read-12-freeze](read-12-freeze.md): An honest end that is away for four minutes freezes its contract for good (narrowed, open).
+- [read-13](read-13.md): Two ways out of a double fault dropped confirmed data with no word.
+- [recheck-1](recheck-1.md): A token whose revocation was not saved worked again after a restart.
+- [recheck-2](recheck-2.md): A row that was cancelled as a duplicate kept its offer.
+- [recheck-3](recheck-3.md): A status such as "❌ Cancelled" no longer cancelled a row.
+- [recheck-4](recheck-4.md): A trading token's freeze or hand-off was refused when it was repeated after the upgrade.
+- [recheck-5](recheck-5.md): A cancellation written as a reversal let the live line open again.
+- [recheck-6](recheck-6.md): A mark that 0.5.0 took by reference failed when it was repeated under a reused reference.
+- [record-1](record-1.md): An unfinished renewal cost more than the accepted price.
+- [record-2](record-2.md): A re-route that kept its price took any.
+- [record-3](record-3.md): A replaced node answered from its old state.
+- [record-4](record-4.md): `back_by` slid, and was missed when the other end was away.
+- [record-5](record-5.md): A re-route's `stay` was ignored.
+- [record-6](record-6.md): `money` lost a pending withdrawal, and counted an installing stake twice.
+- [record-7](record-7.md): An open in half days under a used id stopped the node.
+- [record-8](record-8.md): A hub was promised its interest sooner than it might wait for it.
+- [repeat-1](repeat-1.md): A repeated bulk settlement exited with 1 under a new token.
+- [repeat-2](repeat-2.md): A repeat exited with 1 once its name meant another contract.
+- [repeat-4](repeat-4.md): A pending command's repeat was refused under a weaker token.
+- [repeat-5](repeat-5.md): A request became done when a mark of 0.5.0 was filed.
+- [retest-1](retest-1.md): A done mark of 0.5.0 was failed after the upgrade.
+- [retest-2](retest-2.md): A node with no key confirmed a token's change without saving it.
+- [retest-3](retest-3.md): The repeat of a request that named no party was failed.
+- [retest-4](retest-4.md): An import that was cut short counted whole against its token.
+- [retest-5](retest-5.md): A revoked token cancelled a blotter row.
+- [retest-6](retest-6.md): A row that was amended just after a withdrawal forgot the withdrawn terms.
+- [retry-1](retry-1.md): One failed read made keepers set whole files aside.
+- [retry-2](retry-2.md): A log that had forked erased the keepers' good disks.
+- [retry-3](retry-3.md): A node refused its own disk after a power cut in a change of identity.
+- [retry-4](retry-4.md): A replica whose open log file was deleted exited.
+- [review-1](review-1.md): A printed repeat exited with 1, and its command then happened.
+- [review-2](review-2.md): A printed repeat exited with 1 once its reference was shared.
+- [review-3](review-3.md): An operator's command that lost its output exited with 1.
+- [review-4](review-4.md): A request that the node turned away was called pending.
+- [review-5](review-5.md): A change to a token that timed out took effect at the next restart.
+- [review-6](review-6.md): A disk that 0.5.0 closed in good order was said not to have been.
+- [roll-2](roll-2.md): A deal that fails after the upgrade goes on counting against its token (open).
+- [row-1](row-1.md): A row still differed after the other side had changed its counterparty.
+- [row-2](row-2.md): A title was taken for a file's header.
+- [row-3](row-3.md): A new keeper had none of the quotas of the one that it replaced.
+- [row-4](row-4.md): A seller's notice brought back an offer that it had rejected by hand.
+- [row-5](row-5.md): A row still differed after the other side's had been cancelled or had expired.
+- [second-1](second-1.md): A publisher that changed its form of an accent starved the other form.
+- [second-2](second-2.md): A row's offer outlived its month after the ledger had stood still.
+- [second-3](second-3.md): An ended contract kept an offer under the same id from being cancelled.
+- [second-4](second-4.md): Dropping a heading's brackets dropped its meaning.
+- [second-5](second-5.md): Entries of a new day were hidden after the audit disk was full over midnight.
+- [second-6](second-6.md): A trade that was cancelled, booked and cancelled again opened from its first file.
+- [second-7](second-7.md): A blotter rewrote an index's name to a form that an old publisher never posts.
+- [second-8](second-8.md): An emptied audit file made the list fail.
+- [step-1](step-1.md): An open failed as invalid just as a channel was opened.
+- [step-2](step-2.md): A change of collateral was signed for an end that had gone.
+- [step-3](step-3.md): A pot that was judged late started a hub's wait again.
+- [step-4](step-4.md): A starting node could drop the first parts of a large block.
+- [store-1](store-1.md): A node served records that had lost a table.
+- [store-2](store-2.md): A leader's slow disk shut out every client while blocks went on.
+- [store-3](store-3.md): A bad sector in a keeper's log was never mended.
+- [store-4](store-4.md): A running replica never checked its open log file.
+- [store-5](store-5.md): A leader that nobody could dial went on making blocks.
+- [store-6](store-6.md): A moved node took its old copy for itself.
+- [store-7](store-7.md): An older copy that had been waiting fenced the newer one.
+- [store-8](store-8.md): A keeper that had lost tables said that it had caught up.
+- [store-9](store-9.md): With archive files missing, sums and lists of events looked whole.
+- [store-10](store-10.md): A waiting node never learnt of replaced keepers.
+- [store-11](store-11.md): A node refused its own disk from before a change of identity.
+- [stress-4](stress-4.md): A post of fixings was FAILED with most values on the ledger.
+- [sum-1](sum-1.md): A stake that a stale close lost was booked as returned.
+- [suspended-views](suspended-views.md): A view of the ledger did not age while its machine was suspended.
+- [told-1](told-1.md): An open that stood was first told as failed.
+- [told-2](told-2.md): `keys new-identity` exited with 1 in the middle of a change.
+- [trace-1](trace-1.md): A lease that closed after its deadline showed too early an end for its interest.
+- [user-1](user-1.md): A renewed row forgot its cancelled terms.
+- [user-2](user-2.md): A change of trust that 0.5.0 had made was refused on its repeat.
+- [user-3](user-3.md): An import whose token ended was refused, though its rows were entered.
+- [user-4](user-4.md): A node that lacked a party's key said that its done transfer had failed.
+- [user-5](user-5.md): `keys new-identity` kept a leaked identity after a restore.
+- [user-6](user-6.md): A restore with an earlier identity, and then a new one, undid confirmed deals.
+- [user-7](user-7.md): A blotter offered a trade again after a person had withdrawn or rejected it.
+- [vault-1](vault-1.md): A keeper that served a node again forgot its own pledge.
+- [vault-2](vault-2.md): A keeper that a node came back to counted at once, on its old log.
+- [vault-3](vault-3.md): A node with a slow disk starts without saves that all three keepers lost (open).
+- [vault-4](vault-4.md): Files that were put back counted for a node that was off the list.
+- [vault-5](vault-5.md): A put-back was not noticed when only unlisted nodes had marks.
+- [watch-1](watch-1.md): A hub that resumed from a pause closed an honest neighbour's channel.
