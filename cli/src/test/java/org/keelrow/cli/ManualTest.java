@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ManualTest {
   private static final Path ROOT = Path.of("..");
   private static final Path README = ROOT.resolve("README.md");
-  private static final List<Path> JOURNAL = List.of(ROOT.resolve("journal"), ROOT.resolve("journal/bugs"));
+  private static final List<Path> JOURNAL =
+      List.of(ROOT.resolve("journal"), ROOT.resolve("journal/bugs"));
   private static final Pattern MENTION =
       Pattern.compile("\\b(docs|journal|journal/bugs)/[\\w-]+\\.md(#[\\w-]+)?");
 
@@ -35,11 +36,12 @@ class ManualTest {
       assertThat(README).content().contains("(docs/" + page.getFileName() + ")");
     }
     for (Path folder : JOURNAL) {
-    Path index = folder.resolve("README.md");
-    for (Path entry : Links.pages(folder)) {
-      if (!entry.equals(index)) {
-        assertThat(index).content().contains("(" + entry.getFileName() + ")");
-      }}
+      Path index = folder.resolve("README.md");
+      for (Path entry : Links.pages(folder)) {
+        if (!entry.equals(index)) {
+          assertThat(index).content().contains("(" + entry.getFileName() + ")");
+        }
+      }
     }
   }
 
